@@ -1,0 +1,47 @@
+package idem.api;
+
+/**
+ * Builds the network of active objects. An object may call exactly those whose references it is given here, and its own
+ * children, so the whole graph is known before anything runs.
+ *
+ * <p>The order in which objects are declared or created is the <em>wiring order</em>, which breaks ties in a {@link
+ * Merged} object and orders the report of a failed run.
+ */
+public interface Wiring {
+    /** {@return the files that the run was submitted with} */
+    Input input();
+
+    /**
+     * Creates an active object from a private copy of {@code object} and all that it reaches.
+     *
+     * @param name unique in the program; shown in reports
+     * @param type the interface that callers see
+     * @return a reference, whose methods send requests
+     */
+    default <T> T create(String name, Class<T> type, T object) {
+        T reference = declare(name, type);
+        define(reference, object);
+        return reference;
+    }
+
+    /**
+     * Returns a reference to an object that is {@linkplain #define defined} later, which is how cycles are made.
+     *
+     * @param name unique in the program; shown in reports
+     * @param type the interface that callers see
+     */
+    <T> T declare(String name, Class<T> type);
+
+    /** Gives a declared object its initial state: a private copy of {@code object} and all that it reaches. */
+    <T> void define(T reference, T object);
+
+    /** {@return a name for the object behind {@code reference}, which lets its holder serve it but not call it} */
+    Sender sender(Object reference);
+
+    /**
+     * Returns the right to publish some results, to be handed to one object.
+     *
+     * @param patterns file names, each with at most one {@code *}, that overlap with no other publisher's
+     */
+    Publisher publisher(String... patterns);
+}

@@ -1,0 +1,39 @@
+package idem.api.spi;
+
+import idem.api.Sender;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/** The active object on whose behalf a thread is running program code. */
+public abstract class Activity {
+    private static final ThreadLocal<@Nullable Activity> CURRENT = new ThreadLocal<>();
+
+    /** {@return the calling thread's activity} */
+    public static Activity current() {
+        Activity activity = CURRENT.get();
+        if (activity == null) {
+            throw new IllegalStateException("only an active object can do this, while it serves a request");
+        }
+        return activity;
+    }
+
+    /** Makes {@code activity} the calling thread's, or none if it is null. */
+    public static void enter(@Nullable Activity activity) {
+        CURRENT.set(activity);
+    }
+
+    /** Implements {@link idem.api.Idem#serve}. */
+    public abstract void serve(Sender sender);
+
+    /** Implements {@link idem.api.Idem#self}. */
+    public abstract Object self();
+
+    /** Implements {@link idem.api.Idem#spawn}. */
+    public abstract Object spawn(Class<?> type, Function<?, ?> constructor, @Nullable Object argument);
+
+    /**
+     * Returns a number that this object has not been given before: 1, then 2, and so on. The rewrites use it in place
+     * of an identity hash, so it is part of the object's state.
+     */
+    public abstract int nextIdentity();
+}

@@ -1,0 +1,49 @@
+package idem.api.spi;
+
+/** The exceptions that the API throws. A program can read their messages, so every executor must use the same. */
+public final class Misuse {
+    /** How many levels a value may nest. The limit makes a cyclic value an error rather than a stack overflow. */
+    public static final int MAX_VALUE_DEPTH = 500;
+
+    private Misuse() {}
+
+    /** {@return the exception for a key or mark below the sender's last} */
+    public static RuntimeException keyDecreased(String receiver, long last, long key) {
+        return new IllegalStateException("key " + key + " sent to " + receiver + " is below the earlier " + last);
+    }
+
+    /** {@return the exception for a request, mark or close after a close} */
+    public static RuntimeException alreadyClosed(String receiver) {
+        return new IllegalStateException("nothing can be sent to " + receiver + " after close()");
+    }
+
+    /** {@return the exception for an explicit serve in a merged object} */
+    public static RuntimeException serveWhileMerged() {
+        return new IllegalStateException("a Merged object serves by key, and can't call serve(sender)");
+    }
+
+    /** {@return the exception for an argument or result that is not a value} */
+    public static RuntimeException notAValue() {
+        return new IllegalArgumentException("only values can travel between active objects");
+    }
+
+    /** {@return the exception for a value that is cyclic or too deep} */
+    public static RuntimeException nestedTooDeep() {
+        return new IllegalArgumentException("a value is cyclic, or nested more than " + MAX_VALUE_DEPTH + " deep");
+    }
+
+    /** {@return the exception that a request is taken to have thrown if it returns null instead of a future} */
+    public static RuntimeException nullFuture() {
+        return new IllegalStateException("a request returned null instead of a future");
+    }
+
+    /** {@return the exception for a result name that is malformed or not the publisher's} */
+    public static RuntimeException notPublishable(String name) {
+        return new IllegalArgumentException("this publisher can't publish a result named " + name);
+    }
+
+    /** {@return the exception for a result that is published twice} */
+    public static RuntimeException alreadyPublished(String name) {
+        return new IllegalArgumentException("the result " + name + " is already published");
+    }
+}

@@ -1,0 +1,43 @@
+package idem.api.spi;
+
+import idem.api.Future;
+
+/**
+ * The future of a request. Its name is the same in every run. Two futures are equal if their names are, and {@link
+ * #hashCode} and {@link #toString} depend on the name alone, so a program can't tell copies apart.
+ */
+public abstract class NamedFuture<T> implements Future<T> {
+    private final long caller;
+    private final long number;
+
+    /** Names the {@code number}th future, from 0, that the object with id {@code caller} asked for. */
+    protected NamedFuture(long caller, long number) {
+        this.caller = caller;
+        this.number = number;
+    }
+
+    /** {@return the id of the object that sent the request} */
+    public final long caller() {
+        return caller;
+    }
+
+    /** {@return how many futures the caller had asked for before this one} */
+    public final long number() {
+        return number;
+    }
+
+    @Override
+    public final boolean equals(Object other) {
+        return other instanceof NamedFuture<?> that && caller == that.caller && number == that.number;
+    }
+
+    @Override
+    public final int hashCode() {
+        return Long.hashCode(caller * 0x9E3779B97F4A7C15L + number);
+    }
+
+    @Override
+    public final String toString() {
+        return "future " + caller + ":" + number;
+    }
+}

@@ -1,0 +1,11 @@
+package idem.engine.ports;
+
+import java.util.List;
+
+/**
+ * Names an immutable blob by its content.
+ *
+ * @param sha256 in lower-case hex
+ * @param holders the disks that were asked to keep it, of which a majority had synced it; repair may have moved it since
+ */
+public record BlobRef(String sha256, int size, List<Integer> holders) {}

@@ -1,0 +1,27 @@
+package idem.engine.ports;
+
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * One run's replicated storage. No method blocks, and futures complete on any thread. An operation keeps trying,
+ * through any failure of nodes, until it completes or its future is cancelled.
+ */
+public interface Blobs {
+    /**
+     * Stores a blob that matters only until a later epoch replaces it. Completes once it is synced on a quorum of
+     * machines, or exceptionally if too few disks have room.
+     */
+    CompletableFuture<BlobRef> putCheckpoint(long epoch, byte[] content);
+
+    /** Stores a blob for good, completing as {@link #putCheckpoint} does. It is repaired once a run's state names it. */
+    CompletableFuture<BlobRef> putLasting(byte[] content);
+
+    /** Fetches and verifies a blob, or fails with {@link BlobGoneException}. */
+    CompletableFuture<byte[]> get(BlobRef blob);
+
+    /** Says whether all of a checkpoint's copies are believed to be on live nodes. If not, the engine writes it anew. */
+    boolean isFullyHeld(BlobRef checkpoint);
+
+    /** Lets this node's disk delete the checkpoints that were put for earlier epochs. */
+    void dropCheckpointsBefore(long epoch);
+}

@@ -1,0 +1,11 @@
+package idem.engine.ports;
+
+/**
+ * A node that the control group's leader believes to be alive.
+ *
+ * @param node its number on the {@link Network}
+ * @param cores how many threads it has for running shards
+ * @param voter whether it is in the control group, and so is better spared in a large cluster
+ * @param draining whether its shards should move elsewhere
+ */
+public record Member(int node, int cores, boolean voter, boolean draining) {}

@@ -1,0 +1,15 @@
+package idem.engine.ports;
+
+/**
+ * Carries one run's packets between nodes. A node's number stands for one life of one process, and is never reused.
+ *
+ * <p>It never blocks, and may be called from any thread. It may lose, repeat, delay or reorder packets, which costs
+ * time, but it never alters one.
+ */
+public interface Network {
+    /** Sends to the run's host on {@code node}, which may be this one. Nobody changes the array afterwards. */
+    void toHost(int node, byte[] packet);
+
+    /** Sends to the run's coordinator, wherever this node believes it to be. */
+    void toCoordinator(byte[] packet);
+}

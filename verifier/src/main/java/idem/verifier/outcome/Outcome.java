@@ -1,0 +1,62 @@
+package idem.verifier.outcome;
+
+import java.nio.ByteBuffer;
+import java.security.MessageDigest;
+import java.security.NoSuchAlgorithmException;
+import java.util.Comparator;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.stream.Stream;
+
+/**
+ * The end of a run in which nothing can move any more. It is the same for every run of a program on an input.
+ *
+ * @param histories of the wired objects, in wiring order
+ * @param requestsByMethod how many requests were served, by {@code Interface.method}; none is zero
+ */
+public record Outcome(
+        List<History> histories,
+        Children children,
+        Map<String, Long> requestsByMethod,
+        List<Failure> failures,
+        List<Wait> waits) {
+    public Outcome {
+        requestsByMethod = new TreeMap<>(requestsByMethod);
+        failures =
+                failures.stream().sorted(Comparator.comparingLong(Failure::id)).toList();
+        waits = waits.stream().sorted(Comparator.comparingLong(Wait::id)).toList();
+    }
+
+    public boolean succeeded() {
+        return failures.isEmpty() && waits.isEmpty();
+    }
+
+    public long objects() {
+        return histories.size() + children.count();
+    }
+
+    public long requests() {
+        return histories.stream().mapToLong(History::served).sum() + children.served();
+    }
+
+    /** Lists the failures and then the waits, a line each. */
+    public List<String> report() {
+        return Stream.concat(
+                        failures.stream().map(Failure::describe), waits.stream().map(Wait::describe))
+                .toList();
+    }
+
+    /** Returns one hash over every object's history, in hex. */
+    public String receipt() {
+        ByteBuffer bytes = ByteBuffer.allocate(Long.BYTES * (2 * histories.size() + 3));
+        histories.forEach(history -> bytes.putLong(history.served()).putLong(history.hash()));
+        bytes.putLong(children.count()).putLong(children.served()).putLong(children.digest());
+        try {
+            return HexFormat.of().formatHex(MessageDigest.getInstance("SHA-256").digest(bytes.array()));
+        } catch (NoSuchAlgorithmException e) {
+            throw new AssertionError("every JDK has SHA-256", e);
+        }
+    }
+}

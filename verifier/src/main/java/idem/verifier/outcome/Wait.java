@@ -1,0 +1,28 @@
+package idem.verifier.outcome;
+
+/**
+ * An object that had work left when nothing could move: it was in the middle of a method, or had requests queued.
+ *
+ * @param location the innermost line of program code, as {@code Book.java:12}, or empty between requests
+ */
+public record Wait(long id, String object, String awaited, String location) {
+    /** Describes the future of a call of {@code method} on {@code callee}. */
+    public static String replyOf(String callee, String method) {
+        return "the reply of " + callee + "." + method;
+    }
+
+    /** Describes the sender that was named, or, in a merge, the silent one with the lowest (last key, id). */
+    public static String requestFrom(String sender) {
+        return "a request from " + sender;
+    }
+
+    /** Describes a selective object that named no sender, or an id that is no object's, but has requests queued. */
+    public static String nobody() {
+        return "nobody, with requests unserved";
+    }
+
+    /** Says who waits for what, in one line. */
+    public String describe() {
+        return object + " waits" + (location.isEmpty() ? "" : " at " + location) + " for " + awaited;
+    }
+}

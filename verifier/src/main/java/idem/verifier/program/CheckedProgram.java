@@ -1,0 +1,19 @@
+package idem.verifier.program;
+
+import java.util.List;
+import java.util.SortedMap;
+
+/**
+ * A program whose code and graph passed the check, with its wiring already run. The objects are live, so it can be
+ * executed once.
+ *
+ * @param classes the rewritten class files of all reachable program code, by binary name
+ * @param loader the loader that defined those classes, to which {@code objects} belong
+ * @param objects in wiring order, so an object's id is its index
+ * @param requests what the wiring sent, in the order sent
+ */
+public record CheckedProgram(
+        SortedMap<String, byte[]> classes,
+        ClassLoader loader,
+        List<WiredObject> objects,
+        List<WiringRequest> requests) {}

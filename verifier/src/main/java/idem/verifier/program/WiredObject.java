@@ -1,0 +1,12 @@
+package idem.verifier.program;
+
+/**
+ * One active object as the wiring left it.
+ *
+ * @param type the interface that callers see
+ * @param state shares nothing mutable with any other object. Inside it, a reference is a {@link
+ *     java.lang.reflect.Proxy} over a {@link WiredReference}, a publisher is a {@link WiredPublisher}, and the future
+ *     of one of the wiring's requests is a {@link WiringFuture}.
+ * @param senders the ids of the other objects that hold a reference to this one, ascending
+ */
+public record WiredObject(String name, Class<?> type, Object state, int[] senders) {}

@@ -1,0 +1,34 @@
+package idem.verifier.program;
+
+import idem.api.Publisher;
+import idem.api.spi.Misuse;
+import java.util.List;
+import java.util.regex.Pattern;
+
+/** A publisher as the wiring made it. */
+public record WiredPublisher(List<String> patterns) implements Publisher {
+    private static final Pattern FILE_NAME = Pattern.compile("[A-Za-z0-9_-][A-Za-z0-9._-]{0,199}");
+
+    @Override
+    public void publish(String name, byte[] content) {
+        requirePublishable(name);
+        WiredActivity.running().publish(name, content.clone());
+    }
+
+    /** Throws unless {@code name} is well formed and matches one of the patterns. */
+    public void requirePublishable(String name) {
+        if (!FILE_NAME.matcher(name).matches() || patterns.stream().noneMatch(pattern -> matches(pattern, name))) {
+            throw Misuse.notPublishable(name);
+        }
+    }
+
+    private static boolean matches(String pattern, String name) {
+        int star = pattern.indexOf('*');
+        if (star < 0) {
+            return pattern.equals(name);
+        }
+        return name.length() >= pattern.length() - 1
+                && name.startsWith(pattern.substring(0, star))
+                && name.endsWith(pattern.substring(star + 1));
+    }
+}

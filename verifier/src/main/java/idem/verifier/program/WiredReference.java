@@ -1,0 +1,38 @@
+package idem.verifier.program;
+
+import idem.api.Merged;
+import java.lang.reflect.InvocationHandler;
+import java.lang.reflect.Method;
+import java.lang.reflect.Proxy;
+import org.jspecify.annotations.Nullable;
+
+/** What stands behind a reference. References are equal if they lead to the same object, and print as its name. */
+public record WiredReference(long id, String name) implements InvocationHandler {
+    /** Returns the handler behind {@code object}, or null if it is not a reference. */
+    public static @Nullable WiredReference behind(@Nullable Object object) {
+        return object instanceof Proxy && Proxy.getInvocationHandler(object) instanceof WiredReference reference
+                ? reference
+                : null;
+    }
+
+    /** Makes a reference that a program can call. */
+    public <T> T as(Class<T> type) {
+        return type.cast(Proxy.newProxyInstance(type.getClassLoader(), new Class<?>[] {type}, this));
+    }
+
+    @Override
+    public @Nullable Object invoke(Object proxy, Method method, Object @Nullable [] given) throws Throwable {
+        Object[] arguments = given == null ? new Object[0] : given;
+        if (method.getDeclaringClass() == Object.class) {
+            return switch (method.getName()) {
+                case "equals" -> equals(behind(arguments[0]));
+                case "hashCode" -> Long.hashCode(id);
+                default -> name;
+            };
+        }
+        if (method.isDefault() && method.getDeclaringClass() != Merged.class) {
+            return InvocationHandler.invokeDefault(proxy, method, arguments);
+        }
+        return WiredActivity.running().send(id, method, arguments);
+    }
+}
