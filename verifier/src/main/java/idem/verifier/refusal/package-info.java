@@ -1,0 +1,2 @@
+/** What the check says when it refuses a program. */
+package idem.verifier.refusal;
