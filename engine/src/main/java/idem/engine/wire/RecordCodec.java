@@ -1,0 +1,51 @@
+package idem.engine.wire;
+
+/**
+ * Encodes a record, or any record of a sealed interface, as its declared types dictate. No class name is sent, so bytes
+ * can only ever build the types that the root declares. A codec is safe to share between threads.
+ *
+ * <pre>
+ * integer, float, double   a zigzag varint of the value, or of its bits
+ * boolean, char, enum      a varint of the value or ordinal
+ * String, byte[]           length, bytes (UTF-8)
+ * int[], long[]            length, elements
+ * List, Set                size, elements in iteration order
+ * Map, SortedMap           size, then each key and value (a SortedMap is in natural order)
+ * record                   components in order
+ * sealed interface         the class's place among all the permitted ones sorted by name, then the record or enum
+ * </pre>
+ *
+ * A component, element, key or value of reference type starts with a byte: 0 if it is null, and otherwise 1.
+ */
+public final class RecordCodec<T> {
+    private final Class<T> type;
+    private final Shape shape;
+
+    private RecordCodec(Class<T> type) {
+        this.type = type;
+        this.shape = Shapes.of(type);
+    }
+
+    /** {@return the codec for {@code type}} A component of an unsupported type is reported at its record's first use. */
+    public static <T> RecordCodec<T> of(Class<T> type) {
+        return new RecordCodec<>(type);
+    }
+
+    public byte[] encode(T value) {
+        ByteSink out = new ByteSink();
+        shape.write(value, out, 0);
+        return out.toArray();
+    }
+
+    /**
+     * Decodes bytes from anyone, in memory proportional to their length.
+     *
+     * @throws MalformedException if they aren't exactly one value, or a record's constructor refuses them
+     */
+    public T decode(byte[] bytes) {
+        ByteSource in = new ByteSource(bytes);
+        Object value = shape.read(in, 0);
+        in.expectEnd();
+        return type.cast(value);
+    }
+}
