@@ -1,0 +1,95 @@
+package idem.verifier.runtime;
+
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What may be observed of an exception. The JVM words the exceptions that it throws itself (a null pointer, a bad index
+ * or cast) after the code and loader at hand, and once that code is hot it throws a shared instance with no message.
+ */
+public final class Exceptions {
+    private static final String DIVISION_BY_ZERO = "/ by zero";
+    private static final List<String> NULL_POINTER_WORDINGS = List.of(
+            "Cannot invoke \"",
+            "Cannot read field \"",
+            "Cannot assign field \"",
+            "Cannot read the array length",
+            "Cannot load from ",
+            "Cannot store to ",
+            "Cannot throw exception");
+    private static final List<String> RUNTIME_PACKAGES =
+            List.of("idem.api.", "idem.verifier.", "idem.reference.", "idem.engine.", "idem.cluster.", "idem.cli.");
+
+    private Exceptions() {}
+
+    /** {@return a message that is the same in every run, or the empty string if there is none} */
+    public static String message(Throwable thrown) {
+        String message = settle(thrown).getMessage();
+        return message == null ? "" : message;
+    }
+
+    /** {@return the innermost frame of program code, as {@code Book.java:12}, or the empty string} */
+    public static String location(Throwable thrown) {
+        for (StackTraceElement frame : thrown.getStackTrace()) {
+            if (frame.getModuleName() == null
+                    && frame.getFileName() != null
+                    && frame.getLineNumber() > 0
+                    && RUNTIME_PACKAGES.stream().noneMatch(frame.getClassName()::startsWith)) {
+                return frame.getFileName() + ":" + frame.getLineNumber();
+            }
+        }
+        return "";
+    }
+
+    /**
+     * Tells the machine's failures from the program's. The only errors that a program can create are {@link Error}
+     * itself, {@link AssertionError} and its own subclasses of them, and those count as ordinary exceptions.
+     */
+    public static boolean isMachineFailure(Throwable thrown) {
+        return thrown instanceof Error
+                && !(thrown instanceof Identified)
+                && thrown.getClass() != AssertionError.class
+                && thrown.getClass() != Error.class;
+    }
+
+    /** Runs before each of the program's handlers: rethrows a machine's failure, and returns what the handler sees. */
+    public static Throwable caught(Throwable thrown) {
+        if (isMachineFailure(thrown)) {
+            throw (Error) thrown;
+        }
+        return settle(thrown);
+    }
+
+    private static Throwable settle(Throwable thrown) {
+        Throwable settled = replacement(thrown);
+        if (settled == null) {
+            return thrown;
+        }
+        settled.setStackTrace(thrown.getStackTrace());
+        if (thrown.getCause() != null) {
+            settled.initCause(thrown.getCause());
+        }
+        return settled;
+    }
+
+    private static @Nullable Throwable replacement(Throwable thrown) {
+        Class<?> type = thrown.getClass();
+        if (type == NullPointerException.class && isImplicit(thrown, NULL_POINTER_WORDINGS)) {
+            return new NullPointerException("");
+        } else if (type == ClassCastException.class && isImplicit(thrown, List.of("class ", "Cannot cast "))) {
+            return new ClassCastException("");
+        } else if (type == ArrayIndexOutOfBoundsException.class && !"".equals(thrown.getMessage())) {
+            return new ArrayIndexOutOfBoundsException("");
+        } else if (type == ArrayStoreException.class && !"".equals(thrown.getMessage())) {
+            return new ArrayStoreException("");
+        } else if (type == ArithmeticException.class && thrown.getMessage() == null) {
+            return new ArithmeticException(DIVISION_BY_ZERO);
+        }
+        return null;
+    }
+
+    private static boolean isImplicit(Throwable thrown, List<String> wordings) {
+        String message = thrown.getMessage();
+        return message == null || wordings.stream().anyMatch(message::startsWith);
+    }
+}
