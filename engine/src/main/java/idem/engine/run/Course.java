@@ -1,0 +1,93 @@
+package idem.engine.run;
+
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+
+/**
+ * The part of a run's state that changes from epoch to epoch.
+ *
+ * @param epoch the open one
+ * @param committed the latest that was committed, or 0
+ * @param slackWords how far any sender may overrun its credit
+ * @param ended whether the committed checkpoints are the final ones
+ * @param recoveries how many times shards were started again because of a loss
+ * @param rollbacks how many shards that affected, in all
+ */
+public record Course(
+        int epoch,
+        int committed,
+        long slackWords,
+        boolean ended,
+        int recoveries,
+        long rollbacks,
+        List<ShardRecord> shards) {
+    private static final long FIRST_SLACK_WORDS = 1 << 15;
+    private static final long MAX_SLACK_WORDS = 1L << 40;
+
+    static Course unplaced(int shards) {
+        return new Course(1, 0, 0, false, 0, 0, Collections.nCopies(shards, new ShardRecord(Owner.NOBODY, List.of())));
+    }
+
+    Course reassign(RunCommand.Reassign command) {
+        boolean afresh = command.cause() == RunCommand.Cause.LOST_CHECKPOINT;
+        if (command.epoch() != epoch || (afresh && command.moves().size() != shards.size())) {
+            return this;
+        }
+        List<ShardRecord> next = new ArrayList<>(shards);
+        for (RunCommand.Move move : command.moves()) {
+            List<Layer> checkpoint =
+                    afresh ? List.of() : shards.get(move.shard()).checkpoint();
+            next.set(move.shard(), new ShardRecord(new Owner(move.node(), epoch + 1), checkpoint));
+        }
+        boolean loss = command.cause() != RunCommand.Cause.PLACEMENT;
+        return new Course(
+                epoch + 1,
+                committed,
+                slackWords,
+                ended && !afresh,
+                recoveries + (loss ? 1 : 0),
+                rollbacks + (loss ? command.moves().size() : 0),
+                next);
+    }
+
+    Course commit(RunCommand.Commit command) {
+        if (command.epoch() != epoch) {
+            return this;
+        }
+        List<ShardRecord> next = new ArrayList<>(shards.size());
+        for (int shard = 0; shard < shards.size(); shard++) {
+            ShardRecord before = shards.get(shard);
+            next.add(new ShardRecord(
+                    before.owner(),
+                    stack(before.checkpoint(), epoch, command.layers().get(shard))));
+        }
+        long slack = command.verdict() == RunCommand.Verdict.STALLED
+                ? Math.clamp(2 * slackWords, FIRST_SLACK_WORDS, MAX_SLACK_WORDS)
+                : slackWords;
+        boolean last = command.verdict() == RunCommand.Verdict.ENDED;
+        return new Course(epoch + 1, epoch, slack, last, recoveries, rollbacks, next);
+    }
+
+    /** Returns the checkpoint that results from putting {@code layer}, written in {@code epoch}, on another. */
+    public static List<Layer> stack(List<Layer> checkpoint, int epoch, RunCommand.NewLayer layer) {
+        List<Layer> layers = new ArrayList<>(checkpoint.subList(checkpoint.size() - layer.keeps(), checkpoint.size()));
+        layers.add(new Layer(epoch, layer.blob()));
+        return layers;
+    }
+
+    /** Returns the epoch of the oldest layer that any shard could be started from. */
+    int oldestLayer() {
+        int oldest = epoch;
+        for (ShardRecord shard : shards) {
+            if (!shard.checkpoint().isEmpty()) {
+                oldest = Math.min(oldest, shard.checkpoint().getFirst().epoch());
+            }
+        }
+        return oldest;
+    }
+
+    Course withoutShards() {
+        return new Course(epoch, committed, slackWords, ended, recoveries, rollbacks, List.of());
+    }
+}

@@ -1,0 +1,11 @@
+package idem.engine.run;
+
+/** Where a run stands. Every phase but the first is final. */
+public enum Phase {
+    RUNNING,
+    /** Nothing can move any more. The outcome says whether objects failed or were left waiting. */
+    FINISHED,
+    /** The run could not be carried on: state was lost, a replay disagreed, or a machine's limit was reached. */
+    FAILED,
+    CANCELLED
+}

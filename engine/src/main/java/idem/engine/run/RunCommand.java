@@ -1,0 +1,44 @@
+package idem.engine.run;
+
+import idem.engine.ports.BlobRef;
+import java.util.List;
+
+/** An entry in the control group's log. One that names an epoch has no effect in any other, so repeats are harmless. */
+public sealed interface RunCommand {
+    /** Gives shards new owners, who start them from their committed checkpoints. */
+    record Reassign(int epoch, Cause cause, List<Move> moves) implements RunCommand {}
+
+    /** Commits a checkpoint of every shard, in shard order. */
+    record Commit(int epoch, List<NewLayer> layers, Verdict verdict) implements RunCommand {}
+
+    /** Saves results, unless the shard has since been taken from the copy that published them. */
+    record Save(int shard, int incarnation, List<SavedResult> results) implements RunCommand {}
+
+    record Finish(BlobRef outcome) implements RunCommand {}
+
+    record Fail(String why) implements RunCommand {}
+
+    record Cancel() implements RunCommand {}
+
+    record Move(int shard, int node) {}
+
+    /** A blob that goes on top of the newest {@code keeps} layers of the previous checkpoint. */
+    record NewLayer(BlobRef blob, int keeps) {}
+
+    /** Why shards get new owners. */
+    enum Cause {
+        /** Their first placement, or a better one. */
+        PLACEMENT,
+        LOST_NODE,
+        /** A checkpoint can't be had. Its senders have trimmed their logs, so every shard starts from the beginning. */
+        LOST_CHECKPOINT
+    }
+
+    /** What the checkpoints show about the run as a whole. */
+    enum Verdict {
+        MOVING,
+        /** Only flow control keeps objects from moving. */
+        STALLED,
+        ENDED
+    }
+}

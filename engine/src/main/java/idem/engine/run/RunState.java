@@ -1,0 +1,106 @@
+package idem.engine.run;
+
+import idem.engine.ports.BlobRef;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Everything that the control group holds about one run. It is immutable, and a function of the log alone.
+ *
+ * @param plan the program's classes and layout
+ * @param packs the shards as the wiring left them
+ * @param results in the order saved; entries are only ever added
+ * @param outcome an encoded {@link idem.verifier.outcome.Outcome}, once the run has finished
+ * @param error why the run failed, or empty
+ */
+public record RunState(
+        Phase phase,
+        BlobRef plan,
+        List<BlobRef> packs,
+        Course course,
+        List<SavedResult> results,
+        @Nullable BlobRef outcome,
+        String error) {
+
+    public static RunState submitted(BlobRef plan, List<BlobRef> packs, int shards) {
+        return new RunState(Phase.RUNNING, plan, List.copyOf(packs), Course.unplaced(shards), List.of(), null, "");
+    }
+
+    /** Returns the state after {@code command}. Nothing changes a run that has stopped. */
+    public RunState apply(RunCommand command) {
+        if (phase != Phase.RUNNING) {
+            return this;
+        }
+        return switch (command) {
+            case RunCommand.Reassign reassign -> with(course.reassign(reassign), results);
+            case RunCommand.Commit commit -> with(course.commit(commit), results);
+            case RunCommand.Save save -> save(save);
+            case RunCommand.Finish finish -> stop(Phase.FINISHED, finish.outcome(), "");
+            case RunCommand.Fail fail -> stop(Phase.FAILED, null, fail.why());
+            case RunCommand.Cancel _ -> stop(Phase.CANCELLED, null, "");
+        };
+    }
+
+    public int recoveries() {
+        return course.recoveries();
+    }
+
+    public long committedEpoch() {
+        return course.committed();
+    }
+
+    /** Returns the number of the node that runs a shard, or -1. */
+    public int ownerOf(int shard) {
+        return shard < course.shards().size()
+                ? course.shards().get(shard).owner().node()
+                : -1;
+    }
+
+    /** Lists the blobs that must be kept and repaired, the most precious first. */
+    public List<BlobRef> lastingBlobs() {
+        List<BlobRef> blobs = new ArrayList<>();
+        results.forEach(result -> blobs.add(result.blob()));
+        if (outcome != null) {
+            blobs.add(outcome);
+        }
+        if (phase == Phase.RUNNING) {
+            blobs.add(plan);
+            blobs.addAll(packs);
+        }
+        return blobs;
+    }
+
+    private RunState save(RunCommand.Save command) {
+        if (course.shards().get(command.shard()).owner().incarnation() != command.incarnation()) {
+            return this;
+        }
+        Map<String, SavedResult> offered = new HashMap<>();
+        command.results().forEach(result -> offered.put(result.name(), result));
+        for (SavedResult saved : results) {
+            SavedResult again = offered.remove(saved.name());
+            if (again != null && !again.blob().sha256().equals(saved.blob().sha256())) {
+                return stop(
+                        Phase.FAILED,
+                        null,
+                        "a replay published " + saved.name() + " with other bytes than were saved; the saved result"
+                                + " stands, but the program or a machine is not deterministic");
+            }
+        }
+        List<SavedResult> next = new ArrayList<>(results);
+        command.results().stream()
+                .filter(result -> offered.containsKey(result.name()))
+                .forEach(next::add);
+        return with(course, next);
+    }
+
+    private RunState with(Course nextCourse, List<SavedResult> nextResults) {
+        return new RunState(phase, plan, packs, nextCourse, nextResults, outcome, error);
+    }
+
+    private RunState stop(Phase last, @Nullable BlobRef finalOutcome, String why) {
+        return new RunState(last, plan, packs, course.withoutShards(), results, finalOutcome, why);
+    }
+}

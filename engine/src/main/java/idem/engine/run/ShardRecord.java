@@ -1,0 +1,10 @@
+package idem.engine.run;
+
+import java.util.List;
+
+/**
+ * The control group's record of one shard.
+ *
+ * @param checkpoint its latest committed one, oldest layer first; empty means the state that the wiring left
+ */
+public record ShardRecord(Owner owner, List<Layer> checkpoint) {}
