@@ -1,0 +1,70 @@
+package idem.examples.catloss;
+
+import idem.api.Program;
+import idem.api.Publisher;
+import idem.api.Sender;
+import idem.api.Wiring;
+import java.util.Arrays;
+import java.util.List;
+
+/** Reads the portfolio and the catalogue, and wires one object for each peril, region, policy and book. */
+public final class CatLoss implements Program {
+    @Override
+    public void wire(Wiring wiring) {
+        Settings settings = Settings.read(wiring.input());
+        List<Treaty> treaties = Treaty.read(wiring.input());
+        List<Cover> covers = Cover.read(wiring.input(), settings, treaties.size());
+        Events events = Events.read(wiring.input(), settings);
+
+        // The order of declaration breaks ties between equal keys: the catalogue goes first, and policies by their ids.
+        Catalogue catalogue = wiring.declare("catalogue", Catalogue.class);
+        Peril[] perils = new Peril[settings.perils()];
+        for (int id = 0; id < perils.length; id++) {
+            perils[id] = wiring.declare("peril-" + id, Peril.class);
+        }
+        Policy[] policies = new Policy[covers.size()];
+        Region[] regions = createRegions(wiring, settings, covers, policies);
+        Book[] books = new Book[treaties.size()];
+        Sender[] bookSenders = new Sender[books.length];
+        for (int id = 0; id < books.length; id++) {
+            books[id] = wiring.declare("book-" + id, Book.class);
+            bookSenders[id] = wiring.sender(books[id]);
+        }
+        Publisher results = wiring.publisher("period-*.csv", "books.csv", "summary.csv");
+        Group group = wiring.create(
+                "group", Group.class, new PublishingGroup(settings, wiring.sender(catalogue), bookSenders, results));
+
+        for (int id = 0; id < books.length; id++) {
+            wiring.define(books[id], new TreatyBook(settings, treaties.get(id), group));
+        }
+        for (int id = 0; id < policies.length; id++) {
+            Cover cover = covers.get(id);
+            wiring.define(policies[id], new SampledPolicy(id, settings, cover, books[cover.book()]));
+        }
+        for (Peril peril : perils) {
+            wiring.define(peril, new CoastalPeril(regions));
+        }
+        wiring.define(catalogue, new EventCatalogue(settings, events, perils, regions, books, group));
+        catalogue.run();
+    }
+
+    /** Creates the regions, and declares each one's policies right after it, into {@code policies}. */
+    private static Region[] createRegions(Wiring wiring, Settings settings, List<Cover> covers, Policy[] policies) {
+        double[] positions = new double[covers.size()];
+        Region[] regions = new Region[settings.regions()];
+        int next = 0;
+        for (int id = 0; id < regions.length; id++) {
+            regions[id] = wiring.declare("region-" + id, Region.class);
+            int first = next;
+            for (; next < policies.length && covers.get(next).position() < id + 1; next++) {
+                positions[next] = covers.get(next).position();
+                policies[next] = wiring.declare("policy-" + next, Policy.class);
+            }
+            wiring.define(
+                    regions[id],
+                    new CoastalRegion(
+                            Arrays.copyOfRange(policies, first, next), Arrays.copyOfRange(positions, first, next)));
+        }
+        return regions;
+    }
+}

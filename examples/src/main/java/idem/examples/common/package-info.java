@@ -1,0 +1,2 @@
+/** What several examples share. */
+package idem.examples.common;

@@ -1,0 +1,2 @@
+/** The smallest program: one call, one future, one result. */
+package idem.examples.hello;

@@ -1,0 +1,2 @@
+/** A program that the check refuses. */
+package idem.examples.racy;

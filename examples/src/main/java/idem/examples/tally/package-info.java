@@ -1,0 +1,2 @@
+/** An aggregator with many uneven senders and a large state. */
+package idem.examples.tally;
