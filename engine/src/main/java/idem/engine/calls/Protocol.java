@@ -1,0 +1,91 @@
+package idem.engine.calls;
+
+import idem.api.Merged;
+import java.lang.reflect.Method;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** The numbered requests of one interface, and both ends of a call through it. {@link Stubs} generates the subclass. */
+public abstract class Protocol {
+    protected final Values values;
+    private final Class<?> type;
+    private final boolean merged;
+    private final List<Method> requests;
+    private final Map<String, Integer> numbers = new HashMap<>();
+    private final boolean[] returnsFuture;
+    private final boolean[] longKey;
+
+    protected Protocol(Class<?> type, Values values) {
+        this.type = type;
+        this.values = values;
+        merged = Merged.class.isAssignableFrom(type);
+        requests = Requests.of(type);
+        returnsFuture = new boolean[requests.size()];
+        longKey = new boolean[requests.size()];
+        for (int method = 0; method < requests.size(); method++) {
+            Method request = requests.get(method);
+            numbers.put(Requests.signature(request), method);
+            returnsFuture[method] = request.getReturnType() != void.class;
+            longKey[method] = request.getParameterCount() > 0 && request.getParameterTypes()[0] == long.class;
+        }
+    }
+
+    /** {@return a reference that implements the interface by writing to {@code outlet}} */
+    public abstract Stub newStub(Outlet outlet);
+
+    /**
+     * Reads all of a request's arguments and then calls {@code target}. Whatever that throws passes through.
+     *
+     * @return what the method returned, or null if it is one-way
+     */
+    public abstract @Nullable Object dispatch(Object target, int method, WordReader in);
+
+    public final Class<?> type() {
+        return type;
+    }
+
+    /** {@return how many requests the interface has} */
+    public final int methods() {
+        return returnsFuture.length;
+    }
+
+    public final String methodName(int method) {
+        return requests.get(method).getName();
+    }
+
+    public final boolean returnsFuture(int method) {
+        return returnsFuture[method];
+    }
+
+    public final int numberOf(Method request) {
+        Integer number = numbers.get(Requests.signature(request));
+        if (number == null) {
+            throw new IllegalArgumentException(request + " is not a request of " + type.getName());
+        }
+        return number;
+    }
+
+    public final boolean merged() {
+        return merged;
+    }
+
+    /** {@return whether a merged request's key is its first two words, rather than its first one} */
+    public final boolean longKey(int method) {
+        return longKey[method];
+    }
+
+    /** Puts the words that a stub would put for these arguments, of which the primitive ones are boxed. */
+    public final void encode(int method, @Nullable Object[] arguments, WordWriter out) {
+        Class<?>[] parameters = requests.get(method).getParameterTypes();
+        for (int i = 0; i < parameters.length; i++) {
+            Object argument = arguments[i];
+            if (argument != null && parameters[i].isPrimitive()) {
+                Primitives.write(Primitives.tagOf(parameters[i]), argument, out);
+            } else {
+                values.write(argument, out);
+            }
+        }
+    }
+}

@@ -1,0 +1,48 @@
+package idem.engine.calls;
+
+import idem.api.Future;
+import java.lang.invoke.MethodType;
+import java.lang.reflect.Method;
+import java.lang.reflect.Modifier;
+import java.util.List;
+import java.util.Set;
+import java.util.SortedMap;
+import java.util.TreeMap;
+
+/** Which methods of an interface are requests, and in what order they are numbered. */
+final class Requests {
+    private static final Set<String> OF_OBJECT =
+            Set.of("equals(Ljava/lang/Object;)Z", "hashCode()I", "toString()Ljava/lang/String;");
+
+    private Requests() {}
+
+    static List<Method> of(Class<?> type) {
+        SortedMap<String, Method> bySignature = new TreeMap<>();
+        for (Method method : type.getMethods()) {
+            if (Modifier.isAbstract(method.getModifiers())) {
+                bySignature.put(signature(method), method);
+            }
+        }
+        bySignature.keySet().removeAll(OF_OBJECT);
+        return List.copyOf(bySignature.values());
+    }
+
+    /** {@return whether an active object could stand behind {@code type}} */
+    static boolean canBeActive(Class<?> type) {
+        if (!type.isInterface() || type.isSealed() || type.isAnnotation()) {
+            return false;
+        }
+        for (Method request : of(type)) {
+            if (request.getReturnType() != void.class && request.getReturnType() != Future.class) {
+                return false;
+            }
+        }
+        return true;
+    }
+
+    /** {@return the name followed by the JVM descriptor} */
+    static String signature(Method method) {
+        MethodType type = MethodType.methodType(method.getReturnType(), method.getParameterTypes());
+        return method.getName().concat(type.toMethodDescriptorString());
+    }
+}

@@ -1,0 +1,291 @@
+package idem.engine.calls;
+
+import idem.api.Future;
+import idem.api.RequestFailedException;
+import idem.api.Sender;
+import idem.api.spi.Misuse;
+import idem.api.spi.NamedFuture;
+import idem.api.spi.Ready;
+import java.lang.reflect.Array;
+import java.math.BigDecimal;
+import java.math.BigInteger;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Writes and reads one program's values, each a tag and then its content, as the table in {@code docs/receipt.md} lays
+ * out. It is safe to share between threads.
+ *
+ * <p>Reading a set or a map calls its keys' {@code hashCode} and {@code equals}, and writing a JDK view calls the
+ * collection behind it. Those may be the program's code.
+ */
+public final class Values {
+    public static final int NULL = 0;
+    public static final int BOOLEAN = 1;
+    public static final int BYTE = 2;
+    public static final int SHORT = 3;
+    public static final int CHAR = 4;
+    public static final int INT = 5;
+    public static final int LONG = 6;
+    public static final int FLOAT = 7;
+    public static final int DOUBLE = 8;
+    public static final int STRING = 9;
+    public static final int BIG_INTEGER = 10;
+    public static final int BIG_DECIMAL = 11;
+    public static final int ENUM = 12;
+    public static final int RECORD = 13;
+    public static final int ARRAY = 14;
+    public static final int LIST = 15;
+    public static final int SET = 16;
+    public static final int MAP = 17;
+    public static final int OPTIONAL = 18;
+    public static final int READY_FUTURE = 19;
+    public static final int NAMED_FUTURE = 20;
+    public static final int FAILURE = 21;
+
+    /** The length of a named future, with its tag. */
+    public static final int NAMED_FUTURE_WORDS = 5;
+
+    /** What an array of primitives adds to the tag of their box. */
+    private static final int ARRAY_OF = 21;
+
+    private final ClassNames names;
+    private final Map<Class<?>, ValueClass> byClass = new ConcurrentHashMap<>();
+    private final Map<Long, ValueClass> byHash = new ConcurrentHashMap<>();
+
+    /** Describes a program by its loader and the binary names of its classes. */
+    public Values(ClassLoader loader, Collection<String> classNames) {
+        names = new ClassNames(loader, classNames);
+    }
+
+    /** {@return whether {@code value} is null, a box or a string, which readers can share instead of copying} */
+    public static boolean isShareable(@Nullable Object value) {
+        return value == null || value instanceof String || boxTag(value) != 0;
+    }
+
+    /**
+     * Writes a top-level value. If it throws, some words may have been put already.
+     *
+     * @throws IllegalArgumentException as {@link Misuse} words it, if it holds a non-value or is too deep
+     */
+    public void write(@Nullable Object value, WordWriter out) {
+        write(value, out, 0);
+    }
+
+    /** Does what {@link #write} does, and is small enough to be inlined where a named future is likely. */
+    public void writeFuture(@Nullable Object future, WordWriter out) {
+        if (future instanceof NamedFuture<?> named) {
+            out.putFuture(named);
+        } else {
+            write(future, out, 0);
+        }
+    }
+
+    /** Writes a whole reply that says that its request threw. */
+    public void writeFailure(String type, String message, WordWriter out) {
+        out.putInt(FAILURE);
+        out.putString(type);
+        out.putString(message);
+    }
+
+    /** Reads a whole reply whose tag is {@link #FAILURE}, starting at that tag. */
+    public RequestFailedException readFailure(WordReader in) {
+        in.take(1);
+        return new RequestFailedException(in.getString(), in.getString());
+    }
+
+    /** The counterpart of {@link #writeFuture}. */
+    public @Nullable Future<?> readFuture(WordReader in) {
+        return in.peek() == NAMED_FUTURE ? in.getFuture() : (Future<?>) read(in);
+    }
+
+    /** {@return a new copy of the value that starts at the reader's place} */
+    @SuppressWarnings("NullAway") // A ready future may hold null, whatever its type.
+    public @Nullable Object read(WordReader in) {
+        if (in.peek() == NAMED_FUTURE) {
+            return in.getFuture();
+        }
+        int tag = in.getInt();
+        return switch (tag) {
+            case NULL -> null;
+            case BOOLEAN, BYTE, SHORT, CHAR, INT, LONG, FLOAT, DOUBLE -> Primitives.read(tag, in);
+            case STRING -> in.getString();
+            case BIG_INTEGER -> readBigInteger(in);
+            case BIG_DECIMAL -> {
+                int scale = in.getInt();
+                yield new BigDecimal(readBigInteger(in), scale);
+            }
+            case ENUM -> readClass(in).constant(in.getInt());
+            case RECORD -> readClass(in).readRecord(this, in);
+            case ARRAY -> readArray(in);
+            case LIST -> readElements(new ArrayList<>(in.peek()), in);
+            case SET -> readElements(LinkedHashSet.newLinkedHashSet(in.peek()), in);
+            case MAP -> readMap(in);
+            case OPTIONAL -> Optional.ofNullable(read(in));
+            case READY_FUTURE -> new Ready<>(read(in));
+            default -> {
+                if (tag < ARRAY_OF + BOOLEAN || tag > ARRAY_OF + DOUBLE) {
+                    throw new IllegalStateException("no value starts with the tag " + tag);
+                }
+                yield Primitives.readArray(tag - ARRAY_OF, in);
+            }
+        };
+    }
+
+    /** Writes a value that has {@code around} others around it. */
+    @SuppressWarnings("EnumOrdinal") // Every node has the same classes.
+    void write(@Nullable Object value, WordWriter out, int around) {
+        int depth = around + 1;
+        if (depth > Misuse.MAX_VALUE_DEPTH) {
+            throw Misuse.nestedTooDeep();
+        }
+        switch (value) {
+            case null -> out.putInt(NULL);
+            case NamedFuture<?> future -> out.putFuture(future);
+            case Ready<?> ready -> {
+                out.putInt(READY_FUTURE);
+                write(ready.value(), out, depth);
+            }
+            case String text -> {
+                out.putInt(STRING);
+                out.putString(text);
+            }
+            case Object _
+            when boxTag(value) != 0 -> {
+                int tag = boxTag(value);
+                out.putInt(tag);
+                Primitives.write(tag, value, out);
+            }
+            case Record record
+            when record instanceof Sender || names.isProgramClass(record.getClass()) ->
+                writeClass(RECORD, record.getClass(), out).writeComponents(record, this, out, depth);
+            case Enum<?> constant
+            when names.isKnownEnum(constant.getDeclaringClass()) -> {
+                writeClass(ENUM, constant.getDeclaringClass(), out);
+                out.putInt(constant.ordinal());
+            }
+            case Object[] array
+            when names.canBeElement(array.getClass().getComponentType()) -> {
+                writeClass(ARRAY, array.getClass().getComponentType(), out);
+                out.putInt(array.length);
+                for (Object element : array) {
+                    write(element, out, depth);
+                }
+            }
+            default -> writeOther(value, out, depth);
+        }
+    }
+
+    private void writeOther(Object value, WordWriter out, int depth) {
+        Class<?> type = value.getClass();
+        if (type.isArray() && type.getComponentType().isPrimitive()) {
+            int element = Primitives.tagOf(type.getComponentType());
+            out.putInt(ARRAY_OF + element);
+            Primitives.writeArray(element, value, out);
+            return;
+        }
+        if (names.isProgramClass(type)) {
+            throw Misuse.notAValue();
+        }
+        switch (value) {
+            case List<?> list -> writeElements(LIST, list, out, depth);
+            case Set<?> set -> writeElements(SET, set, out, depth);
+            case Map<?, ?> map -> {
+                out.putInt(MAP);
+                out.putInt(map.size());
+                for (Map.Entry<?, ?> entry : map.entrySet()) {
+                    write(entry.getKey(), out, depth);
+                    write(entry.getValue(), out, depth);
+                }
+            }
+            case Optional<?> optional -> {
+                out.putInt(OPTIONAL);
+                write(optional.orElse(null), out, depth);
+            }
+            case BigInteger integer -> {
+                out.putInt(BIG_INTEGER);
+                Primitives.writeArray(BYTE, integer.toByteArray(), out);
+            }
+            case BigDecimal decimal -> {
+                out.putInt(BIG_DECIMAL);
+                out.putInt(decimal.scale());
+                Primitives.writeArray(BYTE, decimal.unscaledValue().toByteArray(), out);
+            }
+            default -> throw Misuse.notAValue();
+        }
+    }
+
+    private void writeElements(int tag, Collection<?> elements, WordWriter out, int depth) {
+        out.putInt(tag);
+        out.putInt(elements.size());
+        for (Object element : elements) {
+            write(element, out, depth);
+        }
+    }
+
+    private ValueClass writeClass(int tag, Class<?> type, WordWriter out) {
+        ValueClass known = byClass.computeIfAbsent(type, ValueClass::new);
+        out.putInt(tag);
+        out.putLong(known.hash());
+        return known;
+    }
+
+    private ValueClass readClass(WordReader in) {
+        Long hash = in.getLong();
+        ValueClass known = byHash.get(hash);
+        if (known == null) {
+            known = byClass.computeIfAbsent(names.find(hash), ValueClass::new);
+            byHash.put(hash, known);
+        }
+        return known;
+    }
+
+    private Object readArray(WordReader in) {
+        @Nullable Object[] array = (Object[]) Array.newInstance(readClass(in).type(), in.getInt());
+        for (int i = 0; i < array.length; i++) {
+            array[i] = read(in);
+        }
+        return array;
+    }
+
+    private Object readElements(Collection<@Nullable Object> elements, WordReader in) {
+        for (int left = in.getInt(); left > 0; left--) {
+            elements.add(read(in));
+        }
+        return elements;
+    }
+
+    private Object readMap(WordReader in) {
+        Map<@Nullable Object, @Nullable Object> map = LinkedHashMap.newLinkedHashMap(in.peek());
+        for (int left = in.getInt(); left > 0; left--) {
+            map.put(read(in), read(in));
+        }
+        return map;
+    }
+
+    private static BigInteger readBigInteger(WordReader in) {
+        return new BigInteger((byte[]) Primitives.readArray(BYTE, in));
+    }
+
+    private static int boxTag(Object value) {
+        return switch (value) {
+            case Double _ -> DOUBLE;
+            case Long _ -> LONG;
+            case Integer _ -> INT;
+            case Boolean _ -> BOOLEAN;
+            case Float _ -> FLOAT;
+            case Character _ -> CHAR;
+            case Short _ -> SHORT;
+            case Byte _ -> BYTE;
+            default -> 0;
+        };
+    }
+}

@@ -1,0 +1,167 @@
+package idem.engine.calls;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import idem.api.Future;
+import idem.api.Merged;
+import idem.api.spi.Misuse;
+import idem.engine.calls.elsewhere.Foreign;
+import idem.verifier.program.WiringFuture;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.function.IntConsumer;
+import org.junit.jupiter.api.Test;
+
+class ProtocolsTest {
+    private interface Base {
+        void all(boolean a, byte b, short c, char d, String between, int e, long f, float g, double h);
+
+        @Override
+        String toString();
+    }
+
+    private interface Desk extends Base {
+        Future<String> ask(Future<Integer> future, int[] numbers);
+
+        void fail() throws IOException;
+
+        default void askTwice() {
+            ask(null, null);
+            ask(null, null);
+        }
+    }
+
+    private interface Ledger extends Merged {
+        void post(int key, Object entry);
+
+        void post(long key);
+    }
+
+    private interface Silent {}
+
+    private interface Heir extends Foreign {}
+
+    private static final class HeirReceiver extends Foreign.Receiver implements Heir {}
+
+    private static final class Clerk implements Desk {
+        final List<Object> seen = new ArrayList<>();
+
+        @Override
+        public void all(boolean a, byte b, short c, char d, String between, int e, long f, float g, double h) {
+            seen.addAll(List.of(a, b, c, d, between, e, f, g, h));
+        }
+
+        @Override
+        public Future<String> ask(Future<Integer> future, int[] numbers) {
+            return Future.of(future + Arrays.toString(numbers));
+        }
+
+        @Override
+        public void fail() throws IOException {
+            throw new IOException("checked");
+        }
+    }
+
+    private final ClassLoader loader = getClass().getClassLoader();
+    private final Protocols protocols = new Protocols(loader, List.of("idem.engine.calls.elsewhere.Secret"));
+    private final Protocol desk = protocols.of(Desk.class);
+    private final Tape tape = new Tape(7);
+
+    @Test
+    void requestsAreNumberedByNameAndDescriptor() throws Exception {
+        assertThat(desk.methods()).isEqualTo(3);
+        assertThat(List.of(desk.methodName(0), desk.methodName(1))).containsExactly("all", "ask");
+        assertThat(List.of(desk.returnsFuture(0), desk.returnsFuture(1))).containsExactly(false, true);
+        assertThat(desk.numberOf(Desk.class.getMethod("fail"))).isEqualTo(2);
+        Protocol ledger = protocols.of(Ledger.class);
+        assertThat(List.of(desk.merged(), ledger.merged())).containsExactly(false, true);
+        assertThat(List.of(ledger.longKey(0), ledger.longKey(1))).containsExactly(false, true);
+        assertThat(protocols.of(Silent.class).methods()).isZero();
+    }
+
+    @Test
+    void primitivesAreBareAndArriveUnchanged() {
+        Object[] arguments = {true, (byte) -2, (short) -3, '\uffff', "a", -5, 0x1_8000_0000L, 1f, -2.0};
+        ((Desk) desk.newStub(tape)).all(true, (byte) -2, (short) -3, '\uffff', "a", -5, 0x1_8000_0000L, 1f, -2.0);
+        assertThat(tape.events).containsExactly("begin 0", "send");
+        assertThat(tape.written())
+                .containsExactly(1, -2, -3, 0xFFFF, 9, 1, 'a', -5, 0x80000000, 1, 0x3F800000, 0, 0xC0000000);
+        Clerk clerk = new Clerk();
+        assertThat(desk.dispatch(clerk, 0, tape.reader())).isNull();
+        assertThat(clerk.seen).containsExactly(arguments);
+
+        Tape reflective = new Tape(7);
+        desk.encode(0, arguments, reflective);
+        assertThat(reflective.written()).isEqualTo(tape.written());
+    }
+
+    @Test
+    void futuresTravelByName() {
+        Future<String> reply = ((Desk) desk.newStub(tape)).ask(new WiringFuture<>(4), new int[] {8});
+        assertThat(reply).isEqualTo(new WiringFuture<>(99));
+        assertThat(tape.events).containsExactly("begin 1", "future -1:4 at 0", "call");
+        assertThat(tape.written()).containsExactly(20, -1, -1, 4, 0, 26, 1, 8);
+        assertThat(desk.dispatch(new Clerk(), 1, tape.reader())).isEqualTo(Future.of("future -1:4[8]"));
+    }
+
+    @Test
+    void defaultMethodsRunInTheCaller() {
+        ((Desk) desk.newStub(tape)).askTwice();
+        assertThat(tape.events).containsExactly("begin 1", "call", "begin 1", "call");
+    }
+
+    @Test
+    void checkedExceptionsPassThrough() {
+        assertThatThrownBy(() -> desk.dispatch(new Clerk(), 2, tape.reader())).isInstanceOf(IOException.class);
+    }
+
+    @Test
+    void aMergedStubChecksKeysAndAbandonsWhatItCannotEncode() {
+        Ledger ledger = (Ledger) protocols.of(Ledger.class).newStub(tape);
+        assertThatThrownBy(() -> ledger.post(-1, ledger))
+                .hasMessage(Misuse.notAValue().getMessage());
+        ledger.post(1L << 32);
+        ledger.mark(5);
+        ledger.close();
+        assertThat(tape.events)
+                .containsExactly(
+                        "key -1", "begin 0", "abandon", "key 4294967296", "begin 1", "send", "mark 5", "close");
+    }
+
+    @Test
+    void referencesAreEqualIfTheyLeadToTheSameObject() {
+        assertThat(desk.newStub(tape))
+                .isEqualTo(desk.newStub(new Tape(7)))
+                .isNotEqualTo(desk.newStub(new Tape(8)))
+                .hasSameHashCodeAs(7L)
+                .hasToString("object 7");
+    }
+
+    @Test
+    void anInheritedRequestMayTakeAnotherPackagesHiddenType() {
+        Protocol heir = protocols.of(Heir.class);
+        ((Heir) heir.newStub(tape)).give(6);
+        HeirReceiver receiver = new HeirReceiver();
+        heir.dispatch(receiver, 0, tape.reader());
+        assertThat(receiver.number).isEqualTo(6);
+    }
+
+    @Test
+    void theInterfaceMayBeTheJdks() {
+        Protocol consumer = protocols.of(IntConsumer.class);
+        ((IntConsumer) consumer.newStub(tape)).accept(3);
+        List<Integer> seen = new ArrayList<>();
+        consumer.dispatch((IntConsumer) seen::add, 0, tape.reader());
+        assertThat(seen).containsExactly(3);
+    }
+
+    @Test
+    void generatingAheadCoversOnlyPossibleActiveInterfaces() {
+        String name = Desk.class.getName();
+        assertThat(Stubs.generate(loader, List.of(name, Clerk.class.getName(), "java.lang.Comparable")))
+                .containsOnlyKeys(name + "-Stub", name + "-Protocol");
+    }
+}
