@@ -1,0 +1,77 @@
+package idem.engine.frames;
+
+import java.util.Arrays;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The live values of suspended frames. It is plain data: a field-by-field copy can be resumed in any JVM that has the
+ * same transformed program. Resuming uses it up.
+ *
+ * <pre>
+ * Two stacks, with the innermost frame on top of both. One frame, from the top down:
+ *   words       line &lt;&lt; 32 | site, then each primitive as raw bits
+ *   references  the method's {@link ResumePoints#name name}, then each reference
+ * </pre>
+ */
+public final class Continuation {
+    private long[] words;
+    private int wordCount;
+    private @Nullable Object[] references;
+    private int referenceCount;
+
+    Continuation(int wordCapacity, int referenceCapacity) {
+        words = new long[wordCapacity];
+        references = new Object[referenceCapacity];
+    }
+
+    /** {@return where the innermost frame stopped, such as {@code Book.java:12}} */
+    public String location() {
+        String method = (String) Objects.requireNonNull(references[referenceCount - 1]);
+        return ResumePoints.sourceFile(method) + ":" + (words[wordCount - 1] >> 32);
+    }
+
+    boolean isEmpty() {
+        return wordCount == 0;
+    }
+
+    void pushWord(long word) {
+        if (wordCount == words.length) {
+            words = Arrays.copyOf(words, 2 * wordCount + 1);
+        }
+        words[wordCount++] = word;
+    }
+
+    void pushReference(@Nullable Object reference) {
+        if (referenceCount == references.length) {
+            references = Arrays.copyOf(references, 2 * referenceCount + 1);
+        }
+        references[referenceCount++] = reference;
+    }
+
+    long popWord() {
+        return words[--wordCount];
+    }
+
+    @Nullable
+    Object popReference() {
+        Object reference = references[--referenceCount];
+        references[referenceCount] = null;
+        return reference;
+    }
+
+    /**
+     * Empties this stack onto {@code outer}, or onto a new one. That reverses it, so what was saved first (the innermost
+     * frame, header first) is loaded first.
+     */
+    Continuation pourOnto(@Nullable Continuation outer) {
+        Continuation target = outer != null ? outer : new Continuation(wordCount, referenceCount);
+        while (wordCount > 0) {
+            target.pushWord(popWord());
+        }
+        while (referenceCount > 0) {
+            target.pushReference(popReference());
+        }
+        return target;
+    }
+}

@@ -1,0 +1,211 @@
+package idem.engine.frames;
+
+import java.util.Objects;
+import java.util.function.BooleanSupplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One thread's link between the run loop and transformed code. The run loop calls a program's method plainly (not by
+ * reflection), and then takes the continuation if the strand is {@link #suspending()}. Every other call from the runtime
+ * into a program, even to {@code toString()}, belongs between {@link #pin()} and {@link #unpin()}.
+ */
+public final class Strand {
+    private static final int DEFAULT_QUANTUM = 256;
+    private static final int REFUSAL_BACKOFF = 16;
+    private static final ThreadLocal<Strand> OF_OTHER_THREADS = ThreadLocal.withInitial(Strand::new);
+
+    private boolean suspending;
+    private int fuel = DEFAULT_QUANTUM;
+    private int quantum = DEFAULT_QUANTUM;
+    private int pins;
+    private BooleanSupplier yieldTest = () -> false;
+
+    /** Whether a frame that cannot save itself may be on the stack. A stale true costs one needless look. */
+    private boolean inDoubt;
+
+    private final Continuation saved = new Continuation(32, 32);
+
+    /** The frames that {@link #resume} has not run yet. */
+    private @Nullable Continuation outer;
+
+    private @Nullable Object calleeResult;
+    private @Nullable Throwable calleeFailure;
+
+    Strand() {}
+
+    public static Strand current() {
+        return Thread.currentThread() instanceof StrandThread thread ? thread.strand : OF_OTHER_THREADS.get();
+    }
+
+    /** Sets how many polls pass between two yield tests. */
+    public void setQuantum(int polls) {
+        quantum = polls;
+        fuel = polls;
+    }
+
+    /** Sets what decides whether running code is pre-empted. It may throw an error to abort that code. */
+    public void setYieldTest(BooleanSupplier test) {
+        yieldTest = test;
+    }
+
+    /** Makes the very next poll ask the yield test. */
+    public void pollSoon() {
+        fuel = 0;
+    }
+
+    /** Forbids suspension until the matching {@link #unpin()}, which belongs in a {@code finally} block. */
+    public void pin() {
+        pins++;
+    }
+
+    public void unpin() {
+        pins--;
+    }
+
+    /**
+     * {@return whether the calling leaf, {@code Future.get} or {@code Idem.serve}, may suspend} The answer means nothing
+     * elsewhere.
+     */
+    public boolean canSuspend() {
+        if (pins > 0) {
+            return false;
+        }
+        if (inDoubt) {
+            inDoubt = !StackCheck.allFramesCanSuspend();
+        }
+        return !inDoubt;
+    }
+
+    /** Called by a leaf that must wait, which then returns any value. Resuming calls the leaf again. */
+    public void suspend() {
+        if (!canSuspend()) {
+            throw new InternalError("cannot wait under a JDK method, a constructor or an initializer;"
+                    + " the check should have refused this program");
+        }
+        suspending = true;
+    }
+
+    public boolean suspending() {
+        return suspending;
+    }
+
+    /** Ends a suspension, once the call into the program has returned, and leaves the strand free for other work. */
+    public Continuation takeContinuation() {
+        if (!suspending) {
+            throw new IllegalStateException("the strand is not suspending, so it has no continuation");
+        }
+        Continuation continuation = saved.pourOnto(outer);
+        outer = null;
+        suspending = false;
+        return continuation;
+    }
+
+    /**
+     * Continues suspended frames one at a time, innermost first, handing each one's result or exception to the next. It
+     * throws whatever the outermost method throws, checked or not.
+     *
+     * @return the outermost method's result; null if that is void, or if the strand is suspending again
+     */
+    public @Nullable Object resume(Continuation continuation, ResumePoints program) {
+        outer = continuation;
+        while (!continuation.isEmpty()) {
+            var copy = program.find((String) Objects.requireNonNull(continuation.popReference()));
+            int site = (int) continuation.popWord();
+            try {
+                calleeResult = (Object) copy.invokeExact(this, site);
+            } catch (Throwable thrown) {
+                calleeFailure = thrown;
+                if (suspending) {
+                    // The machine failed while a frame was being saved, so none of them can be trusted.
+                    var _ = takeContinuation();
+                    break;
+                }
+            }
+            if (suspending) {
+                return null;
+            }
+        }
+        outer = null;
+        return calleeOutcome();
+    }
+
+    // The rest is for transformed code only.
+
+    /** {@return whether the caller must now save its frame and return} */
+    public boolean poll() {
+        return --fuel <= 0 && preempt(false);
+    }
+
+    /** As {@link #poll()}, in a method that the JDK or an initializer may have called. */
+    public boolean pollInDoubt() {
+        return --fuel <= 0 && preempt(true);
+    }
+
+    /** Polls in a method that cannot save its frame, so that it can still be aborted. */
+    public void pollInPlace() {
+        if (--fuel <= 0) {
+            var _ = refuelAndAsk();
+        }
+    }
+
+    /** Precedes a leaf in a method that the JDK or an initializer may have called. */
+    public void doubt() {
+        inDoubt = true;
+    }
+
+    public void beginFrame(String method, int line, int site) {
+        saved.pushReference(method);
+        saved.pushWord((long) line << 32 | site);
+    }
+
+    public void saveWord(long word) {
+        saved.pushWord(word);
+    }
+
+    public void saveReference(@Nullable Object reference) {
+        saved.pushReference(reference);
+    }
+
+    public long loadWord() {
+        return Objects.requireNonNull(outer).popWord();
+    }
+
+    public @Nullable Object loadReference() {
+        return Objects.requireNonNull(outer).popReference();
+    }
+
+    /** Stands in for the call that a resumed frame was making: returns or throws what its callee did. */
+    public @Nullable Object calleeOutcome() {
+        Object result = calleeResult;
+        Throwable failure = calleeFailure;
+        calleeResult = null;
+        calleeFailure = null;
+        if (failure != null) {
+            Strand.<RuntimeException>rethrow(failure);
+        }
+        return result;
+    }
+
+    private boolean preempt(boolean doubtful) {
+        if (!refuelAndAsk() || pins > 0) {
+            return false;
+        }
+        if (doubtful && !StackCheck.allFramesCanSuspend()) {
+            // The JDK's frame may stay for long, and looking is dear. A quantum of one still means every poll.
+            fuel = Math.clamp((quantum - 1L) * REFUSAL_BACKOFF, 1, Integer.MAX_VALUE);
+            return false;
+        }
+        suspending = true;
+        return true;
+    }
+
+    private boolean refuelAndAsk() {
+        fuel = quantum;
+        return yieldTest.getAsBoolean();
+    }
+
+    @SuppressWarnings("unchecked") // Erasure lets a program's checked exception pass through undeclared.
+    private static <T extends Throwable> void rethrow(Throwable failure) throws T {
+        throw (T) failure;
+    }
+}
