@@ -1,5 +1,6 @@
 package idem.verifier.program;
 
+import idem.verifier.heap.StaticObjects;
 import java.util.List;
 import java.util.SortedMap;
 
@@ -9,11 +10,13 @@ import java.util.SortedMap;
  *
  * @param classes the rewritten class files of all reachable program code, by binary name
  * @param loader the loader that defined those classes, to which {@code objects} belong
+ * @param statics what the static fields of those classes lead to, indexed before the wiring ran
  * @param objects in wiring order, so an object's id is its index
  * @param requests what the wiring sent, in the order sent
  */
 public record CheckedProgram(
         SortedMap<String, byte[]> classes,
         ClassLoader loader,
+        StaticObjects statics,
         List<WiredObject> objects,
         List<WiringRequest> requests) {}

@@ -22,7 +22,13 @@ public record WiredPublisher(List<String> patterns) implements Publisher {
         }
     }
 
-    private static boolean matches(String pattern, String name) {
+    /** Tells whether {@code pattern} has at most one star, and is otherwise made like a result's name. */
+    public static boolean isWellFormed(String pattern) {
+        return FILE_NAME.matcher(pattern.replaceFirst("\\*", "_")).matches();
+    }
+
+    /** Tells whether a result's name fits a pattern. */
+    public static boolean matches(String pattern, String name) {
         int star = pattern.indexOf('*');
         if (star < 0) {
             return pattern.equals(name);

@@ -1,13 +1,25 @@
 package idem.verifier.program;
 
 import idem.api.Merged;
+import idem.verifier.heap.RawFields;
 import java.lang.reflect.InvocationHandler;
 import java.lang.reflect.Method;
 import java.lang.reflect.Proxy;
+import java.lang.invoke.MethodHandle;
+import java.lang.invoke.MethodType;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
 
 /** What stands behind a reference. References are equal if they lead to the same object, and print as its name. */
 public record WiredReference(long id, String name) implements InvocationHandler {
+    private static final ClassValue<Map<Method, MethodHandle>> DEFAULT_METHODS = new ClassValue<>() {
+        @Override
+        protected Map<Method, MethodHandle> computeValue(Class<?> type) {
+            return new ConcurrentHashMap<>();
+        }
+    };
+
     /** Returns the handler behind {@code object}, or null if it is not a reference. */
     public static @Nullable WiredReference behind(@Nullable Object object) {
         return object instanceof Proxy && Proxy.getInvocationHandler(object) instanceof WiredReference reference
@@ -31,8 +43,23 @@ public record WiredReference(long id, String name) implements InvocationHandler 
             };
         }
         if (method.isDefault() && method.getDeclaringClass() != Merged.class) {
-            return InvocationHandler.invokeDefault(proxy, method, arguments);
+            return (Object) DEFAULT_METHODS.get(method.getDeclaringClass())
+                    .computeIfAbsent(method, WiredReference::bodyOf)
+                    .invokeExact(proxy, arguments);
         }
         return WiredActivity.running().send(id, method, arguments);
+    }
+
+    /** {@link InvocationHandler#invokeDefault} would not do, since it refuses an interface that is not public. */
+    private static MethodHandle bodyOf(Method method) {
+        try {
+            return RawFields.trustedLookup()
+                    .unreflectSpecial(method, method.getDeclaringClass())
+                    .asFixedArity()
+                    .asSpreader(Object[].class, method.getParameterCount())
+                    .asType(MethodType.methodType(Object.class, Object.class, Object[].class));
+        } catch (IllegalAccessException e) {
+            throw new IllegalStateException("a trusted lookup can't reach " + method, e);
+        }
     }
 }

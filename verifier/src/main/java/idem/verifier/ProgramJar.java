@@ -1,0 +1,164 @@
+package idem.verifier;
+
+import java.io.ByteArrayInputStream;
+import java.io.IOException;
+import java.io.InputStream;
+import java.net.URI;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.jar.Attributes;
+import java.util.jar.JarFile;
+import java.util.jar.Manifest;
+import java.util.zip.CRC32;
+import java.util.zip.ZipEntry;
+import java.util.zip.ZipFile;
+import java.util.zip.ZipInputStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The class files of a jar and its libraries. They are read once, so the bytes that run are the bytes that were checked,
+ * and within limits, since the sizes that an archive declares may lie. The first class of a name wins.
+ */
+final class ProgramJar {
+    private static final int MAX_UNPACKED_BYTES = 256 << 20;
+    private static final int MAX_CLASS_BYTES = 16 << 20;
+    private static final int MAX_ENTRIES = 500_000;
+    private static final int MAX_NESTING = 4;
+
+    private final Map<String, byte[]> classFiles = new HashMap<>();
+    private final List<String> ownClasses = new ArrayList<>();
+    private final Set<Path> visited = new HashSet<>();
+    private Attributes attributes = new Attributes();
+    private int unpackedBytes;
+    private int entries;
+
+    private ProgramJar() {}
+
+    static ProgramJar read(Path jar) {
+        ProgramJar contents = new ProgramJar();
+        if (!Files.isRegularFile(jar)) {
+            throw new BadProgramException(jar + ": no such jar file");
+        }
+        List<Path> classPath = new ArrayList<>(List.of(jar));
+        for (int i = 0; i < classPath.size(); i++) {
+            try {
+                classPath.addAll(contents.readFile(classPath.get(i), i == 0));
+            } catch (IOException | IllegalArgumentException e) {
+                throw new BadProgramException(
+                        classPath.get(i) + " is not a usable jar (" + e.getMessage() + "); build or copy it again", e);
+            } catch (OutOfMemoryError e) {
+                contents.classFiles.clear();
+                throw new BadProgramException(classPath.get(i) + " is too large to unpack in this JVM's memory", e);
+            }
+        }
+        return contents;
+    }
+
+    byte @Nullable [] classFile(String path) {
+        return classFiles.get(path);
+    }
+
+    /** Returns the paths of the class files that are in the jar itself, rather than in a library. */
+    List<String> ownClasses() {
+        return ownClasses;
+    }
+
+    @Nullable
+    String attribute(String name) {
+        return attributes.getValue(name);
+    }
+
+    /** Reads one jar on the class path, and returns those that its manifest adds. */
+    private List<Path> readFile(Path jar, boolean own) throws IOException {
+        if (!visited.add(jar.toRealPath())) {
+            return List.of();
+        }
+        Attributes manifest = new Attributes();
+        List<byte[]> nested = new ArrayList<>();
+        try (ZipFile zip = new ZipFile(jar.toFile())) {
+            for (ZipEntry entry : Collections.list(zip.entries())) {
+                String path = entry.getName();
+                boolean isManifest = path.equalsIgnoreCase(JarFile.MANIFEST_NAME);
+                if (!isManifest && !isClass(path) && !path.endsWith(".jar")) {
+                    continue;
+                }
+                byte[] bytes = unpack(entry, zip.getInputStream(entry));
+                if (isManifest) {
+                    manifest = new Manifest(new ByteArrayInputStream(bytes)).getMainAttributes();
+                } else if (!isClass(path)) {
+                    nested.add(bytes);
+                } else if (classFiles.putIfAbsent(path, bytes) == null && own) {
+                    ownClasses.add(path);
+                }
+            }
+        }
+        if (own) {
+            attributes = manifest;
+        }
+        for (byte[] library : nested) {
+            readNested(library, 1);
+        }
+        return libraries(jar, manifest);
+    }
+
+    private void readNested(byte[] jar, int depth) throws IOException {
+        if (depth > MAX_NESTING) {
+            throw new IOException("jars are nested more than " + MAX_NESTING + " deep");
+        }
+        try (ZipInputStream zip = new ZipInputStream(new ByteArrayInputStream(jar))) {
+            for (ZipEntry entry = zip.getNextEntry(); entry != null; entry = zip.getNextEntry()) {
+                // Even an entry of no interest is inflated on the way to the next, so it counts against the limits.
+                byte[] bytes = unpack(entry, zip);
+                if (isClass(entry.getName())) {
+                    classFiles.putIfAbsent(entry.getName(), bytes);
+                } else if (entry.getName().endsWith(".jar")) {
+                    readNested(bytes, depth + 1);
+                }
+            }
+        }
+    }
+
+    private byte[] unpack(ZipEntry entry, InputStream in) throws IOException {
+        if (++entries > MAX_ENTRIES) {
+            throw new IOException("it has more than " + MAX_ENTRIES + " entries");
+        }
+        int leftBytes = MAX_UNPACKED_BYTES - unpackedBytes;
+        int limitBytes = isClass(entry.getName()) ? Math.min(leftBytes, MAX_CLASS_BYTES) : leftBytes;
+        byte[] bytes = in.readNBytes(limitBytes + 1);
+        if (bytes.length > limitBytes) {
+            throw new IOException("at " + entry.getName() + " it unpacks to more than " + (MAX_CLASS_BYTES >> 20)
+                    + " MiB a class or " + (MAX_UNPACKED_BYTES >> 20) + " MiB in all");
+        }
+        unpackedBytes += bytes.length;
+        CRC32 checksum = new CRC32();
+        checksum.update(bytes);
+        if (checksum.getValue() != entry.getCrc()) {
+            throw new IOException(entry.getName() + " fails its checksum");
+        }
+        return bytes;
+    }
+
+    /** Like the JVM, this passes over a library that is missing. The check reports any class that is then needed. */
+    private static List<Path> libraries(Path jar, Attributes manifest) {
+        String classPath = manifest.getValue(Attributes.Name.CLASS_PATH);
+        List<Path> libraries = new ArrayList<>();
+        for (String name : classPath == null ? new String[0] : classPath.trim().split(" +", -1)) {
+            URI location = jar.toUri().resolve(name);
+            if ("file".equals(location.getScheme()) && Files.isRegularFile(Path.of(location))) {
+                libraries.add(Path.of(location));
+            }
+        }
+        return libraries;
+    }
+
+    private static boolean isClass(String path) {
+        return path.endsWith(".class") && !path.startsWith("META-INF/");
+    }
+}

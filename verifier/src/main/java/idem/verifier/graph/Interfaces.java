@@ -1,0 +1,150 @@
+package idem.verifier.graph;
+
+import idem.api.Future;
+import idem.api.Merged;
+import idem.api.Publisher;
+import idem.api.Selective;
+import idem.verifier.ProgramLoader;
+import idem.verifier.refusal.Refusal;
+import idem.verifier.refusal.RefusalCode;
+import java.lang.reflect.Method;
+import java.lang.reflect.Modifier;
+import java.lang.reflect.ParameterizedType;
+import java.lang.reflect.Type;
+import java.lang.reflect.TypeVariable;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/** The rules on an active object's interface and class. Each pair of them is judged once. */
+public final class Interfaces {
+    private static final Set<String> OF_OBJECT = Set.of("equals[class java.lang.Object]", "hashCode[]", "toString[]");
+    private static final Set<String> OF_MERGED = Set.of("mark[long]", "close[]");
+
+    private final Set<List<Class<?>>> judged = new HashSet<>();
+    private final List<Refusal> refusals = new ArrayList<>();
+
+    public List<Refusal> refusals() {
+        return refusals;
+    }
+
+    /** Judges the objects of a graph. */
+    public void judge(List<Node> nodes) {
+        for (Node node : nodes) {
+            if (node.isDefined()) {
+                judge(node.type(), node.state().getClass(), node.location());
+            }
+        }
+    }
+
+    /**
+     * Judges an interface and the class behind it.
+     *
+     * @param behind the interface again if the class is unknown
+     * @param location where the object is made, since an abstract method has no line of its own
+     */
+    void judge(Class<?> type, Class<?> behind, String location) {
+        if (!judged.add(List.of(type, behind))) {
+            return;
+        }
+        Map<TypeVariable<?>, Type> bindings = new HashMap<>();
+        bind(behind, bindings);
+        boolean merged = Merged.class.isAssignableFrom(type);
+        for (Method method : sortedMethods(type)) {
+            boolean request = Modifier.isAbstract(method.getModifiers()) && !OF_OBJECT.contains(signature(method));
+            if (request && !(merged && OF_MERGED.contains(signature(method)))) {
+                judgeRequest(method, merged, bindings, location);
+            }
+        }
+        if (merged) {
+            judgeMerged(type, behind, location);
+        }
+    }
+
+    private void judgeRequest(Method method, boolean merged, Map<TypeVariable<?>, Type> bindings, String location) {
+        String name = method.getDeclaringClass().getSimpleName() + "." + method.getName();
+        Class<?>[] parameters = method.getParameterTypes();
+        if (merged && (parameters.length == 0 || (parameters[0] != int.class && parameters[0] != long.class))) {
+            refuse(RefusalCode.BAD_POLICY, location, name + " is a request of a Merged interface, but has no key",
+                    "make its first parameter the key, an int or a long");
+        }
+        Type[] types = method.getGenericParameterTypes();
+        for (int i = 0; i < types.length; i++) {
+            String role = "parameter " + (i + 1) + " of " + name;
+            ValueTypes.flawOf(types[i], bindings).ifPresent(flaw -> refuseValue(role, flaw, location));
+        }
+        if (method.getReturnType() == Future.class) {
+            ValueTypes.flawOf(method.getGenericReturnType(), bindings)
+                    .ifPresent(flaw -> refuseValue("the result of " + name, flaw, location));
+        } else if (method.getReturnType() != void.class) {
+            refuse(RefusalCode.BAD_INTERFACE, location,
+                    name + " returns " + method.getReturnType().getSimpleName() + ", but a request returns at once",
+                    "return void, or a Future that the method makes with Future.of");
+        }
+    }
+
+    private void judgeMerged(Class<?> type, Class<?> behind, String location) {
+        if (Selective.class.isAssignableFrom(behind)) {
+            refuse(RefusalCode.BAD_POLICY, location,
+                    behind.getSimpleName() + " is Selective, and its interface " + type.getSimpleName() + " is Merged",
+                    "keep one of the two policies");
+        }
+        for (Method method : sortedMethods(behind)) {
+            if (OF_MERGED.contains(signature(method)) && method.getDeclaringClass() != Merged.class) {
+                refuse(RefusalCode.BAD_POLICY, location,
+                        method.getDeclaringClass().getSimpleName() + " overrides Merged." + method.getName()
+                                + ", which is not a request and never reaches the object",
+                        "give the method another name, and send it as a request with a key");
+            }
+        }
+    }
+
+    void refuseValue(String role, ValueTypes.Flaw flaw, String location) {
+        Type culprit = flaw.culprit();
+        boolean leak = culprit instanceof Class<?> type && (type == Publisher.class || looksActive(type));
+        refusals.add(new Refusal(
+                leak ? RefusalCode.LEAKED_REFERENCE : RefusalCode.NOT_A_VALUE,
+                location,
+                role + " can carry a " + culprit.getTypeName() + ", which is not a value",
+                flaw.path(),
+                leak
+                        ? "hand references and publishers to constructors in the wiring, where the check sees them"
+                        : "use primitives, strings, big numbers and enums, or records, sealed interfaces of records,"
+                                + " arrays, List, Set, Map, Optional and Future of them, with every type argument given"));
+    }
+
+    void refuse(RefusalCode code, String location, String problem, String advice) {
+        refusals.add(new Refusal(code, location, problem, List.of(), advice));
+    }
+
+    private static boolean looksActive(Class<?> type) {
+        return type.isInterface() && !type.isSealed() && type.getClassLoader() instanceof ProgramLoader;
+    }
+
+    /** Records what each type variable of the supertypes of {@code type} stands for. */
+    private static void bind(@Nullable Type type, Map<TypeVariable<?>, Type> bindings) {
+        if (type instanceof ParameterizedType generic && generic.getRawType() instanceof Class<?> raw) {
+            for (int i = 0; i < raw.getTypeParameters().length; i++) {
+                bindings.put(raw.getTypeParameters()[i], generic.getActualTypeArguments()[i]);
+            }
+            bind(raw, bindings);
+        } else if (type instanceof Class<?> raw) {
+            bind(raw.getGenericSuperclass(), bindings);
+            Arrays.stream(raw.getGenericInterfaces()).forEach(parent -> bind(parent, bindings));
+        }
+    }
+
+    private static List<Method> sortedMethods(Class<?> type) {
+        return Arrays.stream(type.getMethods()).sorted(Comparator.comparing(Interfaces::signature)).toList();
+    }
+
+    private static String signature(Method method) {
+        return method.getName() + Arrays.toString(method.getParameterTypes());
+    }
+}

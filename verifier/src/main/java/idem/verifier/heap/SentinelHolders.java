@@ -1,0 +1,70 @@
+package idem.verifier.heap;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.SortedMap;
+import java.util.SortedSet;
+import java.util.TreeSet;
+import org.objectweb.asm.ClassReader;
+
+/** Finds the classes outside a program whose constants its objects may come to hold. */
+final class SentinelHolders {
+    private static final int CONSTANT_CLASS = 7;
+
+    /** Classes that put their constants into objects of a program that never names them. */
+    private static final List<String> INDIRECT = List.of(
+            "java.lang.AbstractStringBuilder",
+            "java.lang.String",
+            "java.lang.Throwable",
+            "java.math.MathContext",
+            "java.util.ArrayList",
+            "java.util.Collections",
+            "java.util.Collections$EmptyEnumeration",
+            "java.util.Collections$EmptyIterator",
+            "java.util.Collections$EmptyListIterator",
+            "java.util.Collections$ReverseComparator",
+            "java.util.Collections$UnmodifiableNavigableMap",
+            "java.util.Collections$UnmodifiableNavigableSet",
+            "java.util.EnumMap",
+            "java.util.HashSet",
+            "java.util.IdentityHashMap",
+            "java.util.ImmutableCollections",
+            "java.util.Optional",
+            "java.util.OptionalDouble",
+            "java.util.OptionalInt",
+            "java.util.OptionalLong",
+            "java.util.Spliterators",
+            "java.util.TreeMap",
+            "java.util.TreeSet",
+            "java.util.regex.Pattern",
+            "java.util.stream.Collectors");
+
+    private SentinelHolders() {}
+
+    /** Returns the holders, initialized, in the order of their names. */
+    static List<Class<?>> of(SortedMap<String, byte[]> classes, ClassLoader loader) {
+        SortedSet<String> names = new TreeSet<>(INDIRECT);
+        classes.values().forEach(classFile -> addNamedClasses(new ClassReader(classFile), names));
+        List<Class<?>> holders = new ArrayList<>();
+        for (String name : names) {
+            if (!classes.containsKey(name) && !name.startsWith("[") && !name.startsWith("java.lang.invoke.")) {
+                try {
+                    holders.add(Class.forName(name, true, loader));
+                } catch (ClassNotFoundException _) {
+                    // Code that never runs may name a class that is missing, or that the check left out.
+                }
+            }
+        }
+        return holders;
+    }
+
+    private static void addNamedClasses(ClassReader reader, SortedSet<String> names) {
+        char[] buffer = new char[reader.getMaxStringLength()];
+        for (int item = 1; item < reader.getItemCount(); item++) {
+            int offset = reader.getItem(item);
+            if (offset > 0 && reader.readByte(offset - 1) == CONSTANT_CLASS) {
+                names.add(reader.readUTF8(offset, buffer).replace('/', '.'));
+            }
+        }
+    }
+}

@@ -1,0 +1,126 @@
+package idem.verifier.heap;
+
+import idem.api.spi.Activity;
+import java.lang.reflect.Field;
+import java.lang.reflect.Modifier;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Deque;
+import java.util.IdentityHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.SortedMap;
+import java.util.function.BiConsumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Numbers the objects that static fields lead to, so that a copy or a snapshot can keep their identity. Code compares
+ * against them with {@code ==}: a {@code HashSet} with its marker value, a program with its own constants.
+ *
+ * <p>The numbers are the same in every JVM that loads the same program, provided that the index is made before any of
+ * the program's other code runs. All that the program's fields reach is numbered. Of the JDK's fields, only the
+ * objects that they hold directly are, since what lies deeper may be a cache. Immutable once made.
+ */
+public final class StaticObjects {
+    private final List<@Nullable Object> objects = new ArrayList<>();
+    private final Map<Object, Integer> numbers = new IdentityHashMap<>();
+    private final List<Field> programFields = new ArrayList<>();
+
+    private StaticObjects() {}
+
+    /**
+     * Initializes the program's classes in the order of their names, and numbers what their fields then hold. The
+     * calling thread is left with no {@link Activity}.
+     *
+     * @param classes the program's class files as the check returned them, by binary name
+     * @param loader defines those classes, or further transformed ones
+     * @throws ExceptionInInitializerError if a static initializer throws
+     */
+    public static StaticObjects of(SortedMap<String, byte[]> classes, ClassLoader loader) {
+        StaticObjects index = new StaticObjects();
+        Activity.enter(new Initialization());
+        try {
+            for (String name : classes.keySet()) {
+                index.programFields.addAll(staticReferences(Class.forName(name, true, loader)));
+            }
+            for (Class<?> holder : SentinelHolders.of(classes, loader)) {
+                staticReferences(holder).stream()
+                        .filter(field -> Modifier.isFinal(field.getModifiers()))
+                        .forEach(field -> index.add(RawFields.getStatic(field)));
+            }
+        } catch (ClassNotFoundException e) {
+            throw new IllegalArgumentException("the loader does not define the program's classes", e);
+        } finally {
+            Activity.enter(null);
+        }
+        Set<Object> sentinels = Collections.newSetFromMap(new IdentityHashMap<>());
+        sentinels.addAll(index.numbers.keySet());
+        index.walk(sentinels, (field, object) -> index.add(object));
+        return index;
+    }
+
+    /** Returns the number of {@code object}, or -1 if no static field leads to it. An atom may have none even so. */
+    public int numberOf(Object object) {
+        return numbers.getOrDefault(object, -1);
+    }
+
+    /** Returns the object that has {@code number} here, and so its twin in any other JVM. */
+    public Object get(int number) {
+        Object object = objects.get(number);
+        if (object == null) {
+            throw new IllegalArgumentException("no static object has the number " + number);
+        }
+        return object;
+    }
+
+    /** Visits each object that the program's static fields lead to now, with the first field that leads to it. */
+    public void forEachReachable(BiConsumer<Field, Object> visitor) {
+        walk(Collections.newSetFromMap(new IdentityHashMap<>()), visitor);
+    }
+
+    /** Null and repeated objects use up a number too, so that one field's content can't shift the next's number. */
+    private void add(@Nullable Object object) {
+        if (object != null) {
+            numbers.putIfAbsent(object, objects.size());
+        }
+        objects.add(object);
+    }
+
+    private void walk(Set<Object> seen, BiConsumer<Field, Object> visitor) {
+        Deque<Object> pending = new ArrayDeque<>();
+        for (Field field : programFields) {
+            offer(RawFields.getStatic(field), seen, pending);
+            while (!pending.isEmpty()) {
+                Object object = pending.remove();
+                visitor.accept(field, object);
+                if (object instanceof Object[] elements) {
+                    for (Object element : elements) {
+                        offer(element, seen, pending);
+                    }
+                } else if (!object.getClass().isArray() && Nature.of(object.getClass()) == Nature.PLAIN) {
+                    for (Layout.Slot slot : Layout.of(object.getClass()).references()) {
+                        offer(RawFields.getReference(object, slot.offset()), seen, pending);
+                    }
+                }
+            }
+        }
+    }
+
+    private static void offer(@Nullable Object object, Set<Object> seen, Deque<Object> pending) {
+        if (object != null && Nature.of(object.getClass()) != Nature.ATOM && seen.add(object)) {
+            pending.add(object);
+        }
+    }
+
+    private static List<Field> staticReferences(Class<?> type) {
+        List<Field> fields = new ArrayList<>();
+        for (Field field : Layout.fieldsByName(type)) {
+            if (Modifier.isStatic(field.getModifiers()) && !field.getType().isPrimitive()) {
+                fields.add(field);
+            }
+        }
+        return fields;
+    }
+}

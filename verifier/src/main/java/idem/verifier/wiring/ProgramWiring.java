@@ -1,0 +1,182 @@
+package idem.verifier.wiring;
+
+import idem.api.Input;
+import idem.api.Publisher;
+import idem.api.Sender;
+import idem.api.Wiring;
+import idem.verifier.graph.Node;
+import idem.verifier.heap.StaticObjects;
+import idem.verifier.program.WiredPublisher;
+import idem.verifier.program.WiredReference;
+import idem.verifier.refusal.RefusalCode;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/** The {@link Wiring} that a program is handed. It notes a mistake and carries on where it can, to find the next. */
+final class ProgramWiring implements Wiring {
+    private final StaticObjects statics;
+    private final Findings findings;
+    private final WiringActivity activity;
+    private final WiringInput input;
+    private final List<Declaration> declarations = new ArrayList<>();
+    private final Set<String> names = new HashSet<>();
+
+    private static final class Declaration {
+        final String name;
+        final Class<?> type;
+        final String location;
+
+        @Nullable
+        Node node;
+
+        Declaration(String name, Class<?> type, String location) {
+            this.name = name;
+            this.type = type;
+            this.location = location;
+        }
+    }
+
+    ProgramWiring(StaticObjects statics, Findings findings, WiringActivity activity, WiringInput input) {
+        this.statics = statics;
+        this.findings = findings;
+        this.activity = activity;
+        this.input = input;
+    }
+
+    @Override
+    public Input input() {
+        activity.requireOpen();
+        return input;
+    }
+
+    @Override
+    public <T> T declare(String name, Class<T> type) {
+        activity.requireOpen();
+        if (!names.add(Objects.requireNonNull(name, "an object's name is null"))) {
+            findings.refuseHere(
+                    RefusalCode.BAD_WIRING, "two objects are named " + name, "give each object a name of its own");
+        }
+        if (!type.isInterface() || type.isSealed()) {
+            String problem = name + " is declared as " + type.getName() + ", which is not an open interface";
+            findings.refuseHere(
+                    RefusalCode.BAD_INTERFACE, problem, "put the object's requests in an interface that is not sealed");
+            throw new IllegalArgumentException(problem);
+        }
+        T reference = new WiredReference(declarations.size(), name).as(type);
+        declarations.add(new Declaration(name, type, findings.location()));
+        return reference;
+    }
+
+    @Override
+    public <T> void define(T reference, T object) {
+        Declaration declared = declarations.get(idOf(reference, "define"));
+        if (declared.node != null) {
+            findings.refuseHere(
+                    RefusalCode.BAD_WIRING, declared.name + " is defined twice", "define each declared object once");
+            return;
+        }
+        if (!declared.type.isInstance(object) || WiredReference.behind(object) != null) {
+            throw activity.refuse(
+                    declared.name + " is not defined as an instance of a class that implements "
+                            + declared.type.getName(),
+                    "pass a new instance, not null or a reference");
+        }
+        DeepCopy copy = new DeepCopy(object, statics);
+        refuseUncopyable(declared.name, copy.uncopyable());
+        if (statics.numberOf(object) >= 0 && !(object instanceof Enum) && !object.getClass().isHidden()) {
+            findings.refuseHere(
+                    RefusalCode.UNCOPYABLE_STATE,
+                    declared.name + " is defined as an object that a static field holds, and so is not private",
+                    "pass a new instance");
+        }
+        int[] callees = new int[copy.references().size()];
+        for (int i = 0; i < callees.length; i++) {
+            callees[i] = (int) copy.references().get(i).id();
+        }
+        declared.node =
+                new Node(declared.name, declared.type, copy.result(), findings.location(), callees, copy.publishers());
+    }
+
+    @Override
+    public Sender sender(Object reference) {
+        return new Sender(idOf(reference, "sender"));
+    }
+
+    @Override
+    public Publisher publisher(String... patterns) {
+        activity.requireOpen();
+        WiredPublisher publisher = new WiredPublisher(List.of(patterns));
+        for (String pattern : publisher.patterns()) {
+            if (!WiredPublisher.isWellFormed(pattern)) {
+                findings.refuseHere(
+                        RefusalCode.BAD_WIRING,
+                        "\"" + pattern + "\" is not a pattern of result names",
+                        "use up to 200 ASCII letters, digits, dots, dashes and underscores, no leading dot, and at most"
+                                + " one *");
+            }
+        }
+        return publisher;
+    }
+
+    /** Returns the graph in wiring order. An object that was never defined is refused, and stands in it as empty. */
+    List<Node> nodes() {
+        List<Node> nodes = new ArrayList<>(declarations.size());
+        for (Declaration declared : declarations) {
+            if (declared.node != null) {
+                nodes.add(declared.node);
+                continue;
+            }
+            findings.refuse(
+                    RefusalCode.BAD_WIRING,
+                    declared.location,
+                    declared.name + " is declared but never defined",
+                    "give it a state with Wiring.define before wire returns");
+            nodes.add(Node.undefined(declared.name, declared.type, declared.location));
+        }
+        return nodes;
+    }
+
+    private int idOf(Object reference, String method) {
+        activity.requireOpen();
+        if (WiredReference.behind(reference) instanceof WiredReference wired) {
+            return (int) wired.id();
+        }
+        throw activity.refuse(
+                "Wiring." + method + " is given something that is not a reference",
+                "pass what Wiring.create or Wiring.declare returned");
+    }
+
+    private void refuseUncopyable(String name, @Nullable Object held) {
+        if (held instanceof Wiring || held instanceof Input) {
+            findings.refuseHere(
+                    RefusalCode.LEAKED_REFERENCE,
+                    name + " keeps the " + held + " in its state",
+                    "read files and create objects in wire, and keep only what they gave; a lambda or an inner class"
+                            + " keeps each variable that it uses");
+        } else if (held != null) {
+            findings.refuseHere(
+                    RefusalCode.UNCOPYABLE_STATE,
+                    name + " holds a " + held.getClass().getName() + ", which belongs to one JVM",
+                    "keep plain data in the object, and make this in the method that needs it");
+        }
+    }
+
+    @Override
+    public int hashCode() {
+        return 0;
+    }
+
+    @Override
+    public boolean equals(Object other) {
+        return this == other;
+    }
+
+    @Override
+    public String toString() {
+        return "wiring";
+    }
+}

@@ -1,0 +1,107 @@
+package idem.verifier.wiring;
+
+import idem.api.Merged;
+import idem.api.Sender;
+import idem.verifier.heap.StaticObjects;
+import idem.verifier.program.WiredActivity;
+import idem.verifier.program.WiringFuture;
+import idem.verifier.program.WiringRequest;
+import idem.verifier.refusal.RefusalCode;
+import java.lang.reflect.Method;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/** What the wiring runs as: a sender whose requests are recorded, and which can't do anything else that objects do. */
+final class WiringActivity extends WiredActivity {
+    private final StaticObjects statics;
+    private final Findings findings;
+    private final List<WiringRequest> requests = new ArrayList<>();
+    private long futures;
+    private int identities;
+    private boolean closed;
+
+    WiringActivity(StaticObjects statics, Findings findings) {
+        this.statics = statics;
+        this.findings = findings;
+    }
+
+    List<WiringRequest> requests() {
+        return requests;
+    }
+
+    void close() {
+        closed = true;
+    }
+
+    void requireOpen() {
+        if (closed) {
+            throw new IllegalStateException("the wiring and its input can't be used once wire has returned");
+        }
+    }
+
+    @Override
+    public @Nullable Object send(long receiver, Method method, @Nullable Object[] arguments) {
+        if (method.getDeclaringClass() == Merged.class) {
+            return null;
+        }
+        DeepCopy copy = new DeepCopy(arguments, statics);
+        if (!copy.references().isEmpty() || !copy.publishers().isEmpty() || copy.uncopyable() != null) {
+            findings.refuseHere(
+                    RefusalCode.LEAKED_REFERENCE,
+                    "the wiring sends a reference, a publisher or itself in a call of " + method.getName(),
+                    "hand references and publishers to the object's constructor, where the check sees them");
+        } else if (Values.firstNonValue(arguments) instanceof Object stranger) {
+            findings.refuseHere(
+                    RefusalCode.NOT_A_VALUE,
+                    "the wiring sends a " + stranger.getClass().getTypeName() + " in a call of " + method.getName(),
+                    "send values only: primitives, strings, enums, and records, arrays and collections of them");
+        }
+        WiringFuture<?> future = method.getReturnType() == void.class ? null : new WiringFuture<>(futures++);
+        requests.add(new WiringRequest((int) receiver, method, (Object[]) copy.result(), future));
+        return future;
+    }
+
+    @Override
+    public void publish(String name, byte[] content) {
+        throw refuse("the wiring publishes " + name, "hand the publisher to an object, and send that object a request");
+    }
+
+    @Override
+    public @Nullable Object await(WiringFuture<?> future) {
+        throw refuse(
+                "the wiring waits for a future, but nothing is served until it returns",
+                "pass the future to an object, and call get() there");
+    }
+
+    @Override
+    public void serve(Sender sender) {
+        throw refuse("the wiring calls Idem.serve, but has no requests to serve", "call it in a request's method");
+    }
+
+    @Override
+    public Object self() {
+        throw refuse(
+                "Idem.self is called during the wiring, when no object is active yet",
+                "call it in a request's method, or hand the object its own reference from Wiring.declare");
+    }
+
+    @Override
+    public Object spawn(Class<?> type, Function<?, ?> constructor, @Nullable Object argument) {
+        throw refuse(
+                "Idem.spawn is called during the wiring, when no object is active yet",
+                "call it in a request's method, or use Wiring.create");
+    }
+
+    @Override
+    public int nextIdentity() {
+        return ++identities;
+    }
+
+    /** Records a refusal, and returns an exception for a call that has no way to go on. */
+    RuntimeException refuse(String problem, String advice) {
+        findings.refuseHere(RefusalCode.BAD_WIRING, problem, advice);
+        return new IllegalStateException(problem);
+    }
+}
