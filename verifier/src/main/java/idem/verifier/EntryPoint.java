@@ -66,7 +66,8 @@ final class EntryPoint {
                 }
             } catch (RuntimeException e) {
                 throw new BadProgramException(
-                        path + ": " + name + SUFFIX + " is not a class file of Java 25 or earlier; compile it again", e);
+                        path + ": " + name + SUFFIX + " is not a class file of Java 25 or earlier; compile it again",
+                        e);
             }
         }
         return seen.contains(PROGRAM) && !candidate.equals(PROGRAM);

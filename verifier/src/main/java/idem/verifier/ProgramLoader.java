@@ -11,9 +11,13 @@ import java.util.stream.Collectors;
  * the support for the rewrites, so a class on Idem's own class path is never run in place of a checked one.
  */
 public class ProgramLoader extends ClassLoader {
+    /** The name of every such loader, by which a stack trace shows which frames are program code. */
+    public static final String NAME = "program";
+
     private static final List<String> SHARED = List.of("idem.api.", "idem.verifier.runtime.");
     private static final Set<String> JDK_PACKAGES = ModuleLayer.boot().modules().stream()
-            .filter(module -> module.getName().startsWith("java.") || module.getName().startsWith("jdk."))
+            .filter(module ->
+                    module.getName().startsWith("java.") || module.getName().startsWith("jdk."))
             .flatMap(module -> module.getPackages().stream())
             .collect(Collectors.toUnmodifiableSet());
 
@@ -31,7 +35,7 @@ public class ProgramLoader extends ClassLoader {
      * @param alsoShared prefixes of binary names, such as {@code "idem.engine.frames."}
      */
     public ProgramLoader(SortedMap<String, byte[]> classes, List<String> alsoShared) {
-        super("program", Program.class.getClassLoader());
+        super(NAME, Program.class.getClassLoader());
         this.classes = classes;
         this.alsoShared = List.copyOf(alsoShared);
     }

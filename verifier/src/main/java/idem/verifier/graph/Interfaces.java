@@ -71,7 +71,10 @@ public final class Interfaces {
         String name = method.getDeclaringClass().getSimpleName() + "." + method.getName();
         Class<?>[] parameters = method.getParameterTypes();
         if (merged && (parameters.length == 0 || (parameters[0] != int.class && parameters[0] != long.class))) {
-            refuse(RefusalCode.BAD_POLICY, location, name + " is a request of a Merged interface, but has no key",
+            refuse(
+                    RefusalCode.BAD_POLICY,
+                    location,
+                    name + " is a request of a Merged interface, but has no key",
                     "make its first parameter the key, an int or a long");
         }
         Type[] types = method.getGenericParameterTypes();
@@ -83,7 +86,9 @@ public final class Interfaces {
             ValueTypes.flawOf(method.getGenericReturnType(), bindings)
                     .ifPresent(flaw -> refuseValue("the result of " + name, flaw, location));
         } else if (method.getReturnType() != void.class) {
-            refuse(RefusalCode.BAD_INTERFACE, location,
+            refuse(
+                    RefusalCode.BAD_INTERFACE,
+                    location,
                     name + " returns " + method.getReturnType().getSimpleName() + ", but a request returns at once",
                     "return void, or a Future that the method makes with Future.of");
         }
@@ -91,13 +96,17 @@ public final class Interfaces {
 
     private void judgeMerged(Class<?> type, Class<?> behind, String location) {
         if (Selective.class.isAssignableFrom(behind)) {
-            refuse(RefusalCode.BAD_POLICY, location,
+            refuse(
+                    RefusalCode.BAD_POLICY,
+                    location,
                     behind.getSimpleName() + " is Selective, and its interface " + type.getSimpleName() + " is Merged",
                     "keep one of the two policies");
         }
         for (Method method : sortedMethods(behind)) {
             if (OF_MERGED.contains(signature(method)) && method.getDeclaringClass() != Merged.class) {
-                refuse(RefusalCode.BAD_POLICY, location,
+                refuse(
+                        RefusalCode.BAD_POLICY,
+                        location,
                         method.getDeclaringClass().getSimpleName() + " overrides Merged." + method.getName()
                                 + ", which is not a request and never reaches the object",
                         "give the method another name, and send it as a request with a key");
@@ -108,15 +117,16 @@ public final class Interfaces {
     void refuseValue(String role, ValueTypes.Flaw flaw, String location) {
         Type culprit = flaw.culprit();
         boolean leak = culprit instanceof Class<?> type && (type == Publisher.class || looksActive(type));
-        refusals.add(new Refusal(
-                leak ? RefusalCode.LEAKED_REFERENCE : RefusalCode.NOT_A_VALUE,
-                location,
-                role + " can carry a " + culprit.getTypeName() + ", which is not a value",
-                flaw.path(),
-                leak
-                        ? "hand references and publishers to constructors in the wiring, where the check sees them"
-                        : "use primitives, strings, big numbers and enums, or records, sealed interfaces of records,"
-                                + " arrays, List, Set, Map, Optional and Future of them, with every type argument given"));
+        refusals.add(
+                new Refusal(
+                        leak ? RefusalCode.LEAKED_REFERENCE : RefusalCode.NOT_A_VALUE,
+                        location,
+                        role + " can carry a " + culprit.getTypeName() + ", which is not a value",
+                        flaw.path(),
+                        leak
+                                ? "hand references and publishers to constructors in the wiring, where the check sees them"
+                                : "use primitives, strings, big numbers and enums, or records, sealed interfaces of records,"
+                                        + " arrays, List, Set, Map, Optional and Future of them, with every type argument given"));
     }
 
     void refuse(RefusalCode code, String location, String problem, String advice) {
@@ -141,7 +151,9 @@ public final class Interfaces {
     }
 
     private static List<Method> sortedMethods(Class<?> type) {
-        return Arrays.stream(type.getMethods()).sorted(Comparator.comparing(Interfaces::signature)).toList();
+        return Arrays.stream(type.getMethods())
+                .sorted(Comparator.comparing(Interfaces::signature))
+                .toList();
     }
 
     private static String signature(Method method) {

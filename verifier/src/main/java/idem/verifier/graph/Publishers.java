@@ -64,7 +64,9 @@ public final class Publishers {
         Claim claim = new Claim(holder, publisher, pattern, star < 0 ? pattern : pattern.substring(0, star));
         claims.add(claim);
         if (!claim.isExact()) {
-            starredByPrefix.computeIfAbsent(claim.prefix, _ -> new ArrayList<>()).add(claim);
+            starredByPrefix
+                    .computeIfAbsent(claim.prefix, _ -> new ArrayList<>())
+                    .add(claim);
         } else if (exact.putIfAbsent(pattern, claim) instanceof Claim first && first.publisher != publisher) {
             refuse(first.holder, pattern, holder, pattern);
         }

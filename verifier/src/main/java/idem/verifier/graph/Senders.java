@@ -65,7 +65,8 @@ public final class Senders {
         return new Refusal(
                 RefusalCode.RACING_SENDERS,
                 node.location(),
-                node.name() + " serves in arrival order, but both " + nodes.get(racers[0]).name() + " and "
+                node.name() + " serves in arrival order, but both "
+                        + nodes.get(racers[0]).name() + " and "
                         + nodes.get(racers[1]).name() + " can send to it",
                 chain,
                 "let " + node.type().getSimpleName() + " extend Merged, with a key first in each request, or let the"

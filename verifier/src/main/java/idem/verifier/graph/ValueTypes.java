@@ -22,9 +22,20 @@ import java.util.Set;
  */
 public final class ValueTypes {
     private static final Set<Class<?>> SCALARS = Set.of(
-            Boolean.class, Byte.class, Short.class, Character.class, Integer.class, Long.class, Float.class,
-            Double.class, Void.class, String.class, BigInteger.class, BigDecimal.class);
-    private static final Set<Class<?>> CONTAINERS = Set.of(List.class, Set.class, Map.class, Optional.class, Future.class);
+            Boolean.class,
+            Byte.class,
+            Short.class,
+            Character.class,
+            Integer.class,
+            Long.class,
+            Float.class,
+            Double.class,
+            Void.class,
+            String.class,
+            BigInteger.class,
+            BigDecimal.class);
+    private static final Set<Class<?>> CONTAINERS =
+            Set.of(List.class, Set.class, Map.class, Optional.class, Future.class);
 
     private final Map<TypeVariable<?>, Type> bindings;
     private final Set<Type> entered = new HashSet<>();
@@ -48,7 +59,9 @@ public final class ValueTypes {
 
     /** Tells whether {@code type} is a value with no parts. */
     public static boolean isScalar(Class<?> type) {
-        return type.isPrimitive() || SCALARS.contains(type) || (Enum.class.isAssignableFrom(type) && type != Enum.class);
+        return type.isPrimitive()
+                || SCALARS.contains(type)
+                || (Enum.class.isAssignableFrom(type) && type != Enum.class);
     }
 
     /** Judges {@code type}, in which an interface's type variables stand for what {@code bindings} says. */

@@ -20,8 +20,19 @@ public enum Nature {
     OPAQUE;
 
     private static final Set<Class<?>> ATOMS = Set.of(
-            String.class, Boolean.class, Byte.class, Short.class, Character.class, Integer.class, Long.class,
-            Float.class, Double.class, BigInteger.class, BigDecimal.class, Class.class, Locale.class);
+            String.class,
+            Boolean.class,
+            Byte.class,
+            Short.class,
+            Character.class,
+            Integer.class,
+            Long.class,
+            Float.class,
+            Double.class,
+            BigInteger.class,
+            BigDecimal.class,
+            Class.class,
+            Locale.class);
     private static final List<Class<?>> OPAQUE_FAMILIES =
             List.of(Thread.class, ThreadLocal.class, ClassLoader.class, Module.class, Reference.class);
 
@@ -32,11 +43,13 @@ public enum Nature {
                 return PLAIN;
             }
             boolean ofJdk = type.getClassLoader() == null;
-            if (ATOMS.contains(type) || (ofJdk && (Charset.class.isAssignableFrom(type) || Enum.class.isAssignableFrom(type)))) {
+            if (ATOMS.contains(type)
+                    || (ofJdk && (Charset.class.isAssignableFrom(type) || Enum.class.isAssignableFrom(type)))) {
                 return ATOM;
             }
             boolean opaque = OPAQUE_FAMILIES.stream().anyMatch(family -> family.isAssignableFrom(type))
-                    || (Buffer.class.isAssignableFrom(type) && type.getSimpleName().startsWith("Direct"))
+                    || (Buffer.class.isAssignableFrom(type)
+                            && type.getSimpleName().startsWith("Direct"))
                     || type.getPackageName().equals("java.lang.invoke")
                     || type.getPackageName().equals("java.lang.reflect")
                     || Proxy.class.isAssignableFrom(type);

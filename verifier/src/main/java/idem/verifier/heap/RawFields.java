@@ -21,7 +21,8 @@ public final class RawFields {
     private static final MethodHandle STATIC_OFFSET = unsafe("staticFieldOffset", long.class, Field.class);
     private static final MethodHandle STATIC_BASE = unsafe("staticFieldBase", Object.class, Field.class);
     private static final MethodHandle GET_REFERENCE = unsafe("getReference", Object.class, Object.class, long.class);
-    private static final MethodHandle PUT_REFERENCE = unsafe("putReference", void.class, Object.class, long.class, Object.class);
+    private static final MethodHandle PUT_REFERENCE =
+            unsafe("putReference", void.class, Object.class, long.class, Object.class);
     private static final MethodHandle GET_BYTE = unsafe("getByte", byte.class, Object.class, long.class);
     private static final MethodHandle PUT_BYTE = unsafe("putByte", void.class, Object.class, long.class, byte.class);
     private static final MethodHandle GET_SHORT = unsafe("getShort", short.class, Object.class, long.class);
@@ -157,8 +158,8 @@ public final class RawFields {
         try {
             Class<?> factory = Class.forName("sun.reflect.ReflectionFactory");
             Constructor<?> hidden = Lookup.class.getDeclaredConstructor(Class.class, Class.class, int.class);
-            Constructor<?> open = (Constructor<?>)
-                    factory.getMethod("newConstructorForSerialization", Class.class, Constructor.class)
+            Constructor<?> open =
+                    (Constructor<?>) factory.getMethod("newConstructorForSerialization", Class.class, Constructor.class)
                             .invoke(factory.getMethod("getReflectionFactory").invoke(null), Lookup.class, hidden);
             return (Lookup) open.newInstance(Object.class, null, allRights);
         } catch (ReflectiveOperationException e) {
@@ -169,8 +170,10 @@ public final class RawFields {
     private static MethodHandle unsafe(String name, Class<?> result, Class<?>... parameters) {
         try {
             Class<?> unsafe = Class.forName("jdk.internal.misc.Unsafe");
-            Object instance = TRUSTED.findStatic(unsafe, "getUnsafe", MethodType.methodType(unsafe)).invoke();
-            return TRUSTED.findVirtual(unsafe, name, MethodType.methodType(result, parameters)).bindTo(instance);
+            Object instance = TRUSTED.findStatic(unsafe, "getUnsafe", MethodType.methodType(unsafe))
+                    .invoke();
+            return TRUSTED.findVirtual(unsafe, name, MethodType.methodType(result, parameters))
+                    .bindTo(instance);
         } catch (Throwable e) {
             throw unchecked(e);
         }

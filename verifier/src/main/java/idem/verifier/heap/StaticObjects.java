@@ -1,6 +1,6 @@
 package idem.verifier.heap;
 
-import idem.api.spi.Activity;
+import idem.verifier.runtime.Constants;
 import java.lang.reflect.Field;
 import java.lang.reflect.Modifier;
 import java.util.ArrayDeque;
@@ -31,16 +31,14 @@ public final class StaticObjects {
     private StaticObjects() {}
 
     /**
-     * Initializes the program's classes in the order of their names, and numbers what their fields then hold. The
-     * calling thread is left with no {@link Activity}.
+     * Initializes the program's classes through {@link Constants#initialize}, and numbers what their fields then hold.
      *
      * @param classes the program's class files as the check returned them, by binary name
      * @param loader defines those classes, or further transformed ones
-     * @throws ExceptionInInitializerError if a static initializer throws
      */
     public static StaticObjects of(SortedMap<String, byte[]> classes, ClassLoader loader) {
         StaticObjects index = new StaticObjects();
-        Activity.enter(new Initialization());
+        Constants.initialize(loader, classes.keySet());
         try {
             for (String name : classes.keySet()) {
                 index.programFields.addAll(staticReferences(Class.forName(name, true, loader)));
@@ -52,8 +50,6 @@ public final class StaticObjects {
             }
         } catch (ClassNotFoundException e) {
             throw new IllegalArgumentException("the loader does not define the program's classes", e);
-        } finally {
-            Activity.enter(null);
         }
         Set<Object> sentinels = Collections.newSetFromMap(new IdentityHashMap<>());
         sentinels.addAll(index.numbers.keySet());

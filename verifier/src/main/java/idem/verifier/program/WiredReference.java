@@ -2,11 +2,11 @@ package idem.verifier.program;
 
 import idem.api.Merged;
 import idem.verifier.heap.RawFields;
+import java.lang.invoke.MethodHandle;
+import java.lang.invoke.MethodType;
 import java.lang.reflect.InvocationHandler;
 import java.lang.reflect.Method;
 import java.lang.reflect.Proxy;
-import java.lang.invoke.MethodHandle;
-import java.lang.invoke.MethodType;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
@@ -43,7 +43,8 @@ public record WiredReference(long id, String name) implements InvocationHandler 
             };
         }
         if (method.isDefault() && method.getDeclaringClass() != Merged.class) {
-            return (Object) DEFAULT_METHODS.get(method.getDeclaringClass())
+            return (Object) DEFAULT_METHODS
+                    .get(method.getDeclaringClass())
                     .computeIfAbsent(method, WiredReference::bodyOf)
                     .invokeExact(proxy, arguments);
         }

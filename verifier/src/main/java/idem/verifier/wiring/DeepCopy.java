@@ -83,18 +83,9 @@ final class DeepCopy {
         } else if (nature == Nature.OPAQUE || original instanceof ProgramWiring || original instanceof WiringInput) {
             uncopyable = original;
         } else {
-            return original instanceof WiringFuture || statics.numberOf(original) >= 0 || capturesNothing(original);
+            return original instanceof WiringFuture || statics.numberOf(original) >= 0;
         }
         return true;
-    }
-
-    /** Such a lambda is one object for the life of the JVM, as if a static field held it. */
-    private static boolean capturesNothing(Object object) {
-        if (!object.getClass().isHidden()) {
-            return false;
-        }
-        Layout layout = Layout.of(object.getClass());
-        return layout.primitives().length + layout.references().length == 0;
     }
 
     private Object allocate(Object original) {

@@ -87,7 +87,9 @@ final class ProgramWiring implements Wiring {
         }
         DeepCopy copy = new DeepCopy(object, statics);
         refuseUncopyable(declared.name, copy.uncopyable());
-        if (statics.numberOf(object) >= 0 && !(object instanceof Enum) && !object.getClass().isHidden()) {
+        if (statics.numberOf(object) >= 0
+                && !(object instanceof Enum)
+                && !object.getClass().isSynthetic()) {
             findings.refuseHere(
                     RefusalCode.UNCOPYABLE_STATE,
                     declared.name + " is defined as an object that a static field holds, and so is not private",

@@ -50,7 +50,9 @@ public record WiringRun(List<Node> nodes, List<WiringRequest> requests, List<Ref
 
     private static void refuseStaticLeaks(StaticObjects statics, Findings findings) {
         statics.forEachReachable((field, object) -> {
-            if (WiredReference.behind(object) != null || object instanceof WiredPublisher || object instanceof WiringActivity) {
+            if (WiredReference.behind(object) != null
+                    || object instanceof WiredPublisher
+                    || object instanceof WiringActivity) {
                 findings.refuse(
                         RefusalCode.LEAKED_REFERENCE,
                         field.getDeclaringClass().getName(),

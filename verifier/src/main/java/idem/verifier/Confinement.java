@@ -1,0 +1,103 @@
+package idem.verifier;
+
+import idem.api.InvalidInputException;
+import idem.verifier.refusal.RefusedException;
+import java.io.UncheckedIOException;
+import java.time.Duration;
+import java.util.concurrent.CancellationException;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.FutureTask;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
+import java.util.function.Supplier;
+
+/**
+ * Runs a check on a thread of its own, and turns every way in which a program can spoil it into one line: malformed
+ * code, an exception, an endless loop, and the end of memory or stack.
+ */
+final class Confinement {
+    private static final long STACK_BYTES = 64L << 20;
+
+    private final Duration limit;
+    private volatile String phase = "reading the program's class files";
+
+    Confinement(Duration limit) {
+        this.limit = limit;
+    }
+
+    /** Names what runs from now on, as the subject of an error's sentence. */
+    void enter(String next) {
+        phase = next;
+    }
+
+    <T> T run(Supplier<T> check) {
+        // Explaining a failure calls the exception's own methods, so it is confined too.
+        FutureTask<T> task = new FutureTask<>(() -> {
+            try {
+                return check.get();
+            } catch (RefusedException | InvalidInputException | BadProgramException e) {
+                throw e;
+            } catch (Throwable e) {
+                throw explain(e);
+            }
+        });
+        Thread thread = new Thread(null, task, "idem-check", STACK_BYTES);
+        thread.setDaemon(true);
+        thread.start();
+        try {
+            return task.get(limit.toNanos(), TimeUnit.NANOSECONDS);
+        } catch (ExecutionException e) {
+            throw switch (e.getCause()) {
+                case RefusedException refused -> refused;
+                case InvalidInputException invalid -> invalid;
+                case BadProgramException bad -> bad;
+                case null, default -> new BadProgramException(phase + " failed, and so did explaining why", e);
+            };
+        } catch (TimeoutException e) {
+            throw new BadProgramException(
+                    phase + " did not finish in " + limit.toSeconds() + " s" + at(thread.getStackTrace())
+                            + "; look for an endless loop, or allow longer with IDEM_JAVA_OPTS=-Didem.check.seconds=N",
+                    e);
+        } catch (InterruptedException _) {
+            Thread.currentThread().interrupt();
+            throw new CancellationException("the check was interrupted");
+        }
+    }
+
+    private BadProgramException explain(Throwable thrown) {
+        Throwable cause = thrown;
+        while (cause instanceof ExceptionInInitializerError && cause.getCause() != null) {
+            cause = cause.getCause();
+        }
+        String where = at(cause.getStackTrace());
+        String problem = switch (cause) {
+            case OutOfMemoryError _ ->
+                " ran out of memory" + where + "; build less, or allow more with IDEM_JAVA_OPTS=-Xmx8g or the like";
+            case StackOverflowError _ -> " overflowed the stack" + where + "; look for an endless recursion";
+            case UncheckedIOException _ -> " failed on its input: " + cause.getMessage();
+            case LinkageError _, TypeNotPresentException _ ->
+                " met a class that is missing or malformed (" + firstLine(cause)
+                        + "); build the jar again, with its libraries";
+            default ->
+                where.isEmpty()
+                        ? " failed (" + firstLine(cause) + "); the jar may be damaged, so build it again"
+                        : " threw " + firstLine(cause) + where;
+        };
+        return new BadProgramException(phase + problem, cause);
+    }
+
+    private static String firstLine(Throwable thrown) {
+        String message = thrown.getMessage();
+        return thrown.getClass().getName()
+                + (message == null ? "" : ": " + message.lines().findFirst().orElse(""));
+    }
+
+    private static String at(StackTraceElement[] frames) {
+        for (StackTraceElement frame : frames) {
+            if (ProgramLoader.NAME.equals(frame.getClassLoaderName()) && frame.getLineNumber() > 0) {
+                return " at " + frame.getFileName() + ":" + frame.getLineNumber();
+            }
+        }
+        return "";
+    }
+}

@@ -1,0 +1,114 @@
+package idem.verifier;
+
+import idem.api.Input;
+import idem.api.InvalidInputException;
+import idem.api.Program;
+import idem.verifier.code.CheckedCode;
+import idem.verifier.code.CodeCheck;
+import idem.verifier.graph.Interfaces;
+import idem.verifier.graph.Node;
+import idem.verifier.graph.Publishers;
+import idem.verifier.graph.Senders;
+import idem.verifier.heap.StaticObjects;
+import idem.verifier.program.CheckedProgram;
+import idem.verifier.program.WiredObject;
+import idem.verifier.refusal.Refusal;
+import idem.verifier.refusal.RefusedException;
+import idem.verifier.wiring.WiringRun;
+import java.lang.reflect.Constructor;
+import java.lang.reflect.InvocationTargetException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+
+/** The determinism check, from a program's class files to its wired objects. It has no off switch. */
+public final class Verifier {
+    private static final Duration DEFAULT_LIMIT = Duration.ofSeconds(Long.getLong("idem.check.seconds", 60));
+
+    private final ProgramSource source;
+    private final Input input;
+    private final Confinement confinement;
+
+    private Verifier(ProgramSource source, Input input, Confinement confinement) {
+        this.source = source;
+        this.input = input;
+        this.confinement = confinement;
+    }
+
+    /**
+     * Checks a program's code, runs its wiring on {@code input}, and checks the graph. It gives up after a minute, or
+     * after as many seconds as the system property {@code idem.check.seconds} says.
+     *
+     * @throws RefusedException if the program can't be shown to be deterministic
+     * @throws InvalidInputException if the wiring refuses the input
+     * @throws BadProgramException if the code is malformed, or the wiring throws, loops, or runs out of memory or stack
+     */
+    public static CheckedProgram check(ProgramSource source, Input input) {
+        return check(source, input, DEFAULT_LIMIT);
+    }
+
+    /** Does as {@link #check(ProgramSource, Input)}, but gives up after {@code limit}. */
+    public static CheckedProgram check(ProgramSource source, Input input, Duration limit) {
+        Confinement confinement = new Confinement(limit);
+        return confinement.run(new Verifier(source, input, confinement)::checkAll);
+    }
+
+    private CheckedProgram checkAll() {
+        CheckedCode code = CodeCheck.check(source.entryClass(), source::classFile);
+        if (!code.refusals().isEmpty()) {
+            throw new RefusedException(code.refusals());
+        }
+        try {
+            return wire(code, false);
+        } catch (RefusedException _) {
+            // Wiring is deterministic, so a second run makes the same mistakes, and can afford to note their lines.
+            return wire(code, true);
+        }
+    }
+
+    private CheckedProgram wire(CheckedCode code, boolean traced) {
+        confinement.enter("loading the program");
+        ProgramLoader loader = new ProgramLoader(code.classes());
+        confinement.enter("a static initializer");
+        StaticObjects statics = StaticObjects.of(code.classes(), loader);
+        confinement.enter("the wiring");
+        WiringRun run = WiringRun.of(() -> instantiate(loader), input, statics, traced);
+
+        confinement.enter("checking the graph");
+        Interfaces interfaces = new Interfaces();
+        interfaces.judge(run.nodes());
+        Senders senders = new Senders(run.nodes());
+        List<Refusal> refusals = new ArrayList<>(run.refusals());
+        refusals.addAll(interfaces.refusals());
+        refusals.addAll(senders.races());
+        refusals.addAll(Publishers.conflicts(run.nodes()));
+        if (!refusals.isEmpty()) {
+            throw new RefusedException(refusals.stream().distinct().toList());
+        }
+        List<WiredObject> objects = new ArrayList<>(run.nodes().size());
+        for (Node node : run.nodes()) {
+            objects.add(new WiredObject(node.name(), node.type(), node.state(), senders.of(objects.size())));
+        }
+        return new CheckedProgram(code.classes(), loader, statics, objects, run.requests());
+    }
+
+    private Program instantiate(ClassLoader loader) {
+        try {
+            Constructor<? extends Program> constructor = Class.forName(source.entryClass(), true, loader)
+                    .asSubclass(Program.class)
+                    .getDeclaredConstructor();
+            constructor.setAccessible(true);
+            return constructor.newInstance();
+        } catch (InvocationTargetException e) {
+            if (e.getCause() instanceof Error error) {
+                throw error;
+            }
+            throw e.getCause() instanceof RuntimeException thrown ? thrown : new IllegalStateException(e.getCause());
+        } catch (ReflectiveOperationException | ClassCastException e) {
+            throw new BadProgramException(
+                    source.entryClass() + " must be a public class that implements " + Program.class.getName()
+                            + ", with a public constructor that takes no arguments",
+                    e);
+        }
+    }
+}
