@@ -43,7 +43,7 @@ public final class Publishers {
     /** Refuses each publisher that two objects hold, and each pattern that shares a name with another publisher's. */
     public static List<Refusal> conflicts(List<Node> nodes) {
         Publishers publishers = new Publishers();
-        Map<WiredPublisher, Node> holders = new IdentityHashMap<>();
+        IdentityHashMap<WiredPublisher, Node> holders = new IdentityHashMap<>();
         for (Node node : nodes) {
             for (WiredPublisher publisher : node.publishers()) {
                 Node first = holders.putIfAbsent(publisher, node);

@@ -9,7 +9,6 @@ import java.util.Collections;
 import java.util.Deque;
 import java.util.IdentityHashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.function.BiConsumer;
@@ -25,7 +24,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class StaticObjects {
     private final List<@Nullable Object> objects = new ArrayList<>();
-    private final Map<Object, Integer> numbers = new IdentityHashMap<>();
+    private final IdentityHashMap<Object, Integer> numbers = new IdentityHashMap<>();
     private final List<Field> programFields = new ArrayList<>();
 
     private StaticObjects() {}

@@ -1,0 +1,23 @@
+package idem.cli;
+
+/** Ends a command with one line that says what happened and what to do next. */
+final class CommandException extends RuntimeException {
+    private final int exitCode;
+
+    private CommandException(int exitCode, String message) {
+        super(message);
+        this.exitCode = exitCode;
+    }
+
+    static CommandException badUsage(String message) {
+        return new CommandException(ExitCode.BAD_USAGE_OR_INPUT, message);
+    }
+
+    static CommandException runFailed(String message) {
+        return new CommandException(ExitCode.RUN_FAILED, message);
+    }
+
+    int exitCode() {
+        return exitCode;
+    }
+}

@@ -1,0 +1,86 @@
+package idem.cli;
+
+import idem.api.InvalidInputException;
+import idem.verifier.BadProgramException;
+import idem.verifier.refusal.RefusedException;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.io.UncheckedIOException;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.ExecutionException;
+import picocli.CommandLine;
+import picocli.CommandLine.ParameterException;
+import picocli.CommandLine.ParseResult;
+
+/** The one place where an exception becomes a message and an exit code. IDEM_DEBUG=1 adds the stack trace. */
+final class Errors {
+    private Errors() {}
+
+    static int badUsage(ParameterException mistake, String[] arguments) {
+        CommandLine command = mistake.getCommandLine();
+        if (arguments.length == 0) {
+            command.usage(command.getErr());
+        } else {
+            say(
+                    command.getErr(),
+                    mistake.getMessage() + "; see " + command.getCommandSpec().qualifiedName() + " --help");
+        }
+        return ExitCode.BAD_USAGE_OR_INPUT;
+    }
+
+    static int failed(Exception thrown, CommandLine command, ParseResult parsed) {
+        Throwable cause = thrown;
+        while (isWrapper(cause) && cause.getCause() != null) {
+            cause = cause.getCause();
+        }
+        PrintWriter err = command.getErr();
+        if (System.getenv("IDEM_DEBUG") != null) {
+            thrown.printStackTrace(err);
+        }
+        if (cause instanceof VirtualMachineError error) {
+            return exhausted(error, err);
+        }
+        boolean json = parsed.asCommandLineList().getLast().getParseResult().hasMatchedOption("--json");
+        if (cause instanceof RefusedException refused) {
+            RefusalReport.print(refused.refusals(), err);
+            if (json) {
+                command.getOut().println(RefusalReport.json(refused.refusals()));
+            }
+            return ExitCode.REFUSED;
+        }
+        CommandException error = explain(cause);
+        say(err, String.valueOf(error.getMessage()));
+        if (json) {
+            command.getOut().println(new Json().put("error", error.getMessage()).put("exit_code", error.exitCode()));
+        }
+        return error.exitCode();
+    }
+
+    static int exhausted(VirtualMachineError error, PrintWriter err) {
+        say(err, "this JVM reached a limit (" + error + "); raise it with IDEM_JAVA_OPTS, such as -Xmx8g or -Xss16m");
+        return ExitCode.RUN_FAILED;
+    }
+
+    private static CommandException explain(Throwable cause) {
+        return switch (cause) {
+            case CommandException known -> known;
+            case InvalidInputException _, BadProgramException _ ->
+                CommandException.badUsage(String.valueOf(cause.getMessage()));
+            case IOException _ ->
+                CommandException.runFailed("a file or connection failed ("
+                        + cause.getClass().getSimpleName() + ": " + cause.getMessage() + ")");
+            default -> CommandException.runFailed(cause + "; run again with IDEM_DEBUG=1 to see where");
+        };
+    }
+
+    private static boolean isWrapper(Throwable thrown) {
+        return thrown instanceof CompletionException
+                || thrown instanceof ExecutionException
+                || thrown instanceof UncheckedIOException
+                || thrown instanceof CommandLine.ExecutionException;
+    }
+
+    private static void say(PrintWriter err, String message) {
+        err.println("idem: " + message.replaceAll("\\s*\\R\\s*", " "));
+    }
+}

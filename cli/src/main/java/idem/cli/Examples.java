@@ -1,0 +1,41 @@
+package idem.cli;
+
+import idem.api.Program;
+import idem.examples.catloss.CatLoss;
+import idem.examples.fanout.Fanout;
+import idem.examples.firehose.Firehose;
+import idem.examples.hello.Hello;
+import idem.examples.racy.Racy;
+import idem.examples.stencil.Stencil;
+import idem.examples.tally.Tally;
+import idem.examples.tree.Tree;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Locale;
+import java.util.Optional;
+
+/** The bundled programs. As an iterable it gives their names, which are those of their classes in lower case. */
+final class Examples implements Iterable<String> {
+    private static final List<Class<? extends Program>> PROGRAMS = List.of(
+            Hello.class,
+            CatLoss.class,
+            Fanout.class,
+            Tally.class,
+            Stencil.class,
+            Tree.class,
+            Firehose.class,
+            Racy.class);
+
+    static Optional<Class<? extends Program>> named(String name) {
+        return PROGRAMS.stream().filter(program -> nameOf(program).equals(name)).findFirst();
+    }
+
+    @Override
+    public Iterator<String> iterator() {
+        return PROGRAMS.stream().map(Examples::nameOf).iterator();
+    }
+
+    private static String nameOf(Class<?> program) {
+        return program.getSimpleName().toLowerCase(Locale.ROOT);
+    }
+}

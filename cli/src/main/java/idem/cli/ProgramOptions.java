@@ -1,0 +1,52 @@
+package idem.cli;
+
+import idem.api.Input;
+import idem.verifier.FolderInput;
+import idem.verifier.MemoryInput;
+import idem.verifier.ProgramSource;
+import idem.verifier.Verifier;
+import idem.verifier.program.CheckedProgram;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+/** {@code PROGRAM [--input DIR]}. The only way from these to something that can run is through the check. */
+final class ProgramOptions {
+    @Parameters(
+            index = "0",
+            paramLabel = "PROGRAM",
+            completionCandidates = Examples.class,
+            description = "A jar, or a bundled example: ${COMPLETION-CANDIDATES}.")
+    private String program = "";
+
+    @Option(names = "--input", paramLabel = "DIR", description = "The folder of files that the program reads.")
+    private @Nullable Path input;
+
+    /** Returns the example's name, or the jar's without its folder. */
+    String name() {
+        return String.valueOf(Path.of(program).getFileName());
+    }
+
+    /** Checks and wires the program. {@link Errors} reports whatever this throws. */
+    CheckedProgram check() {
+        return Verifier.check(source(), input());
+    }
+
+    private ProgramSource source() {
+        return Examples.named(program).map(ProgramSource::ofClass).orElseGet(this::jar);
+    }
+
+    private ProgramSource jar() {
+        if (!Files.isRegularFile(Path.of(program))) {
+            throw CommandException.badUsage(
+                    program + " is neither a jar file nor an example (" + String.join(", ", new Examples()) + ")");
+        }
+        return ProgramSource.ofJar(Path.of(program));
+    }
+
+    private Input input() {
+        return input == null ? MemoryInput.EMPTY : new FolderInput(input);
+    }
+}
