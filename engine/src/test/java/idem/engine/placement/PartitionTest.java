@@ -1,0 +1,116 @@
+package idem.engine.placement;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.LongSummaryStatistics;
+import java.util.Random;
+import java.util.function.IntFunction;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class PartitionTest {
+    private static List<int[]> graph(int size, IntFunction<int[]> senders) {
+        return IntStream.range(0, size).mapToObj(senders).toList();
+    }
+
+    private static long referencesCut(List<int[]> graph, Partition partition) {
+        int[] shardOf = partition.shardOf();
+        return IntStream.range(0, graph.size())
+                .mapToLong(object -> Arrays.stream(graph.get(object))
+                        .filter(sender -> shardOf[sender] != shardOf[object])
+                        .count())
+                .sum();
+    }
+
+    private static void assertEven(Partition partition, int wanted) {
+        LongSummaryStatistics weights =
+                Arrays.stream(partition.weights(), 0, wanted).summaryStatistics();
+        assertThat((double) weights.getMax()).isLessThan(1.15 * weights.getAverage());
+        assertThat(weights.getMin()).isPositive();
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {4, 64, 5000})
+    void workersAreSpreadEvenlyAndHubsKeptApart(int wanted) {
+        // A source, 200 dispatchers with 2,000 workers each, 500 collectors of random workers, and a total.
+        int firstWorker = 201;
+        int firstCollector = firstWorker + 400_000;
+        List<int[]> graph = new ArrayList<>(graph(
+                firstCollector, i -> i == 0 ? new int[0] : new int[] {i < firstWorker ? 0 : 1 + i % 200}));
+        graph.addAll(graph(
+                500,
+                c -> IntStream.range(0, 800).map(k -> firstWorker + 500 * k + c).toArray()));
+        graph.add(IntStream.range(firstCollector, firstCollector + 500).toArray());
+
+        Partition partition = Partition.of(graph, wanted);
+
+        int[] shardOf = partition.shardOf();
+        assertEven(partition, wanted);
+        assertThat(Arrays.stream(shardOf, firstWorker, firstCollector).max()).hasValue(wanted - 1);
+        assertThat(Arrays.stream(shardOf, firstCollector, shardOf.length).min().orElseThrow())
+                .isGreaterThanOrEqualTo(wanted);
+        assertThat(shardOf[0]).isGreaterThanOrEqualTo(wanted).isNotEqualTo(shardOf[firstCollector]);
+    }
+
+    @Test
+    void smallSubtreesAreNotSplit() {
+        Random random = new Random(1);
+        List<int[]> graph = graph(10_000, i -> i < 1000 ? new int[0] : new int[] {random.nextInt(1000)});
+        Partition partition = Partition.of(graph, 16);
+        assertEven(partition, 16);
+        assertThat(referencesCut(graph, partition)).isZero();
+    }
+
+    @Test
+    void aLongRingIsCutOncePerShard() {
+        List<int[]> ring = graph(400_000, i -> new int[] {(i + 1) % 400_000});
+        Partition partition = Partition.of(ring, 100);
+        assertEven(partition, 100);
+        assertThat(referencesCut(ring, partition)).isEqualTo(100);
+    }
+
+    @Test
+    void aGridIsCutIntoBands() {
+        List<int[]> grid = graph(
+                10_000,
+                i -> IntStream.of(i - 100, i - 1, i + 1, i + 100)
+                        .map(neighbour -> Math.floorMod(neighbour, 10_000))
+                        .toArray());
+        Partition partition = Partition.of(grid, 10);
+        assertThat(partition.shards()).isEqualTo(10);
+        assertThat(partition.shardOf()).isSorted();
+        assertEven(partition, 10);
+    }
+
+    @Test
+    void aDenseGraphHasNoHubs() {
+        Partition partition =
+                Partition.of(graph(200, _ -> IntStream.range(-1, 200).toArray()), 8);
+        assertThat(partition.shards()).isEqualTo(8);
+        assertEven(partition, 8);
+    }
+
+    @Test
+    void everyObjectOfAnyGraphGetsAShard() {
+        Random random = new Random(2);
+        for (int trial = 0; trial < 2000; trial++) {
+            int size = random.nextInt(200);
+            int wanted = 1 + random.nextInt(60);
+            Partition partition = Partition.of(
+                    graph(
+                            size,
+                            _ -> random.ints(random.nextInt(20) == 0 ? size : random.nextInt(3), 0, size)
+                                    .distinct()
+                                    .toArray()),
+                    wanted);
+            assertThat(partition.shards()).isGreaterThanOrEqualTo(wanted);
+            assertThat(partition.weights()).hasSize(partition.shards());
+            assertThat(Arrays.stream(partition.shardOf())).hasSize(size).allMatch(shard -> shard < partition.shards());
+        }
+    }
+}
