@@ -1,0 +1,283 @@
+package idem.cluster.net;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.channel.EventLoop;
+import java.io.IOException;
+import java.net.ProtocolException;
+import java.nio.charset.StandardCharsets;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicLong;
+import javax.net.ssl.SSLException;
+import org.jspecify.annotations.Nullable;
+
+/** One socket, from before it is open until it breaks. It is never reused. Its state belongs to its event loop. */
+@SuppressWarnings("FutureReturnValueIgnored") // A failed write closes the channel, which ends up in fail.
+final class Connection extends ChannelInboundHandlerAdapter {
+    /** Long, because hundreds of peers may greet a cold one-core node at once. */
+    static final long HANDSHAKE_TIMEOUT_S = 20;
+
+    private static final int MAX_BODY_BYTES =
+            (int) Math.min(Integer.MAX_VALUE - 64, Runtime.getRuntime().maxMemory() / 2);
+    /** How many buffers one connection may write before others get their turn. */
+    private static final int BUFFERS_PER_TURN = 8;
+
+    private final Links links;
+    private final EventLoop loop;
+    private final boolean dialled;
+    private final Outbox outbox;
+    private final FrameReader reader = new FrameReader();
+    private final Map<Long, CompletableFuture<byte[]>> calls = new ConcurrentHashMap<>();
+    private final AtomicLong lastCall = new AtomicLong();
+    private final AtomicBoolean drainPending = new AtomicBoolean();
+
+    private volatile @Nullable Route route;
+    private volatile @Nullable Peer peer;
+    private volatile @Nullable IOException failure;
+    private @Nullable Channel channel;
+
+    /** Takes a null route for an accepted connection, which learns its route from the greeting. */
+    Connection(Links links, EventLoop loop, @Nullable Route route, Outbox outbox) {
+        this.links = links;
+        this.loop = loop;
+        this.route = route;
+        this.dialled = route != null;
+        this.outbox = outbox;
+    }
+
+    /** Returns null if the other end is a client, or is yet to say. */
+    @Nullable
+    Route route() {
+        return route;
+    }
+
+    /** Returns null until greetings have been exchanged. */
+    @Nullable
+    Peer peer() {
+        return peer;
+    }
+
+    void send(Frame frame) {
+        Route to = route;
+        Faults faults = links.faults();
+        if (to != null && faults.cutTo().contains(to.address())) {
+            return;
+        }
+        if (!outbox.offer(frame, System.nanoTime() + (to == null ? 0 : faults.drawDelayNs()))) {
+            links.counters().framesDropped.increment();
+        } else if (drainPending.compareAndSet(false, true)) {
+            onLoop(this::drain);
+        }
+    }
+
+    void call(Service service, byte[] body, CompletableFuture<byte[]> answer) {
+        long call = lastCall.incrementAndGet();
+        calls.put(call, answer);
+        answer.whenComplete((_, _) -> calls.remove(call));
+        IOException failed = failure;
+        if (failed != null) {
+            answer.completeExceptionally(failed);
+        } else {
+            send(Frame.ofCall(Frame.Kind.REQUEST, service, call, body));
+        }
+    }
+
+    /** Breaks the connection, from any thread. */
+    void reset(String why) {
+        onLoop(() -> fail(new IOException(why)));
+    }
+
+    @Override
+    public void channelActive(ChannelHandlerContext context) {
+        channel = context.channel();
+        if (failure != null) {
+            context.close();
+            return;
+        }
+        Route to = route;
+        if (to != null) {
+            writeNow(context, links.hello(to.lane()).toFrame());
+        }
+        loop.schedule(this::failUnlessGreeted, HANDSHAKE_TIMEOUT_S, TimeUnit.SECONDS);
+    }
+
+    @Override
+    public void channelRead(ChannelHandlerContext context, Object message) throws IOException {
+        ByteBuf in = (ByteBuf) message;
+        try {
+            links.counters().bytesReceived.add(in.readableBytes());
+            while (in.isReadable() && failure == null) {
+                Peer from = peer;
+                Frame frame = reader.next(in, from == null ? Hello.MAX_BYTES : MAX_BODY_BYTES);
+                if (frame != null && from == null) {
+                    greet(context, frame);
+                } else if (frame != null && from != null) {
+                    receive(from, frame);
+                }
+            }
+        } finally {
+            in.release();
+        }
+    }
+
+    @Override
+    public void channelWritabilityChanged(ChannelHandlerContext context) {
+        if (context.channel().isWritable() && drainPending.compareAndSet(false, true)) {
+            onLoop(this::drain);
+        }
+    }
+
+    @Override
+    public void channelInactive(ChannelHandlerContext context) {
+        fail(new IOException("the connection was closed"));
+    }
+
+    @Override
+    public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+        boolean badTls = peer == null && cause.getCause() instanceof SSLException;
+        if (badTls) {
+            fail(new TurnedAwayException(
+                    "the TLS handshake failed; check that both ends have the same cluster's folder"));
+        } else {
+            fail(cause instanceof IOException known ? known : new IOException(cause.toString(), cause));
+        }
+    }
+
+    void fail(IOException cause) {
+        if (failure != null) {
+            return;
+        }
+        String message = Objects.toString(route, "a caller") + ": " + cause.getMessage();
+        IOException located = cause instanceof TurnedAwayException
+                ? new TurnedAwayException(message)
+                : new IOException(message, cause);
+        failure = located;
+        outbox.close();
+        if (channel != null) {
+            channel.close();
+        }
+        links.lost(this, cause);
+        calls.values().forEach(answer -> answer.completeExceptionally(located));
+    }
+
+    private void failUnlessGreeted() {
+        if (peer == null) {
+            fail(new IOException("no greeting came within " + HANDSHAKE_TIMEOUT_S + " s"));
+        }
+    }
+
+    private void greet(ChannelHandlerContext context, Frame frame) throws IOException {
+        if (dialled && frame.kind() == Frame.Kind.TURNED_AWAY) {
+            throw new TurnedAwayException(frame.text());
+        }
+        Hello theirs = Hello.parse(frame);
+        Hello ours = links.hello(theirs.lane());
+        String objection = ours.objectionTo(theirs);
+        if (objection != null) {
+            writeNow(context, Frame.ofHandshake(Frame.Kind.TURNED_AWAY, objection));
+            throw new TurnedAwayException("it differs in cluster, JDK or build");
+        }
+        peer = theirs.peer();
+        if (!dialled) {
+            Address address = theirs.peer().address();
+            route = address == null ? null : new Route(address, theirs.lane());
+            writeNow(context, ours.toFrame());
+            links.accepted(this, theirs.peer());
+        }
+        drain();
+    }
+
+    private void receive(Peer from, Frame frame) throws ProtocolException {
+        Route source = route;
+        if (source != null && links.faults().cutFrom().contains(source.address())) {
+            return;
+        }
+        switch (frame.kind()) {
+            case MESSAGE -> links.handlers().deliver(from, frame.service(), frame.label(), frame.body());
+            case REQUEST -> answer(from, frame.service(), frame.call(), frame.body());
+            case REPLY, FAILURE -> complete(frame);
+            case HELLO, TURNED_AWAY -> throw new ProtocolException("a greeting came twice");
+        }
+    }
+
+    private void answer(Peer from, Service service, long call, byte[] body) {
+        links.handlers()
+                .answer(from, service, body)
+                .whenComplete((reply, error) -> send(
+                        error == null
+                                ? Frame.ofCall(Frame.Kind.REPLY, service, call, reply)
+                                : Frame.ofCall(
+                                        Frame.Kind.FAILURE,
+                                        service,
+                                        call,
+                                        String.valueOf(error.getMessage()).getBytes(StandardCharsets.UTF_8))));
+    }
+
+    private void complete(Frame frame) {
+        CompletableFuture<byte[]> answer = calls.get(frame.call());
+        if (answer != null && frame.kind() == Frame.Kind.REPLY) {
+            answer.complete(frame.body());
+        } else if (answer != null) {
+            answer.completeExceptionally(new RequestFailedException(frame.text()));
+        }
+    }
+
+    /** Writes what is due with one flush, however many sends there have been since the last. */
+    private void drain() {
+        drainPending.set(false);
+        Channel open = channel;
+        if (open == null || peer == null || failure != null) {
+            return;
+        }
+        try {
+            long waitNs = write(open);
+            if (waitNs != Long.MAX_VALUE && open.isWritable() && drainPending.compareAndSet(false, true)) {
+                loop.schedule(this::drain, waitNs, TimeUnit.NANOSECONDS);
+            }
+        } catch (OutOfMemoryError e) {
+            fail(new IOException("there was no memory for a send buffer", e));
+        }
+        Route to = route;
+        if (outbox.recoveredFromOverflow() && to != null) {
+            links.handlers().reset(to.address());
+        }
+    }
+
+    /** Returns how long it is until there is more to write. */
+    private long write(Channel open) {
+        long nowNs = System.nanoTime();
+        for (int i = 0; i < BUFFERS_PER_TURN; i++) {
+            ByteBuf bytes = open.isWritable() ? outbox.take(open.alloc(), nowNs) : null;
+            if (bytes == null) {
+                open.flush();
+                return outbox.nanosUntilDue(nowNs);
+            }
+            links.counters().bytesSent.add(bytes.readableBytes());
+            open.write(bytes, open.voidPromise());
+        }
+        open.flush();
+        return 0;
+    }
+
+    private static void writeNow(ChannelHandlerContext context, Frame frame) {
+        ByteBuf out = context.alloc().ioBuffer();
+        frame.writeHeader(out);
+        context.writeAndFlush(out.writeBytes(frame.body()));
+    }
+
+    private void onLoop(Runnable task) {
+        try {
+            loop.execute(task);
+        } catch (RejectedExecutionException closed) {
+            outbox.close();
+        }
+    }
+}

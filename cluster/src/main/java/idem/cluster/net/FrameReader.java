@@ -1,0 +1,53 @@
+package idem.cluster.net;
+
+import io.netty.buffer.ByteBuf;
+import java.net.ProtocolException;
+import java.nio.ByteBuffer;
+import org.jspecify.annotations.Nullable;
+
+/** Cuts a stream into frames. Each body is copied once, from the socket's buffer into the array that is handed on. */
+final class FrameReader {
+    private static final Frame.Kind[] KINDS = Frame.Kind.values();
+    private static final Service[] SERVICES = Service.values();
+
+    private final ByteBuffer header = ByteBuffer.allocate(Frame.HEADER_BYTES);
+    private @Nullable Frame partial;
+    private int filled;
+
+    /** Consumes input up to the end of the next frame and returns it, or consumes all of it and returns null. */
+    @Nullable
+    Frame next(ByteBuf in, int maxBodyBytes) throws ProtocolException {
+        Frame frame = partial;
+        if (frame == null) {
+            int taken = Math.min(header.remaining(), in.readableBytes());
+            in.readBytes(header.slice(header.position(), taken));
+            header.position(header.position() + taken);
+            if (header.hasRemaining()) {
+                return null;
+            }
+            frame = begin(maxBodyBytes);
+        }
+        int taken = Math.min(frame.body().length - filled, in.readableBytes());
+        in.readBytes(frame.body(), filled, taken);
+        filled += taken;
+        partial = filled < frame.body().length ? frame : null;
+        return partial == null ? frame : null;
+    }
+
+    private Frame begin(int maxBodyBytes) throws ProtocolException {
+        header.flip();
+        int length = header.getInt();
+        int kind = Byte.toUnsignedInt(header.get());
+        int service = Byte.toUnsignedInt(header.get());
+        Label label = new Label(header.getLong(), header.getInt(), header.getInt());
+        header.clear();
+        if (kind >= KINDS.length || service >= SERVICES.length) {
+            throw new ProtocolException("a frame is malformed");
+        }
+        if (length < 0 || length > maxBodyBytes) {
+            throw new ProtocolException("a frame is over the limit of " + maxBodyBytes + " bytes");
+        }
+        filled = 0;
+        return new Frame(KINDS[kind], SERVICES[service], label, new byte[length]);
+    }
+}

@@ -1,0 +1,85 @@
+package idem.cluster.net;
+
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+
+/** Hands frames and news of links to whoever asked for them. A handler that throws harms nobody else. */
+final class Handlers {
+    private final Map<Service, MessageHandler> messages = new ConcurrentHashMap<>();
+    private final Map<Service, RequestHandler> requests = new ConcurrentHashMap<>();
+    private final List<LinkListener> listeners = new CopyOnWriteArrayList<>();
+    private final DistinctLog log = new DistinctLog();
+
+    void onMessage(Service service, MessageHandler handler) {
+        messages.put(service, handler);
+    }
+
+    void onRequest(Service service, RequestHandler handler) {
+        requests.put(service, handler);
+    }
+
+    void addListener(LinkListener listener) {
+        listeners.add(listener);
+    }
+
+    void deliver(Peer from, Service service, Label label, byte[] body) {
+        MessageHandler handler = messages.get(service);
+        try {
+            if (handler != null) {
+                handler.receive(from, label, body);
+            }
+        } catch (RuntimeException e) {
+            report("a message for " + service + " was dropped", e);
+        }
+    }
+
+    /** Returns a future that fails only with a {@link RequestFailedException}. */
+    CompletableFuture<byte[]> answer(Peer from, Service service, byte[] body) {
+        RequestHandler handler = requests.get(service);
+        if (handler == null) {
+            return CompletableFuture.failedFuture(new RequestFailedException("this node does not serve " + service));
+        }
+        CompletableFuture<byte[]> answer = new CompletableFuture<>();
+        var _ = CompletableFuture.completedFuture(body)
+                .thenCompose(_ -> handler.answer(from, body))
+                .whenComplete((reply, error) -> {
+                    if (error == null) {
+                        answer.complete(reply);
+                    } else {
+                        Throwable cause = Objects.requireNonNullElse(error.getCause(), error);
+                        answer.completeExceptionally(new RequestFailedException(
+                                Objects.requireNonNullElse(cause.getMessage(), cause.toString())));
+                    }
+                });
+        return answer;
+    }
+
+    void reset(Address peer) {
+        tell(listener -> listener.reset(peer));
+    }
+
+    void refused(Address peer) {
+        tell(listener -> listener.refused(peer));
+    }
+
+    private void tell(Consumer<LinkListener> news) {
+        for (LinkListener listener : listeners) {
+            try {
+                news.accept(listener);
+            } catch (RuntimeException e) {
+                report("a link listener failed", e);
+            }
+        }
+    }
+
+    private void report(String what, RuntimeException e) {
+        log.report(
+                what + ": " + e + " at " + Stream.of(e.getStackTrace()).limit(3).toList());
+    }
+}

@@ -1,0 +1,74 @@
+package idem.cluster.net;
+
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.UncheckedIOException;
+import java.net.ProtocolException;
+import java.nio.charset.StandardCharsets;
+import java.security.MessageDigest;
+import java.util.Objects;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The first frame in each direction. The dialler speaks first, so a stranger learns nothing.
+ *
+ * <pre>
+ * UTF-8 lines: cluster id | JDK version | build version | lane | life | address, or "client"
+ * </pre>
+ */
+record Hello(String cluster, String jdk, String build, Lane lane, Peer peer) {
+    static final int MAX_BYTES = 1024;
+
+    private static final String CLIENT = "client";
+    private static final String JDK =
+            Runtime.version().version().stream().map(String::valueOf).collect(Collectors.joining("."));
+    private static final String BUILD = readBuildVersion();
+
+    static Hello of(ClusterConfig config, Lane lane, Peer self) {
+        return new Hello(config.id(), JDK, BUILD, lane, self);
+    }
+
+    static Hello parse(Frame frame) throws ProtocolException {
+        String[] lines = frame.text().split("\n", -1);
+        if (frame.kind() != Frame.Kind.HELLO || lines.length != 6) {
+            throw new ProtocolException("a connection did not begin with a greeting");
+        }
+        try {
+            Peer peer = new Peer(lines[5].equals(CLIENT) ? null : Address.parse(lines[5]), Long.parseLong(lines[4]));
+            return new Hello(lines[0], lines[1], lines[2], Lane.valueOf(lines[3]), peer);
+        } catch (IllegalArgumentException e) {
+            throw new ProtocolException("a greeting is malformed");
+        }
+    }
+
+    Frame toFrame() {
+        String address = Objects.toString(peer.address(), CLIENT);
+        String life = Long.toString(peer.life());
+        return Frame.ofHandshake(Frame.Kind.HELLO, String.join("\n", cluster, jdk, build, lane.name(), life, address));
+    }
+
+    /** Says why this end can't work with the other, in words for the other's operator, or returns null if it can. */
+    @Nullable
+    String objectionTo(Hello other) {
+        if (!MessageDigest.isEqual(
+                cluster.getBytes(StandardCharsets.UTF_8), other.cluster.getBytes(StandardCharsets.UTF_8))) {
+            return "it belongs to another cluster; check the cluster's folder";
+        }
+        if (!jdk.equals(other.jdk)) {
+            return "it runs JDK " + jdk + ", not " + other.jdk + "; use the same JDK everywhere";
+        }
+        if (!build.equals(other.build)) {
+            return "it runs Idem " + build + ", not " + other.build + "; use the same version everywhere";
+        }
+        return null;
+    }
+
+    private static String readBuildVersion() {
+        try (InputStream in = Objects.requireNonNull(Hello.class.getResourceAsStream("version"))) {
+            return new String(in.readAllBytes(), StandardCharsets.UTF_8).strip();
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+}

@@ -1,0 +1,116 @@
+package idem.cluster.net;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufAllocator;
+import java.util.ArrayDeque;
+import java.util.Queue;
+import java.util.concurrent.atomic.AtomicLong;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The frames that wait for one connection. Any thread may add; only the connection's thread takes.
+ *
+ * <p>Frames stay in their senders' arrays until the socket has room. They are then copied once, many small ones or a
+ * slice of a large one at a time, into a buffer that the kernel can read.
+ */
+final class Outbox {
+    private static final int BUFFER_BYTES = 128 << 10;
+    private static final long NODE_LIMIT_BYTES = Runtime.getRuntime().maxMemory() / 3;
+    private static final long LINK_LIMIT_BYTES = NODE_LIMIT_BYTES / 2;
+    /** A link with less than this waiting is healthy, and is not made to pay for others that are stuck. */
+    private static final long GUARANTEED_BYTES = 64 << 10;
+
+    private record Waiting(Frame frame, long dueNs) {}
+
+    private final Queue<Waiting> frames = new ArrayDeque<>();
+    private final AtomicLong nodeBytes;
+    private long bytes;
+    private boolean overflowed;
+    private boolean closed;
+
+    private @Nullable Frame current;
+    private int written;
+
+    Outbox(AtomicLong nodeBytes) {
+        this.nodeBytes = nodeBytes;
+    }
+
+    /** Queues a frame that may leave at {@code dueNs}, after those before it. Returns false if it is dropped instead. */
+    synchronized boolean offer(Frame frame, long dueNs) {
+        if (closed) {
+            return false;
+        }
+        if (bytes > LINK_LIMIT_BYTES || (bytes > GUARANTEED_BYTES && nodeBytes.get() > NODE_LIMIT_BYTES)) {
+            overflowed = true;
+            return false;
+        }
+        frames.add(new Waiting(frame, dueNs));
+        account(frame.wireBytes());
+        return true;
+    }
+
+    /** Returns the next bytes to write, or null if none are due. */
+    @Nullable
+    ByteBuf take(ByteBufAllocator allocator, long nowNs) {
+        if (current == null && nanosUntilDue(nowNs) > 0) {
+            return null;
+        }
+        int wanted = sizeHint();
+        ByteBuf out = allocator.ioBuffer(wanted, wanted);
+        while (out.isWritable()) {
+            Frame frame = current;
+            if (frame == null) {
+                frame = out.writableBytes() < Frame.HEADER_BYTES ? null : poll(nowNs);
+                if (frame == null) {
+                    break;
+                }
+                frame.writeHeader(out);
+                written = 0;
+            }
+            int slice = Math.min(frame.body().length - written, out.writableBytes());
+            out.writeBytes(frame.body(), written, slice);
+            written += slice;
+            current = written < frame.body().length ? frame : null;
+        }
+        return out;
+    }
+
+    /** Returns {@link Long#MAX_VALUE} if nothing waits. */
+    synchronized long nanosUntilDue(long nowNs) {
+        Waiting head = frames.peek();
+        return head == null ? Long.MAX_VALUE : head.dueNs - nowNs;
+    }
+
+    /** Reports an overflow once, and only when the queue has emptied: what is sent again any sooner is dropped again. */
+    synchronized boolean recoveredFromOverflow() {
+        boolean recovered = overflowed && frames.isEmpty();
+        overflowed &= !recovered;
+        return recovered;
+    }
+
+    synchronized void close() {
+        closed = true;
+        frames.clear();
+        current = null;
+        account(-bytes);
+    }
+
+    private synchronized int sizeHint() {
+        long unfinished = current == null ? 0 : current.body().length - written;
+        return (int) Math.min(BUFFER_BYTES, bytes + unfinished);
+    }
+
+    private synchronized @Nullable Frame poll(long nowNs) {
+        if (nanosUntilDue(nowNs) > 0) {
+            return null;
+        }
+        Frame frame = frames.remove().frame;
+        account(-frame.wireBytes());
+        return frame;
+    }
+
+    private void account(long change) {
+        bytes += change;
+        nodeBytes.addAndGet(change);
+    }
+}

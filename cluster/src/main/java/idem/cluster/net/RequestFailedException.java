@@ -1,0 +1,10 @@
+package idem.cluster.net;
+
+import java.io.IOException;
+
+/** A request arrived, and its handler failed. */
+public final class RequestFailedException extends IOException {
+    RequestFailedException(String message) {
+        super(message);
+    }
+}

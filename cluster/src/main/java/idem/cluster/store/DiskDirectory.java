@@ -1,0 +1,22 @@
+package idem.cluster.store;
+
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+
+/** What the store needs to know of the cluster's membership. It may be out of date, is thread-safe, and never blocks. */
+public interface DiskDirectory {
+    /** Returns the disks whose nodes are believed to be alive. */
+    List<Disk> live();
+
+    /** Returns the disks that are not retired, whether or not their nodes are alive. */
+    List<Disk> known();
+
+    /** Says whether a disk is known to be gone for good. A disk that has not been heard of yet is not. */
+    boolean isRetired(int disk);
+
+    /**
+     * Asks the control group where a lasting blob is now. The answer is empty if repair has never moved it, or if it is
+     * not a lasting blob. The future fails if no leader answers.
+     */
+    CompletableFuture<List<Integer>> holdersOf(String sha256);
+}
