@@ -67,7 +67,10 @@ public final class Publishers {
             starredByPrefix
                     .computeIfAbsent(claim.prefix, _ -> new ArrayList<>())
                     .add(claim);
-        } else if (exact.putIfAbsent(pattern, claim) instanceof Claim first && first.publisher != publisher) {
+            return;
+        }
+        Claim first = exact.putIfAbsent(pattern, claim);
+        if (first != null && first.publisher != publisher) {
             refuse(first.holder, pattern, holder, pattern);
         }
     }

@@ -75,7 +75,8 @@ final class DeepCopy {
     }
 
     private boolean isKept(Object original, Nature nature) {
-        if (WiredReference.behind(original) instanceof WiredReference reference) {
+        WiredReference reference = WiredReference.behind(original);
+        if (reference != null) {
             references.add(reference);
         } else if (original instanceof WiredPublisher publisher) {
             publishers.add(publisher);

@@ -144,7 +144,8 @@ final class ProgramWiring implements Wiring {
 
     private int idOf(Object reference, String method) {
         activity.requireOpen();
-        if (WiredReference.behind(reference) instanceof WiredReference wired) {
+        WiredReference wired = WiredReference.behind(reference);
+        if (wired != null) {
             return (int) wired.id();
         }
         throw activity.refuse(

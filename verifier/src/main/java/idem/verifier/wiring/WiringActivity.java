@@ -47,17 +47,7 @@ final class WiringActivity extends WiredActivity {
             return null;
         }
         DeepCopy copy = new DeepCopy(arguments, statics);
-        if (!copy.references().isEmpty() || !copy.publishers().isEmpty() || copy.uncopyable() != null) {
-            findings.refuseHere(
-                    RefusalCode.LEAKED_REFERENCE,
-                    "the wiring sends a reference, a publisher or itself in a call of " + method.getName(),
-                    "hand references and publishers to the object's constructor, where the check sees them");
-        } else if (Values.firstNonValue(arguments) instanceof Object stranger) {
-            findings.refuseHere(
-                    RefusalCode.NOT_A_VALUE,
-                    "the wiring sends a " + stranger.getClass().getTypeName() + " in a call of " + method.getName(),
-                    "send values only: primitives, strings, enums, and records, arrays and collections of them");
-        }
+        refuseNonValues(method, arguments, copy);
         WiringFuture<?> future = method.getReturnType() == void.class ? null : new WiringFuture<>(futures++);
         requests.add(new WiringRequest((int) receiver, method, (Object[]) copy.result(), future));
         return future;
@@ -103,5 +93,22 @@ final class WiringActivity extends WiredActivity {
     RuntimeException refuse(String problem, String advice) {
         findings.refuseHere(RefusalCode.BAD_WIRING, problem, advice);
         return new IllegalStateException(problem);
+    }
+
+    private void refuseNonValues(Method method, @Nullable Object[] arguments, DeepCopy copy) {
+        if (!copy.references().isEmpty() || !copy.publishers().isEmpty() || copy.uncopyable() != null) {
+            findings.refuseHere(
+                    RefusalCode.LEAKED_REFERENCE,
+                    "the wiring sends a reference, a publisher or itself in a call of " + method.getName(),
+                    "hand references and publishers to the object's constructor, where the check sees them");
+            return;
+        }
+        Object stranger = Values.firstNonValue(arguments);
+        if (stranger != null) {
+            findings.refuseHere(
+                    RefusalCode.NOT_A_VALUE,
+                    "the wiring sends a " + stranger.getClass().getTypeName() + " in a call of " + method.getName(),
+                    "send values only: primitives, strings, enums, and records, arrays and collections of them");
+        }
     }
 }
