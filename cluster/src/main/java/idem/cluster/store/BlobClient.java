@@ -1,0 +1,36 @@
+package idem.cluster.store;
+
+import idem.cluster.net.Transport;
+import idem.engine.ports.BlobRef;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Semaphore;
+
+/** Stores and fetches lasting blobs from a process that has no disk in the cluster. It keeps trying, as {@link Blobs} does. */
+public final class BlobClient implements AutoCloseable {
+    /** Bounds the pieces that wait in memory when a program has hundreds of packs. */
+    private static final int PUTS_AT_ONCE = 16;
+
+    private final Disks disks;
+    private final Operations operations = new Operations();
+    private final Semaphore puts = new Semaphore(PUTS_AT_ONCE, true);
+
+    public BlobClient(Transport transport, DiskDirectory directory) {
+        disks = new Disks(transport, directory);
+    }
+
+    public CompletableFuture<BlobRef> putLasting(byte[] bytes) {
+        return operations.start(() -> {
+            Content content = Content.of(new Shelf.Lasting(), bytes);
+            return new Put(disks, content, () -> disks.ringFor(content.sha256())).awaitQuorum(puts);
+        });
+    }
+
+    public CompletableFuture<byte[]> get(BlobRef blob) {
+        return operations.start(() -> new Get(disks, blob).await());
+    }
+
+    @Override
+    public void close() {
+        operations.close();
+    }
+}

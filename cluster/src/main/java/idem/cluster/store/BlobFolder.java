@@ -1,0 +1,238 @@
+package idem.cluster.store;
+
+import idem.cluster.net.DistinctLog;
+import java.io.IOException;
+import java.io.RandomAccessFile;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.nio.file.StandardOpenOption;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The files of one disk. It is thread-safe, and blocks on the disk.
+ *
+ * <pre>
+ * uploads/NUMBER             being written; never read
+ * copies/SHA256              a lasting blob
+ * copies/SHA256_RUN_EPOCH    a checkpoint
+ * </pre>
+ *
+ * Content that is put on two shelves is two files, so that dropping one epoch can't take what a later one needs.
+ */
+final class BlobFolder {
+    private static final Pattern NAME = Pattern.compile("([0-9a-f]{64})(?:_(-?\\d{1,19})_(-?\\d{1,19}))?");
+    /** Left free for the control group's log, which shares the disk. */
+    private static final long RESERVE_BYTES = 32 << 20;
+
+    private static final Duration ABANDONED_AFTER = Duration.ofMinutes(5);
+
+    private record Copy(String sha256, Shelf shelf) {}
+
+    private final Path uploads;
+    private final Path copies;
+    private final Map<String, Set<Shelf>> shelves = new HashMap<>();
+    private final DistinctLog log = new DistinctLog();
+
+    BlobFolder(Path folder) throws IOException {
+        uploads = Files.createDirectories(folder.resolve("uploads"));
+        copies = Files.createDirectories(folder.resolve("copies"));
+        sync(folder);
+        sync(Objects.requireNonNull(folder.toAbsolutePath().getParent()));
+        for (Path upload : list(uploads)) {
+            Files.delete(upload);
+        }
+        for (Path file : list(copies)) {
+            Matcher name = NAME.matcher(file.getFileName().toString());
+            if (name.matches()) {
+                index(new Copy(
+                        name.group(1),
+                        name.group(2) == null
+                                ? new Shelf.Lasting()
+                                : new Shelf.Checkpoint(Long.parseLong(name.group(2)), Long.parseLong(name.group(3)))));
+            }
+        }
+    }
+
+    /** Writes a piece. After the last one, the blob has been checked against its name and survives a power cut. */
+    void write(BlobRequest.Write write) throws IOException {
+        Path upload = uploads.resolve(Long.toHexString(write.upload()));
+        try {
+            if (write.offset() == 0 && uploads.toFile().getUsableSpace() < write.size() + RESERVE_BYTES) {
+                throw new IOException("the disk of " + copies + " is full");
+            }
+            boolean last = write.offset() + write.piece().length == write.size();
+            try (RandomAccessFile file = new RandomAccessFile(upload.toFile(), "rw")) {
+                file.seek(write.offset());
+                file.write(write.piece());
+                if (last) {
+                    file.getFD().sync();
+                }
+            }
+            if (last) {
+                shelve(upload, new Copy(write.sha256(), write.shelf()));
+            }
+        } catch (IOException e) {
+            Files.deleteIfExists(upload);
+            throw e;
+        }
+    }
+
+    /** Returns a piece, or null if there is no copy. The reader checks the whole, and calls {@link #verify} if it is wrong. */
+    byte @Nullable [] read(String sha256, int size, int offset) throws IOException {
+        for (Copy copy : copiesOf(sha256)) {
+            try (RandomAccessFile file = new RandomAccessFile(pathOf(copy).toFile(), "r")) {
+                if (file.length() == size) {
+                    byte[] piece = new byte[Math.min(BlobRequest.PIECE_BYTES, size - offset)];
+                    file.seek(offset);
+                    file.readFully(piece);
+                    return piece;
+                }
+            } catch (IOException e) {
+                // Running out of file handles is no evidence of a loss.
+                if (!Files.notExists(pathOf(copy))) {
+                    throw e;
+                }
+            }
+            verify(copy);
+        }
+        return null;
+    }
+
+    void verify(String sha256) throws IOException {
+        for (Copy copy : copiesOf(sha256)) {
+            verify(copy);
+        }
+    }
+
+    BlobAnswer.Stock stock() throws IOException {
+        List<LastingCopy> lasting = new ArrayList<>();
+        Set<Long> runs = new HashSet<>();
+        for (Copy copy : all()) {
+            if (copy.shelf instanceof Shelf.Checkpoint checkpoint) {
+                runs.add(checkpoint.run());
+            } else if (writtenMs(copy) > 0) {
+                lasting.add(new LastingCopy(copy.sha256, writtenMs(copy)));
+            }
+        }
+        return new BlobAnswer.Stock(lasting, List.copyOf(runs), System.currentTimeMillis());
+    }
+
+    void dropCheckpoints(long run, long beforeEpoch) throws IOException {
+        for (Copy copy : all()) {
+            if (copy.shelf instanceof Shelf.Checkpoint checkpoint
+                    && checkpoint.run() == run
+                    && checkpoint.epoch() < beforeEpoch) {
+                drop(copy);
+            }
+        }
+    }
+
+    synchronized void dropUnlessRewritten(LastingCopy orphan) throws IOException {
+        Copy copy = new Copy(orphan.sha256(), new Shelf.Lasting());
+        if (writtenMs(copy) == orphan.writtenMs()) {
+            drop(copy);
+        }
+    }
+
+    void dropAbandonedUploads() throws IOException {
+        for (Path upload : list(uploads)) {
+            if (upload.toFile().lastModified() < System.currentTimeMillis() - ABANDONED_AFTER.toMillis()) {
+                Files.deleteIfExists(upload);
+            }
+        }
+    }
+
+    private void shelve(Path upload, Copy copy) throws IOException {
+        if (!Sha256.of(upload).equals(copy.sha256)) {
+            throw new IOException("blob " + copy.sha256 + " did not read back as it was written to " + uploads);
+        }
+        synchronized (this) {
+            Files.move(upload, pathOf(copy), StandardCopyOption.ATOMIC_MOVE);
+            index(copy);
+        }
+        sync(copies);
+    }
+
+    private void verify(Copy copy) throws IOException {
+        if (!isIntact(copy)) {
+            // A good copy may have replaced the bad one meanwhile, so look again with writers shut out.
+            synchronized (this) {
+                if (!isIntact(copy)) {
+                    log.report("dropped a missing or corrupt copy of a blob from " + copies);
+                    drop(copy);
+                }
+            }
+        }
+    }
+
+    private boolean isIntact(Copy copy) throws IOException {
+        try {
+            return Sha256.of(pathOf(copy)).equals(copy.sha256);
+        } catch (NoSuchFileException e) {
+            return false;
+        }
+    }
+
+    /** Returns 0 if the file is gone. */
+    private long writtenMs(Copy copy) {
+        return pathOf(copy).toFile().lastModified();
+    }
+
+    private synchronized void index(Copy copy) {
+        shelves.computeIfAbsent(copy.sha256, _ -> new HashSet<>()).add(copy.shelf);
+    }
+
+    private synchronized void drop(Copy copy) throws IOException {
+        Files.deleteIfExists(pathOf(copy));
+        shelves.computeIfPresent(copy.sha256, (_, held) -> held.remove(copy.shelf) && held.isEmpty() ? null : held);
+    }
+
+    private synchronized List<Copy> copiesOf(String sha256) {
+        return shelves.getOrDefault(sha256, Set.of()).stream()
+                .map(shelf -> new Copy(sha256, shelf))
+                .toList();
+    }
+
+    private synchronized List<Copy> all() {
+        return shelves.keySet().stream()
+                .flatMap(sha256 -> copiesOf(sha256).stream())
+                .toList();
+    }
+
+    private Path pathOf(Copy copy) {
+        String name = switch (copy.shelf) {
+            case Shelf.Lasting _ -> copy.sha256;
+            case Shelf.Checkpoint(long run, long epoch) -> copy.sha256 + "_" + run + "_" + epoch;
+        };
+        if (!NAME.matcher(name).matches()) {
+            throw new IllegalArgumentException("'" + copy.sha256 + "' is not a SHA-256 in hex");
+        }
+        return copies.resolve(name);
+    }
+
+    private static List<Path> list(Path folder) throws IOException {
+        try (Stream<Path> files = Files.list(folder)) {
+            return files.toList();
+        }
+    }
+
+    private static void sync(Path folder) throws IOException {
+        try (FileChannel channel = FileChannel.open(folder, StandardOpenOption.READ)) {
+            channel.force(true);
+        }
+    }
+}

@@ -1,0 +1,32 @@
+package idem.cluster.store;
+
+import idem.engine.ports.BlobRef;
+import java.util.List;
+
+/** What a disk can be asked. */
+sealed interface BlobRequest {
+    /** Blobs move in pieces of this size, so that no frame holds up a connection or needs much memory. */
+    int PIECE_BYTES = 1 << 20;
+
+    /** Names the disk that is meant, since another may have taken its address. */
+    record Addressed(int disk, BlobRequest request) {}
+
+    /** One piece of an upload. Pieces come in order, and the answer to the last means that the blob is synced. */
+    record Write(long upload, Shelf shelf, String sha256, int size, int offset, byte[] piece) implements BlobRequest {}
+
+    record Read(String sha256, int size, int offset) implements BlobRequest {}
+
+    /** Like {@link Read}, but the node fetches the blob if it has to. */
+    record Relay(BlobRef blob, int offset) implements BlobRequest {}
+
+    /** Checks the disk's copies of a blob, and drops those that are corrupt. */
+    record Verify(String sha256) implements BlobRequest {}
+
+    /** Fetches a lasting blob from its holders, and keeps a synced copy. */
+    record Replicate(BlobRef blob) implements BlobRequest {}
+
+    record Survey() implements BlobRequest {}
+
+    /** Deletes runs' checkpoints, and lasting copies that have not been written again since they were surveyed. */
+    record Collect(List<Long> endedRuns, List<LastingCopy> orphans) implements BlobRequest {}
+}

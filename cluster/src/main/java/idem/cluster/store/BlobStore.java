@@ -1,0 +1,123 @@
+package idem.cluster.store;
+
+import idem.cluster.net.Service;
+import idem.cluster.net.Transport;
+import idem.engine.ports.BlobRef;
+import idem.engine.ports.Blobs;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Semaphore;
+
+/** A node's disk, served to the cluster, and the node's way to everyone else's. No method but {@link #open} blocks. */
+public final class BlobStore implements AutoCloseable {
+    /** Bounds the memory in flight, and leaves the disks room for results, which don't wait their turn. */
+    private static final int CHECKPOINTS_AT_ONCE = 8;
+
+    private final int id;
+    private final Disks disks;
+    private final Operations operations = new Operations();
+    private final Spread spread;
+    private final DiskService service;
+    private final Thread scrubber;
+    private final Semaphore checkpointTurns = new Semaphore(CHECKPOINTS_AT_ONCE, true);
+    private final Map<Long, RunBlobs> runs = new ConcurrentHashMap<>();
+
+    private BlobStore(BlobFolder folder, int id, Disks disks) {
+        this.id = id;
+        this.disks = disks;
+        spread = new Spread(disks, id, operations);
+        service = new DiskService(id, folder, disks, spread, operations);
+        scrubber = Thread.ofPlatform().name("idem-scrub").daemon().start(new Scrubber(folder));
+    }
+
+    /** Opens or creates the blobs of disk {@code id} in {@code folder}, and starts answering for them. */
+    public static BlobStore open(Path folder, int id, Transport transport, DiskDirectory directory) throws IOException {
+        BlobStore store = new BlobStore(new BlobFolder(folder), id, new Disks(transport, directory));
+        transport.onRequest(Service.BLOBS, store.service);
+        return store;
+    }
+
+    public Blobs forRun(long run) {
+        return runs.computeIfAbsent(run, RunBlobs::new);
+    }
+
+    /** Says that every node will want this blob, so that {@link Blobs#get} takes it from a neighbour. */
+    public void spread(BlobRef blob) {
+        var _ = spread.fetch(blob);
+    }
+
+    /** Cancels a run's operations and deletes its checkpoints from this disk. The run must have ended for good. */
+    public void endRun(long run) {
+        RunBlobs blobs = runs.remove(run);
+        if (blobs != null) {
+            blobs.underWay.close();
+        }
+        service.dropCheckpoints(run, Long.MAX_VALUE);
+    }
+
+    @Override
+    public void close() {
+        scrubber.interrupt();
+        runs.values().forEach(blobs -> blobs.underWay.close());
+        operations.close();
+        service.close();
+    }
+
+    /** The same few disks every time, which keeps connections few, and on other machines, which outlive this one. */
+    private List<Disk> neighbours() {
+        Disk own = disks.find(id);
+        return disks.ring(id, own == null ? "" : own.machine());
+    }
+
+    private final class RunBlobs implements Blobs {
+        private final long run;
+        private final Operations underWay = new Operations();
+        /** Checkpoints whose trailing copy was never confirmed. */
+        private final Set<BlobRef> shortOfCopies = ConcurrentHashMap.newKeySet();
+
+        RunBlobs(long run) {
+            this.run = run;
+        }
+
+        @Override
+        public CompletableFuture<BlobRef> putCheckpoint(long epoch, byte[] content) {
+            return underWay.start(() -> {
+                Put put = new Put(
+                        disks, Content.of(new Shelf.Checkpoint(run, epoch), content), BlobStore.this::neighbours);
+                BlobRef blob = put.awaitQuorum(checkpointTurns);
+                var _ = underWay.start(() -> put.awaitAll(blob) ? shortOfCopies.remove(blob) : shortOfCopies.add(blob));
+                return blob;
+            });
+        }
+
+        @Override
+        public CompletableFuture<BlobRef> putLasting(byte[] content) {
+            return underWay.start(() ->
+                    new Put(disks, Content.of(new Shelf.Lasting(), content), BlobStore.this::neighbours).awaitQuorum());
+        }
+
+        @Override
+        public CompletableFuture<byte[]> get(BlobRef blob) {
+            return underWay.start(() -> {
+                byte[] relayed = spread.await(blob);
+                return relayed != null ? relayed : new Get(disks, blob).await();
+            });
+        }
+
+        @Override
+        public boolean isFullyHeld(BlobRef checkpoint) {
+            return !shortOfCopies.contains(checkpoint)
+                    && disks.liveMachines(checkpoint.holders()) >= disks.reachableCopies();
+        }
+
+        @Override
+        public void dropCheckpointsBefore(long epoch) {
+            service.dropCheckpoints(run, epoch);
+        }
+    }
+}

@@ -1,0 +1,39 @@
+package idem.cluster.store;
+
+import java.util.Arrays;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.stream.IntStream;
+
+/** A blob on its way to a shelf. */
+record Content(Shelf shelf, String sha256, byte[] bytes) {
+    /** What a slowish disk needs to sync a byte: 25 MB/s. */
+    private static final long SYNC_NS_PER_BYTE = 40;
+
+    static Content of(Shelf shelf, byte[] bytes) {
+        return new Content(shelf, Sha256.of(bytes), bytes);
+    }
+
+    static byte[] pieceAt(byte[] bytes, int offset) {
+        return Arrays.copyOfRange(bytes, offset, offset + Math.min(BlobRequest.PIECE_BYTES, bytes.length - offset));
+    }
+
+    /** Returns where each piece starts. An empty blob has one, empty, piece. */
+    static int[] offsets(int size) {
+        return IntStream.range(0, Math.max(1, Math.ceilDiv(size, BlobRequest.PIECE_BYTES)))
+                .map(i -> i * BlobRequest.PIECE_BYTES)
+                .toArray();
+    }
+
+    /** Starts a new upload, whose pieces are cut as they are needed. */
+    Iterable<BlobRequest.Write> writes() {
+        long upload = ThreadLocalRandom.current().nextLong();
+        return () -> IntStream.of(offsets(bytes.length))
+                .mapToObj(offset ->
+                        new BlobRequest.Write(upload, shelf, sha256, bytes.length, offset, pieceAt(bytes, offset)))
+                .iterator();
+    }
+
+    long syncAllowanceNs() {
+        return bytes.length * SYNC_NS_PER_BYTE;
+    }
+}

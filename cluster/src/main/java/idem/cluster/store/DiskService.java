@@ -1,0 +1,131 @@
+package idem.cluster.store;
+
+import idem.cluster.net.DistinctLog;
+import idem.cluster.net.Peer;
+import idem.cluster.net.RequestHandler;
+import idem.engine.ports.BlobRef;
+import java.io.IOException;
+import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.ThreadPoolExecutor;
+import java.util.concurrent.TimeUnit;
+
+/** Answers requests for this node's disk. All I/O runs on threads of its own, which end when they are idle. */
+final class DiskService implements RequestHandler, AutoCloseable {
+    private static final int THREADS = 16;
+    private static final BlobAnswer DONE = new BlobAnswer.Done();
+
+    private interface DiskStep {
+        void run() throws IOException;
+    }
+
+    private final int id;
+    private final BlobFolder folder;
+    private final Disks disks;
+    private final Spread spread;
+    private final Operations operations;
+    private final DistinctLog log = new DistinctLog();
+    private final ThreadPoolExecutor io = new ThreadPoolExecutor(
+            THREADS,
+            THREADS,
+            5,
+            TimeUnit.SECONDS,
+            new LinkedBlockingQueue<>(),
+            Thread.ofPlatform().name("idem-disk-", 0).daemon().factory(),
+            new ThreadPoolExecutor.DiscardPolicy());
+
+    DiskService(int id, BlobFolder folder, Disks disks, Spread spread, Operations operations) {
+        this.id = id;
+        this.folder = folder;
+        this.disks = disks;
+        this.spread = spread;
+        this.operations = operations;
+        io.allowCoreThreadTimeOut(true);
+    }
+
+    @Override
+    public CompletableFuture<byte[]> answer(Peer from, byte[] body) {
+        return CompletableFuture.supplyAsync(() -> Disks.REQUESTS.decode(body), io)
+                .thenCompose(addressed -> {
+                    if (addressed.disk() != id) {
+                        throw new IllegalStateException("this node has disk " + id + ", not " + addressed.disk());
+                    }
+                    return serve(addressed.request());
+                })
+                .thenApply(Disks.ANSWERS::encode);
+    }
+
+    void dropCheckpoints(long run, long beforeEpoch) {
+        var _ = change(() -> folder.dropCheckpoints(run, beforeEpoch));
+    }
+
+    private CompletableFuture<BlobAnswer> serve(BlobRequest request) {
+        return switch (request) {
+            case BlobRequest.Write write -> change(() -> folder.write(write));
+            case BlobRequest.Read(String sha256, int size, int offset) ->
+                onDisk(() -> {
+                    byte[] piece = folder.read(sha256, size, offset);
+                    return piece == null ? new BlobAnswer.Missing() : new BlobAnswer.Piece(piece);
+                });
+            case BlobRequest.Relay(BlobRef blob, int offset) ->
+                spread.fetch(blob).thenApply(content -> new BlobAnswer.Piece(Content.pieceAt(content, offset)));
+            case BlobRequest.Verify(String sha256) -> change(() -> folder.verify(sha256));
+            case BlobRequest.Replicate(BlobRef blob) -> replicate(blob);
+            case BlobRequest.Survey _ -> onDisk(folder::stock);
+            case BlobRequest.Collect collect -> change(() -> collect(collect));
+        };
+    }
+
+    private CompletableFuture<BlobAnswer> replicate(BlobRef blob) {
+        return operations
+                .start(() -> new Get(disks, blob).await())
+                .orTimeout(Repairer.timeToCopy(blob).toMillis(), TimeUnit.MILLISECONDS)
+                .thenCompose(bytes -> change(() -> {
+                    for (BlobRequest.Write write : new Content(new Shelf.Lasting(), blob.sha256(), bytes).writes()) {
+                        folder.write(write);
+                    }
+                }));
+    }
+
+    private void collect(BlobRequest.Collect collect) throws IOException {
+        for (long run : collect.endedRuns()) {
+            folder.dropCheckpoints(run, Long.MAX_VALUE);
+        }
+        for (LastingCopy orphan : collect.orphans()) {
+            folder.dropUnlessRewritten(orphan);
+        }
+    }
+
+    private CompletableFuture<BlobAnswer> change(DiskStep step) {
+        return onDisk(() -> {
+            try {
+                step.run();
+                return DONE;
+            } catch (IOException e) {
+                log.report("disk " + id + " can't be written: " + e.getMessage());
+                return new BlobAnswer.Unwritable(String.valueOf(e.getMessage()));
+            }
+        });
+    }
+
+    private CompletableFuture<BlobAnswer> onDisk(Callable<BlobAnswer> step) {
+        return CompletableFuture.supplyAsync(
+                () -> {
+                    try {
+                        return step.call();
+                    } catch (Exception e) {
+                        throw new CompletionException(e);
+                    }
+                },
+                io);
+    }
+
+    /** Lets writes that have begun finish, so that the folder may be opened again or deleted. */
+    @Override
+    public void close() {
+        io.getQueue().clear();
+        io.close();
+    }
+}

@@ -1,0 +1,158 @@
+package idem.cluster.store;
+
+import idem.cluster.net.Service;
+import idem.cluster.net.Transport;
+import idem.engine.wire.RecordCodec;
+import java.time.Duration;
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** The cluster's disks as one process sees them: how to ask them, and which have lately been slow to answer. */
+final class Disks {
+    private static final int COPIES = 3;
+    static final RecordCodec<BlobRequest.Addressed> REQUESTS = RecordCodec.of(BlobRequest.Addressed.class);
+    static final RecordCodec<BlobAnswer> ANSWERS = RecordCodec.of(BlobAnswer.class);
+    /** For a request whose caller hedges instead of waiting. It only frees what a lost request holds. */
+    static final Duration LONG_TIMEOUT = Duration.ofSeconds(30);
+
+    private static final long SHUN_NS = TimeUnit.SECONDS.toNanos(5);
+
+    private record View(
+            List<Disk> liveList,
+            List<Disk> knownList,
+            Set<Integer> live,
+            Map<Integer, Disk> known,
+            int copies,
+            int reachableCopies) {}
+
+    private final Transport transport;
+    private final DiskDirectory directory;
+    private final Map<Integer, Long> answeredNs = new ConcurrentHashMap<>();
+    private final Map<Integer, Long> shunnedNs = new ConcurrentHashMap<>();
+    private volatile View view = new View(List.of(), List.of(), Set.of(), Map.of(), 1, 1);
+
+    Disks(Transport transport, DiskDirectory directory) {
+        this.transport = transport;
+        this.directory = directory;
+    }
+
+    DiskDirectory directory() {
+        return directory;
+    }
+
+    /** Never fails: whatever goes wrong, the answer is {@link BlobAnswer.Silence}. */
+    CompletableFuture<BlobAnswer> ask(Disk disk, BlobRequest request, Duration timeout) {
+        byte[] body = REQUESTS.encode(new BlobRequest.Addressed(disk.id(), request));
+        return transport
+                .request(disk.address(), Service.BLOBS, body, timeout)
+                .thenApply(ANSWERS::decode)
+                .handle((answer, error) -> {
+                    if (error != null) {
+                        shun(disk);
+                        return new BlobAnswer.Silence();
+                    }
+                    answeredNs.put(disk.id(), System.nanoTime());
+                    return answer;
+                });
+    }
+
+    /** Puts a disk behind all others for a while, so that one paused node delays one operation and not each. */
+    void shun(Disk disk) {
+        shunnedNs.put(disk.id(), System.nanoTime());
+    }
+
+    boolean isShunned(Disk disk) {
+        Long sinceNs = shunnedNs.get(disk.id());
+        return sinceNs != null && System.nanoTime() - sinceNs < SHUN_NS;
+    }
+
+    /** Returns how long a disk has answered nothing at all, counting from {@code startNs} at the earliest. */
+    long silentForNs(Disk disk, long startNs) {
+        long nowNs = System.nanoTime();
+        return Math.min(nowNs - startNs, nowNs - answeredNs.getOrDefault(disk.id(), startNs));
+    }
+
+    @Nullable
+    Disk find(int id) {
+        return view().known.get(id);
+    }
+
+    boolean isLive(int id) {
+        return view().live.contains(id);
+    }
+
+    boolean isOwn(Disk disk) {
+        return disk.address().equals(transport.self().address());
+    }
+
+    /** Counts machines that are merely unreachable too: a node that is cut off must not take itself for a majority. */
+    int copies() {
+        return view().copies;
+    }
+
+    /** Returns how many copies the live machines can hold, beyond which writing again gains nothing. */
+    int reachableCopies() {
+        return view().reachableCopies;
+    }
+
+    /** Counts the machines on which a blob's holders are alive. */
+    int liveMachines(Collection<Integer> holders) {
+        View now = view();
+        return (int) holders.stream()
+                .filter(now.live::contains)
+                .map(now.known::get)
+                .filter(Objects::nonNull)
+                .map(Disk::machine)
+                .distinct()
+                .count();
+    }
+
+    /** Returns the live disks in a ring that starts after {@code origin}; the shunned, and one machine's, come last. */
+    List<Disk> ring(int origin, String avoidedMachine) {
+        Set<Disk> shunned = view().liveList.stream().filter(this::isShunned).collect(Collectors.toSet());
+        return view().liveList.stream()
+                .sorted(Comparator.<Disk, Boolean>comparing(shunned::contains)
+                        .thenComparing(disk -> disk.machine().equals(avoidedMachine))
+                        .thenComparing(disk -> disk.id() <= origin)
+                        .thenComparingInt(Disk::id))
+                .toList();
+    }
+
+    /** Returns the live disks in a ring whose start depends on the blob, which spreads many blobs evenly. */
+    List<Disk> ringFor(String sha256) {
+        List<Disk> live = view().liveList;
+        return live.isEmpty()
+                ? live
+                : ring(live.get(Math.floorMod(sha256.hashCode(), live.size())).id(), "");
+    }
+
+    private static int copiesOn(Collection<Disk> disks) {
+        return Math.clamp(disks.stream().map(Disk::machine).distinct().count(), 1, COPIES);
+    }
+
+    private View view() {
+        View last = view;
+        List<Disk> live = directory.live();
+        List<Disk> known = directory.known();
+        if (!live.equals(last.liveList) || !known.equals(last.knownList)) {
+            Map<Integer, Disk> byId = new HashMap<>();
+            Stream.concat(known.stream(), live.stream()).forEach(disk -> byId.put(disk.id(), disk));
+            Set<Integer> liveIds = live.stream().map(Disk::id).collect(Collectors.toSet());
+            last = new View(
+                    List.copyOf(live), List.copyOf(known), liveIds, byId, copiesOn(byId.values()), copiesOn(live));
+            view = last;
+        }
+        return last;
+    }
+}

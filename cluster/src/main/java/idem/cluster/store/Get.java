@@ -1,0 +1,154 @@
+package idem.cluster.store;
+
+import idem.engine.ports.BlobGoneException;
+import idem.engine.ports.BlobRef;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Fetches one blob, and blocks its virtual thread until it has it or knows that it is gone.
+ *
+ * <p>Each piece is asked of the holder that gave the last. If no answer comes soon, the next holder is asked as well.
+ */
+final class Get {
+    private static final long HEDGE_AFTER_NS = TimeUnit.MILLISECONDS.toNanos(250);
+    private static final long RETRY_AFTER_MS = 100;
+    private static final long CONTROL_TIMEOUT_S = 2;
+
+    private record Reply(int disk, BlobAnswer answer) {}
+
+    private final Disks disks;
+    private final BlobRef blob;
+    private final List<Integer> holders;
+
+    Get(Disks disks, BlobRef blob) {
+        this.disks = disks;
+        this.blob = blob;
+        this.holders = new ArrayList<>(blob.holders());
+        Collections.shuffle(holders);
+        Map<Integer, Integer> ranks = new HashMap<>();
+        holders.forEach(id -> ranks.put(id, rank(id)));
+        holders.sort(Comparator.comparing(ranks::get));
+    }
+
+    byte[] await() throws InterruptedException {
+        byte[] content = new byte[blob.size()];
+        while (true) {
+            for (int offset : Content.offsets(blob.size())) {
+                byte[] piece = new PieceSearch(offset).await();
+                System.arraycopy(piece, 0, content, offset, piece.length);
+            }
+            if (Sha256.of(content).equals(blob.sha256())) {
+                return content;
+            }
+            dropCorruptCopies();
+        }
+    }
+
+    /** Has every holder check its copy, since the pieces may have come from several, and tries another one first. */
+    private void dropCorruptCopies() throws InterruptedException {
+        for (int id : holders) {
+            Disk disk = disks.find(id);
+            if (disk != null) {
+                var _ = disks.ask(disk, new BlobRequest.Verify(blob.sha256()), Disks.LONG_TIMEOUT);
+            }
+        }
+        Collections.rotate(holders, -1);
+        Thread.sleep(RETRY_AFTER_MS);
+    }
+
+    private int rank(int id) {
+        Disk disk = disks.find(id);
+        if (disk == null || !disks.isLive(id)) {
+            return 3;
+        }
+        if (disks.isShunned(disk)) {
+            return 2;
+        }
+        return disks.isOwn(disk) ? 0 : 1;
+    }
+
+    /** Returns true only if the control group answered, and knows of no holder that has not been tried. */
+    private boolean noOtherHolders() throws InterruptedException {
+        try {
+            List<Integer> current = disks.directory().holdersOf(blob.sha256()).get(CONTROL_TIMEOUT_S, TimeUnit.SECONDS);
+            return !holders.addAll(
+                    0, current.stream().filter(id -> !holders.contains(id)).toList());
+        } catch (ExecutionException | TimeoutException noLeader) {
+            return false;
+        }
+    }
+
+    private final class PieceSearch {
+        private final int offset;
+        private final BlockingQueue<Reply> replies = new LinkedBlockingQueue<>();
+        private final Set<Integer> pending = new HashSet<>();
+        /** The holders whose latest answer was that they have no copy. */
+        private final Set<Integer> missing = new HashSet<>();
+
+        PieceSearch(int offset) {
+            this.offset = offset;
+        }
+
+        byte[] await() throws InterruptedException {
+            while (true) {
+                for (int id : List.copyOf(holders)) {
+                    byte[] piece = tryHolder(id);
+                    if (piece != null) {
+                        return piece;
+                    }
+                }
+                boolean allLost = holders.stream()
+                        .allMatch(
+                                id -> missing.contains(id) || disks.directory().isRetired(id));
+                if (noOtherHolders() && allLost) {
+                    throw new BlobGoneException("blob " + blob.sha256() + " of " + blob.size()
+                            + " bytes is gone from every disk that held it: " + holders);
+                }
+                Thread.sleep(RETRY_AFTER_MS);
+            }
+        }
+
+        /** Asks one more holder, and takes a piece from any that has been asked. */
+        private byte @Nullable [] tryHolder(int id) throws InterruptedException {
+            Disk disk = disks.find(id);
+            if (disk == null) {
+                return null;
+            }
+            if (pending.add(id)) {
+                missing.remove(id);
+                var _ = disks.ask(disk, new BlobRequest.Read(blob.sha256(), blob.size(), offset), Disks.LONG_TIMEOUT)
+                        .thenAccept(answer -> replies.add(new Reply(id, answer)));
+            }
+            long deadlineNs = System.nanoTime() + HEDGE_AFTER_NS;
+            while (pending.contains(id)) {
+                Reply reply = replies.poll(deadlineNs - System.nanoTime(), TimeUnit.NANOSECONDS);
+                if (reply == null) {
+                    disks.shun(disk);
+                    return null;
+                }
+                pending.remove(reply.disk);
+                if (reply.answer instanceof BlobAnswer.Piece(byte[] bytes)) {
+                    Collections.rotate(holders, -holders.indexOf(reply.disk));
+                    return bytes;
+                }
+                if (reply.answer instanceof BlobAnswer.Missing) {
+                    missing.add(reply.disk);
+                }
+            }
+            return null;
+        }
+    }
+}

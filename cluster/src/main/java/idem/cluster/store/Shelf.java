@@ -1,0 +1,10 @@
+package idem.cluster.store;
+
+/** Where on a disk a copy is kept, which decides when it is deleted. */
+sealed interface Shelf {
+    /** Kept until the leader finds that nothing names it. */
+    record Lasting() implements Shelf {}
+
+    /** Kept until a later epoch replaces it, or its run ends. */
+    record Checkpoint(long run, long epoch) implements Shelf {}
+}
