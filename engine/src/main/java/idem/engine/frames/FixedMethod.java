@@ -1,0 +1,54 @@
+package idem.engine.frames;
+
+import java.util.Set;
+import org.objectweb.asm.Opcodes;
+import org.objectweb.asm.tree.AbstractInsnNode;
+import org.objectweb.asm.tree.InsnList;
+import org.objectweb.asm.tree.InsnNode;
+import org.objectweb.asm.tree.LabelNode;
+import org.objectweb.asm.tree.MethodInsnNode;
+import org.objectweb.asm.tree.MethodNode;
+import org.objectweb.asm.tree.TryCatchBlockNode;
+
+/** Rewrites a method that never saves its frame: an initializer, or one that would grow too large. */
+final class FixedMethod {
+    private FixedMethod() {}
+
+    /** Keeps it open to being aborted and its leaves from suspending, and returns whether that changed it. */
+    static boolean guard(ProgramMethod method, Set<AbstractInsnNode> polls) {
+        InsnList code = method.code.instructions;
+        int size = code.size();
+        polls.forEach(head -> code.insertBefore(head, tell("pollInPlace")));
+        for (MethodInsnNode call : method.calls) {
+            if (Instructions.isLeaf(call)) {
+                code.insertBefore(call, tell("doubt"));
+            }
+        }
+        return code.size() != size;
+    }
+
+    /** Pins the strand while the method runs, since {@link StackCheck} would take its frame for one that can be saved. */
+    static void pin(MethodNode method) {
+        InsnList code = method.instructions;
+        for (AbstractInsnNode instruction : code.toArray()) {
+            if (Instructions.isReturn(instruction)) {
+                code.insertBefore(instruction, tell("unpin"));
+            }
+        }
+        var start = new LabelNode();
+        var handler = new LabelNode();
+        code.insert(start);
+        code.insert(tell("pin"));
+        code.add(handler);
+        code.add(tell("unpin"));
+        code.add(new InsnNode(Opcodes.ATHROW));
+        method.tryCatchBlocks.add(new TryCatchBlockNode(start, handler, handler, null));
+    }
+
+    private static InsnList tell(String method) {
+        var code = new InsnList();
+        code.add(Instructions.currentStrand());
+        code.add(Instructions.onStrand(method, "()V"));
+        return code;
+    }
+}

@@ -1,0 +1,68 @@
+package idem.engine.frames;
+
+import java.util.ArrayList;
+import java.util.List;
+import org.objectweb.asm.Opcodes;
+import org.objectweb.asm.Type;
+import org.objectweb.asm.tree.AbstractInsnNode;
+import org.objectweb.asm.tree.JumpInsnNode;
+import org.objectweb.asm.tree.LabelNode;
+import org.objectweb.asm.tree.LookupSwitchInsnNode;
+import org.objectweb.asm.tree.MethodInsnNode;
+import org.objectweb.asm.tree.TableSwitchInsnNode;
+
+/** Facts about single instructions. */
+final class Instructions {
+    static final String STRAND = Type.getInternalName(Strand.class);
+
+    private Instructions() {}
+
+    /** {@return whether this is a call that the runtime may suspend} Each takes one operand, a reference. */
+    static boolean isLeaf(MethodInsnNode call) {
+        return (call.owner.equals("idem/api/Future") && call.name.equals("get"))
+                || (call.owner.equals("idem/api/Idem") && call.name.equals("serve"));
+    }
+
+    static boolean isReturn(AbstractInsnNode instruction) {
+        return instruction.getOpcode() >= Opcodes.IRETURN && instruction.getOpcode() <= Opcodes.RETURN;
+    }
+
+    static boolean fallsThrough(AbstractInsnNode instruction) {
+        return switch (instruction.getOpcode()) {
+            case Opcodes.GOTO, Opcodes.ATHROW, Opcodes.TABLESWITCH, Opcodes.LOOKUPSWITCH -> false;
+            default -> !isReturn(instruction);
+        };
+    }
+
+    static List<LabelNode> jumpTargets(AbstractInsnNode instruction) {
+        return switch (instruction) {
+            case JumpInsnNode jump -> List.of(jump.label);
+            case TableSwitchInsnNode table -> cases(table.labels, table.dflt);
+            case LookupSwitchInsnNode lookup -> cases(lookup.labels, lookup.dflt);
+            default -> List.of();
+        };
+    }
+
+    /** {@return the first node from {@code node} on that is not a label, line number or frame} */
+    static AbstractInsnNode executable(AbstractInsnNode node) {
+        AbstractInsnNode found = node;
+        while (found.getOpcode() < 0) {
+            found = found.getNext();
+        }
+        return found;
+    }
+
+    static MethodInsnNode currentStrand() {
+        return new MethodInsnNode(Opcodes.INVOKESTATIC, STRAND, "current", "()L" + STRAND + ";");
+    }
+
+    static MethodInsnNode onStrand(String method, String descriptor) {
+        return new MethodInsnNode(Opcodes.INVOKEVIRTUAL, STRAND, method, descriptor);
+    }
+
+    private static List<LabelNode> cases(List<LabelNode> labels, LabelNode otherwise) {
+        List<LabelNode> all = new ArrayList<>(labels);
+        all.add(otherwise);
+        return all;
+    }
+}

@@ -1,0 +1,142 @@
+package idem.engine.frames;
+
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Predicate;
+import org.objectweb.asm.Opcodes;
+import org.objectweb.asm.Type;
+import org.objectweb.asm.tree.AbstractInsnNode;
+import org.objectweb.asm.tree.IincInsnNode;
+import org.objectweb.asm.tree.InsnList;
+import org.objectweb.asm.tree.JumpInsnNode;
+import org.objectweb.asm.tree.LabelNode;
+import org.objectweb.asm.tree.MethodInsnNode;
+import org.objectweb.asm.tree.MethodNode;
+import org.objectweb.asm.tree.TryCatchBlockNode;
+import org.objectweb.asm.tree.VarInsnNode;
+
+/**
+ * Finds where a method's loops must poll. Every cycle has an edge that leads backwards, and each such edge gets a poll at
+ * its target, except in an innermost loop of this shape with only brief instructions in it:
+ *
+ * <pre>
+ * head: if (i &gt;= anything) goto out;  ...no other change to i...  i++;  goto head;
+ * </pre>
+ *
+ * That ends within 2^32 turns even if the bound moves, since {@code i} rises and can never wrap. The same holds for its
+ * mirror image, and for {@code i >= 0} with any step down. It does not hold for {@code i <= n} or for a longer step up.
+ */
+final class Loops {
+    private record BackEdge(int from, int to) {}
+
+    private final InsnList code;
+    private final List<BackEdge> edges = new ArrayList<>();
+
+    Loops(MethodNode method) {
+        code = method.instructions;
+        for (AbstractInsnNode instruction : code) {
+            for (LabelNode target : Instructions.jumpTargets(instruction)) {
+                if (code.indexOf(target) < code.indexOf(instruction)) {
+                    edges.add(new BackEdge(code.indexOf(instruction), code.indexOf(target)));
+                }
+            }
+        }
+        method.tryCatchBlocks.forEach(this::addThrowingEdge);
+    }
+
+    boolean any() {
+        return !edges.isEmpty();
+    }
+
+    /** @param brief whether an instruction surely ends soon, without a send or a suspension */
+    Set<AbstractInsnNode> polls(Predicate<AbstractInsnNode> brief) {
+        Set<AbstractInsnNode> heads = new HashSet<>();
+        for (BackEdge edge : edges) {
+            if (!isInnermost(edge) || !isCounted(edge, brief)) {
+                heads.add(Instructions.executable(code.get(edge.to())));
+            }
+        }
+        return heads;
+    }
+
+    /** javac lets a {@code finally} handler cover its own first instructions. Those can't throw, so that is no loop. */
+    private void addThrowingEdge(TryCatchBlockNode block) {
+        int handler = code.indexOf(block.handler);
+        for (int at = code.indexOf(block.end) - 1; at >= Math.max(handler, code.indexOf(block.start)); at--) {
+            AbstractInsnNode covered = code.get(at);
+            if (covered.getOpcode() >= 0
+                    && covered.getOpcode() != Opcodes.MONITOREXIT
+                    && !(covered instanceof VarInsnNode)) {
+                edges.add(new BackEdge(at, handler));
+                return;
+            }
+        }
+    }
+
+    private boolean isInnermost(BackEdge loop) {
+        return edges.stream()
+                .allMatch(other -> other.equals(loop) || other.from() < loop.to() || other.from() > loop.from());
+    }
+
+    private boolean isCounted(BackEdge loop, Predicate<AbstractInsnNode> brief) {
+        AbstractInsnNode back = code.get(loop.from());
+        // A label between the step and the jump would let some path skip the step.
+        if (back.getOpcode() != Opcodes.GOTO
+                || !(back.getPrevious() instanceof IincInsnNode step)
+                || !(Instructions.executable(code.get(loop.to())) instanceof VarInsnNode counter)
+                || counter.getOpcode() != Opcodes.ILOAD
+                || counter.var != step.var) {
+            return false;
+        }
+        for (int at = loop.to(); at < loop.from() - 1; at++) {
+            if (changes(code.get(at), step.var) || !brief.test(code.get(at))) {
+                return false;
+            }
+        }
+        return leavesInTime(counter, step.incr, loop);
+    }
+
+    /** Follows the bound's expression, counting the operands above the counter, to the test that compares the two. */
+    private boolean leavesInTime(VarInsnNode counter, int step, BackEdge loop) {
+        int above = 0;
+        AbstractInsnNode next = Instructions.executable(counter.getNext());
+        for (; !(next instanceof JumpInsnNode); next = Instructions.executable(next.getNext())) {
+            int taken = operandsOf(next);
+            if (taken < 0 || taken > above) {
+                return false;
+            }
+            above += 1 - taken;
+        }
+        return code.indexOf(((JumpInsnNode) next).label) > loop.from()
+                && switch (next.getOpcode()) {
+                    case Opcodes.IF_ICMPGE -> above == 1 && step == 1;
+                    case Opcodes.IF_ICMPLE -> above == 1 && step == -1;
+                    case Opcodes.IFLT, Opcodes.IFLE -> above == 0 && step < 0;
+                    default -> false;
+                };
+    }
+
+    /** {@return how many operands the instruction turns into one, or -1 if it is not usual in a bound} */
+    private static int operandsOf(AbstractInsnNode instruction) {
+        int opcode = instruction.getOpcode();
+        if (instruction instanceof MethodInsnNode call && !call.desc.endsWith(")V")) {
+            return Type.getArgumentCount(call.desc) + (opcode == Opcodes.INVOKESTATIC ? 0 : 1);
+        }
+        return switch (opcode) {
+            case Opcodes.GETSTATIC -> 0;
+            case Opcodes.GETFIELD, Opcodes.ARRAYLENGTH -> 1;
+            case Opcodes.IALOAD, Opcodes.AALOAD, Opcodes.IADD, Opcodes.ISUB, Opcodes.IMUL, Opcodes.IDIV -> 2;
+            default -> opcode >= Opcodes.ICONST_M1 && opcode <= Opcodes.ALOAD ? 0 : -1;
+        };
+    }
+
+    private static boolean changes(AbstractInsnNode instruction, int slot) {
+        return switch (instruction) {
+            case IincInsnNode step -> step.var == slot;
+            case VarInsnNode access -> access.getOpcode() == Opcodes.ISTORE && access.var == slot;
+            default -> false;
+        };
+    }
+}

@@ -1,0 +1,128 @@
+package idem.engine.frames;
+
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import org.objectweb.asm.Handle;
+import org.objectweb.asm.Opcodes;
+import org.objectweb.asm.Type;
+import org.objectweb.asm.tree.AbstractInsnNode;
+import org.objectweb.asm.tree.InvokeDynamicInsnNode;
+import org.objectweb.asm.tree.MethodInsnNode;
+
+/** Decides, for a whole program, where to poll and which methods must be able to save their frames. */
+final class Plan {
+    /** Library calls that take constant time and never call back, besides static arithmetic. */
+    private static final Set<String> BRIEF_CALLS = Set.of(
+            "java/lang/Object.<init>",
+            "java/lang/Record.<init>",
+            "java/lang/Enum.ordinal",
+            "java/lang/String.length",
+            "java/lang/String.charAt");
+
+    private final CallGraph graph;
+    private final Set<String> oversized;
+    private final Map<ProgramMethod, Set<AbstractInsnNode>> polls = new HashMap<>();
+    private final Set<ProgramMethod> suspendable;
+    private final Set<ProgramMethod> doubtful;
+
+    /** @param oversized the keys of methods that would be too large for the JVM if they could save their frames */
+    Plan(Hierarchy hierarchy, Set<String> oversized) {
+        this.graph = new CallGraph(hierarchy);
+        this.oversized = oversized;
+        placePolls();
+        suspendable = graph.closure(
+                method -> canSave(method) && (hasLeaf(method) || !polls(method).isEmpty()),
+                method -> method.callers.stream().filter(this::canSave).toList());
+        Set<String> callbacks = hierarchy.callbackSignatures();
+        graph.methods().forEach(method -> addHandles(method, callbacks));
+        doubtful = graph.closure(
+                method -> method.isInitializer() || callbacks.contains(method.code.name + method.code.desc),
+                method -> method.callees);
+    }
+
+    List<ProgramMethod> methods() {
+        return List.copyOf(graph.methods());
+    }
+
+    /** {@return the instructions that need a poll in front of them} */
+    Set<AbstractInsnNode> polls(ProgramMethod method) {
+        return Objects.requireNonNull(polls.get(method));
+    }
+
+    boolean isSuspendable(ProgramMethod method) {
+        return suspendable.contains(method);
+    }
+
+    boolean maySuspend(MethodInsnNode call) {
+        return !Collections.disjoint(suspendable, graph.targets(call));
+    }
+
+    /** {@return whether the method may run under the JDK or an initializer} Only the stack can tell if it does. */
+    boolean isDoubtful(ProgramMethod method) {
+        return doubtful.contains(method);
+    }
+
+    boolean mayWait(ProgramMethod method) {
+        return graph.closure(Plan::hasLeaf, callee -> callee.callers).contains(method);
+    }
+
+    private void placePolls() {
+        Set<ProgramMethod> recursive = graph.recursionHeads();
+        Map<ProgramMethod, Loops> loops = new HashMap<>();
+        graph.methods().forEach(method -> loops.put(method, new Loops(method.code)));
+        Set<ProgramMethod> lengthy = graph.closure(
+                method -> recursive.contains(method)
+                        || Objects.requireNonNull(loops.get(method)).any()
+                        || !Arrays.stream(method.code.instructions.toArray()).allMatch(at -> isBrief(at, Set.of())),
+                method -> method.callers);
+        loops.forEach((method, found) -> {
+            Set<AbstractInsnNode> places = new HashSet<>(found.polls(at -> isBrief(at, lengthy)));
+            if (recursive.contains(method)) {
+                places.add(Instructions.executable(method.code.instructions.getFirst()));
+            }
+            polls.put(method, places);
+        });
+    }
+
+    private boolean isBrief(AbstractInsnNode instruction, Set<ProgramMethod> lengthy) {
+        if (!(instruction instanceof MethodInsnNode call)) {
+            return !(instruction instanceof InvokeDynamicInsnNode);
+        }
+        return graph.staysInProgram(call)
+                ? Collections.disjoint(lengthy, graph.targets(call))
+                : isArithmetic(call) || BRIEF_CALLS.contains(call.owner + '.' + call.name);
+    }
+
+    /** A static library method of primitives alone has no way to reach the program or a reference. */
+    private static boolean isArithmetic(MethodInsnNode call) {
+        return call.getOpcode() == Opcodes.INVOKESTATIC
+                && Arrays.stream(Type.getArgumentTypes(call.desc)).allMatch(type -> type.getSort() < Type.ARRAY);
+    }
+
+    /** Whatever an {@code invokedynamic} is handed, the JDK may call. */
+    private static void addHandles(ProgramMethod method, Set<String> callbacks) {
+        for (AbstractInsnNode instruction : method.code.instructions) {
+            if (instruction instanceof InvokeDynamicInsnNode dynamic) {
+                for (Object argument : dynamic.bsmArgs) {
+                    if (argument instanceof Handle handle) {
+                        callbacks.add(handle.getName() + handle.getDesc());
+                    }
+                }
+            }
+        }
+    }
+
+    private boolean canSave(ProgramMethod method) {
+        return !method.isInitializer() && !oversized.contains(method.key());
+    }
+
+    private static boolean hasLeaf(ProgramMethod method) {
+        return method.calls.stream().anyMatch(Instructions::isLeaf);
+    }
+}

@@ -1,0 +1,143 @@
+package idem.engine.frames;
+
+import org.objectweb.asm.Opcodes;
+import org.objectweb.asm.Type;
+import org.objectweb.asm.tree.AbstractInsnNode;
+import org.objectweb.asm.tree.InsnList;
+import org.objectweb.asm.tree.InsnNode;
+import org.objectweb.asm.tree.JumpInsnNode;
+import org.objectweb.asm.tree.LabelNode;
+import org.objectweb.asm.tree.MethodInsnNode;
+import org.objectweb.asm.tree.MethodNode;
+import org.objectweb.asm.tree.VarInsnNode;
+
+/**
+ * Writes the sites into one copy of a method. The code that saves a frame goes at the very end, outside every
+ * {@code try}, and simply returns, so no {@code finally} block runs.
+ */
+final class SiteWriter {
+    /** The locals that are added above a method's own: the strand, a leaf's operand, then spare ones. */
+    record Slots(int strand) {
+        int leafOperand() {
+            return strand + 1;
+        }
+
+        int spare() {
+            return strand + 2;
+        }
+    }
+
+    private final MethodNode method;
+    private final AbstractInsnNode[] original;
+    private final Slots slots;
+    private final boolean doubtful;
+
+    /** @param method a copy that is still as the survey saw it */
+    SiteWriter(MethodNode method, Slots slots, boolean doubtful) {
+        this.method = method;
+        this.original = method.instructions.toArray();
+        this.slots = slots;
+        this.doubtful = doubtful;
+    }
+
+    /** Writes a site's test and the code that saves it, and returns where a poll or leaf resumes. */
+    LabelNode write(FrameCode frame) {
+        Site site = frame.site();
+        AbstractInsnNode at = original[site.instruction()];
+        var save = new LabelNode();
+        var resume = new LabelNode();
+        var before = new InsnList();
+        method.instructions.add(save);
+        if (site.kind() == Site.Kind.POLL) {
+            before.add(test(doubtful ? "pollInDoubt" : "poll", save));
+        } else {
+            method.instructions.insert(at, test("suspending", save));
+            int resultSlots = resultOf(site).getSize();
+            if (resultSlots > 0) {
+                method.instructions.add(new InsnNode(resultSlots == 1 ? Opcodes.POP : Opcodes.POP2));
+            }
+        }
+        before.add(resume);
+        if (site.kind() == Site.Kind.LEAF) {
+            keepOperand(before);
+            method.instructions.add(new VarInsnNode(Opcodes.ALOAD, slots.leafOperand()));
+        }
+        method.instructions.insertBefore(at, before);
+        method.instructions.add(frame.save());
+        method.instructions.add(Boxing.returnDummy(Type.getReturnType(method.desc)));
+        return resume;
+    }
+
+    /**
+     * Adds where a call resumes, and returns it. That is beside the call, under the same handlers, so that they catch what
+     * the callee threw. It must be added before the site is {@link #write written}.
+     */
+    LabelNode addLanding(Site call, Hierarchy hierarchy) {
+        var landing = new LabelNode();
+        var join = new LabelNode();
+        var code = new InsnList();
+        code.add(new JumpInsnNode(Opcodes.GOTO, join));
+        code.add(landing);
+        code.add(onStrand("calleeOutcome", "()Ljava/lang/Object;"));
+        code.add(Boxing.unbox(resultOf(call), hierarchy));
+        code.add(join);
+        method.instructions.insert(original[call.instruction()], code);
+        return landing;
+    }
+
+    /** Removes what a saved frame could not hold: objects not yet constructed, and locks. */
+    void removeUnsavable(Survey survey) {
+        for (int allocation : survey.interruptedAllocations()) {
+            Construction.standIn(method, original[allocation]);
+        }
+        for (Construction construction : survey.constructions()) {
+            construction.allocateAt(method, (MethodInsnNode) original[construction.call()], slots.spare());
+        }
+        // Objects share no mutable data, so all that a program can see of a lock is its test for null.
+        for (AbstractInsnNode at : original) {
+            if (at.getOpcode() == Opcodes.MONITORENTER) {
+                method.instructions.insertBefore(
+                        at,
+                        new MethodInsnNode(Opcodes.INVOKEVIRTUAL, Hierarchy.OBJECT, "getClass", "()Ljava/lang/Class;"));
+            }
+            if (at.getOpcode() == Opcodes.MONITORENTER || at.getOpcode() == Opcodes.MONITOREXIT) {
+                method.instructions.set(at, new InsnNode(Opcodes.POP));
+            }
+        }
+    }
+
+    /** Makes every return of the original code give an object. */
+    void boxResults(Type result) {
+        for (AbstractInsnNode at : original) {
+            if (Instructions.isReturn(at)) {
+                method.instructions.insertBefore(at, Boxing.box(result));
+                method.instructions.set(at, new InsnNode(Opcodes.ARETURN));
+            }
+        }
+    }
+
+    private void keepOperand(InsnList code) {
+        code.add(new InsnNode(Opcodes.DUP));
+        code.add(new VarInsnNode(Opcodes.ASTORE, slots.leafOperand()));
+        if (doubtful) {
+            code.add(onStrand("doubt", "()V"));
+        }
+    }
+
+    private Type resultOf(Site call) {
+        return Type.getReturnType(((MethodInsnNode) original[call.instruction()]).desc);
+    }
+
+    private InsnList test(String question, LabelNode ifTrue) {
+        InsnList code = onStrand(question, "()Z");
+        code.add(new JumpInsnNode(Opcodes.IFNE, ifTrue));
+        return code;
+    }
+
+    private InsnList onStrand(String name, String descriptor) {
+        var code = new InsnList();
+        code.add(new VarInsnNode(Opcodes.ALOAD, slots.strand()));
+        code.add(Instructions.onStrand(name, descriptor));
+        return code;
+    }
+}
