@@ -27,7 +27,7 @@ final class StackCheck {
             StackFrame frame = frames.next();
             Class<?> owner = frame.getDeclaringClass();
             ClassLoader loader = owner.getClassLoader();
-            if (loader == null || loader.equals(ClassLoader.getPlatformClassLoader())) {
+            if (loader == null || loader.equals(ClassLoader.getPlatformClassLoader()) || isJdkLambda(owner)) {
                 if (inProgram) {
                     return false;
                 }
@@ -44,6 +44,10 @@ final class StackCheck {
             }
         }
         return !inProgram;
+    }
+
+    private static boolean isJdkLambda(Class<?> owner) {
+        return owner.isHidden() && owner.getName().contains("$$Lambda/");
     }
 
     /** The API and the check's replacements for JDK members call back into a program just as the JDK does. */

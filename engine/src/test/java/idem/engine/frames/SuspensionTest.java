@@ -1,0 +1,175 @@
+package idem.engine.frames;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.lang.reflect.Field;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.FutureTask;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+
+/** Where code polls, where it may be suspended, and what its continuation holds. */
+class SuspensionTest {
+    private static final LoadedProgram PLAIN = LoadedProgram.ofResources("Frames", "Bounded", "Endless", "UnderTheJdk");
+    private static final LoadedProgram PROGRAM = PLAIN.transformed();
+
+    private static final class Abort extends Error {
+        private static final long serialVersionUID = 1;
+    }
+
+    static List<String> bounded() throws ClassNotFoundException {
+        return PLAIN.cases("Bounded");
+    }
+
+    static List<String> endless() throws ClassNotFoundException {
+        return PLAIN.cases("Endless");
+    }
+
+    static List<String> underTheJdk() throws ClassNotFoundException {
+        return PLAIN.cases("UnderTheJdk");
+    }
+
+    @ParameterizedTest
+    @MethodSource("bounded")
+    void countedArithmeticNeverPolls(String name) {
+        assertThat(new Trial(false).run(PROGRAM, name).yieldTests).isZero();
+    }
+
+    @ParameterizedTest
+    @MethodSource("endless")
+    void codeThatMayNeverEndCanBeAborted(String name) {
+        int[] asked = {0};
+        Trial trial = new Trial(false).polling(1, () -> {
+            if (++asked[0] == 50) {
+                throw new Abort();
+            }
+            return true;
+        });
+        assertThatThrownBy(() -> trial.run(PROGRAM, name)).isInstanceOf(Abort.class);
+        assertThat(Strand.current().suspending()).isFalse();
+    }
+
+    /** Each case runs one method under a frame that can't be saved, and then directly. */
+    @ParameterizedTest
+    @MethodSource("underTheJdk")
+    void onlyDirectCallsSuspend(String name) {
+        Trial trial = new Trial(false);
+        trial.watching(_ -> trial.probe.note("suspended")).run(PROGRAM, name);
+        assertThat(trial.history()).containsExactly("could wait: false", "suspended", "could wait: true", "done");
+        assertThat(trial.yieldTests).isEqualTo(2);
+    }
+
+    @Test
+    void waitingUnderTheJdkIsAnError() {
+        assertThatThrownBy(() -> new Trial(true).run(PROGRAM, "Frames$WaitsInForEach"))
+                .isInstanceOf(InternalError.class);
+    }
+
+    @Test
+    void aPinnedStrandPollsButCarriesOn() {
+        Strand.current().pin();
+        try {
+            Trial trial = new Trial(false).run(PROGRAM, "Frames$Deep");
+            assertThat(trial.yieldTests).isPositive();
+            assertThat(trial.locations).isEmpty();
+            assertThat(Strand.current().canSuspend()).isFalse();
+        } finally {
+            Strand.current().unpin();
+        }
+    }
+
+    @Test
+    void pollSoonCutsTheQuantumShort() {
+        Trial trial = new Trial(true).polling(1_000_000, () -> true);
+        trial.watching(_ -> Strand.current().pollSoon()).run(PROGRAM, "Frames$WaitsThenLoops");
+        assertThat(trial.yieldTests).isEqualTo(4);
+    }
+
+    @Test
+    void onlyLiveReferencesAreKept() {
+        List<Object> held = new ArrayList<>();
+        Trial trial = new Trial(true).watching(continuation -> held.addAll(Arrays.asList(references(continuation))));
+        trial.run(PROGRAM, "Frames$DeadAndLive");
+        assertThat(held).contains("live", "for the handler").doesNotContain("dead", "overwritten");
+        assertThat(trial.locations).containsExactly("Frames.java:14", "Frames.java:14");
+    }
+
+    @Test
+    void aRecursionMayGrowDeeperThanAnyStack() {
+        assertThat(new Trial(false).run(PROGRAM, "Frames$VeryDeep").outcome).isEqualTo(300_000);
+    }
+
+    @Test
+    void aContinuationResumesOnAnotherThreadInAnotherCopyOfTheProgram() throws Exception {
+        Strand strand = Strand.current();
+        strand.setQuantum(40);
+        strand.setYieldTest(() -> true);
+        var _ = PROGRAM.start("Frames$Deep", new Probe(false));
+        strand.setYieldTest(() -> false);
+        Continuation continuation = strand.takeContinuation();
+
+        ResumePoints elsewhere = new LoadedProgram(PROGRAM.classes).resumePoints;
+        var result = new FutureTask<>(() -> String.valueOf(Strand.current().resume(continuation, elsewhere)));
+        new StrandThread(result, "elsewhere").start();
+        assertThat(result.get()).isEqualTo("100");
+    }
+
+    @Test
+    void hundredsOfLiveLocalsAreSaved() {
+        LoadedProgram wide = withLocals(300, "p.later(0).get();");
+        assertThat(new Trial(true).run(wide.transformed(), "Big").history())
+                .isEqualTo(new Trial(false).run(wide, "Big").history());
+    }
+
+    @Test
+    void anOversizedMethodRunsWithoutSuspending() {
+        LoadedProgram big = withLocals(200, "spin(p);".repeat(200));
+        Trial trial = new Trial(false).run(big.transformed(), "Big");
+        assertThat(trial.history()).isEqualTo(new Trial(false).run(big, "Big").history());
+        assertThat(trial.yieldTests).isPositive();
+        assertThat(trial.locations).isEmpty();
+        assertThat(Strand.current().canSuspend()).isTrue();
+    }
+
+    @Test
+    void anOversizedMethodThatWaitsIsRefused() {
+        LoadedProgram big = withLocals(200, "p.later(0).get();".repeat(200));
+        assertThatThrownBy(big::transformed).hasMessageContainingAll("programs.Big.run (Big.java)", "split it");
+    }
+
+    private static LoadedProgram withLocals(int count, String statements) {
+        String source = """
+                package programs;
+                import idem.engine.frames.Probe;
+                class Big implements Case {
+                    public Object run(Probe p) { long h = 1; %s %s %s return h; }
+                    static void spin(Probe p) { for (int i = 0; i < 2; i++) p.note(i); }
+                }
+                """;
+        return LoadedProgram.compile(Map.of(
+                "Big", source.formatted(each(count, "long v# = h + #;"), statements, each(count, "h = h * 31 + v#;"))));
+    }
+
+    private static String each(int count, String statement) {
+        return IntStream.range(0, count)
+                .mapToObj(i -> statement.replace("#", Integer.toString(i)))
+                .collect(Collectors.joining());
+    }
+
+    private static Object[] references(Continuation continuation) {
+        try {
+            Field field = Continuation.class.getDeclaredField("references");
+            field.setAccessible(true);
+            return (Object[]) field.get(continuation);
+        } catch (ReflectiveOperationException e) {
+            throw new LinkageError(e.getMessage(), e);
+        }
+    }
+}
