@@ -1,0 +1,159 @@
+package idem.cluster.store;
+
+import static idem.cluster.store.Shelves.bytes;
+import static idem.cluster.store.Shelves.eventually;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import idem.engine.ports.BlobGoneException;
+import idem.engine.ports.BlobRef;
+import idem.engine.ports.Blobs;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+@Timeout(60)
+class BlobStoreTest {
+    @TempDir
+    Path folder;
+
+    private Shelves shelves;
+
+    @AfterEach
+    void stop() {
+        shelves.close();
+    }
+
+    private Blobs start(List<String> machines) throws IOException {
+        shelves = new Shelves(folder, machines);
+        return shelves.store(0).forRun(1);
+    }
+
+    private static void assertStillTrying(CompletableFuture<?> operation) {
+        assertThatThrownBy(() -> operation.get(1, TimeUnit.SECONDS)).isInstanceOf(TimeoutException.class);
+    }
+
+    @Test
+    void blobsOfAnySizeLandOnThreeOtherMachines() throws Exception {
+        Blobs blobs = start(List.of("a", "a", "b", "b", "c", "d"));
+        for (int size : new int[] {0, 1, BlobRequest.PIECE_BYTES, 3 * BlobRequest.PIECE_BYTES + 5}) {
+            BlobRef blob = blobs.putCheckpoint(1, bytes(size)).get();
+            assertThat(blob.holders().stream().map(id -> shelves.known().get(id).machine()))
+                    .hasSize(3)
+                    .doesNotHaveDuplicates();
+            assertThat(shelves.disksWith(blob)).hasSizeGreaterThanOrEqualTo(2);
+            assertThat(shelves.store(1).forRun(1).get(blob).get()).isEqualTo(bytes(size));
+        }
+    }
+
+    @Test
+    void pausedAndDeadHoldersAreReplaced() throws Exception {
+        Blobs blobs = start(Shelves.machines(6));
+        shelves.pause(1);
+        shelves.stop(2);
+        shelves.pause(3);
+        BlobRef blob = blobs.putLasting(bytes(100)).get(20, TimeUnit.SECONDS);
+        assertThat(shelves.disksWith(blob)).hasSizeGreaterThanOrEqualTo(2).doesNotContain(1, 2, 3);
+        assertThat(blobs.get(new BlobRef(blob.sha256(), 100, List.of(1, 2, 3, 4, 5)))
+                        .get(20, TimeUnit.SECONDS))
+                .isEqualTo(bytes(100));
+    }
+
+    @Test
+    void aNodeThatIsCutOffConfirmsNothing() throws Exception {
+        Blobs blobs = start(Shelves.machines(3));
+        shelves.stop(1);
+        shelves.stop(2);
+        shelves.suspected.addAll(List.of(1, 2));
+        CompletableFuture<BlobRef> put = blobs.putLasting(bytes(10));
+        assertStillTrying(put);
+        shelves.start(2);
+        shelves.suspected.remove(2);
+        assertThat(put.get().holders()).containsExactlyInAnyOrder(0, 2);
+    }
+
+    @Test
+    void corruptCopiesAreDroppedAndUnreachableIsNotGone() throws Exception {
+        Blobs blobs = start(Shelves.machines(3));
+        BlobRef blob = blobs.putLasting(bytes(5_000)).get();
+        eventually(() -> shelves.disksWith(blob).size() == 3);
+        Files.write(shelves.copiesOn(0, blob).getFirst(), new byte[5_000]);
+        Files.write(shelves.copiesOn(1, blob).getFirst(), new byte[17]);
+        shelves.stop(2);
+
+        CompletableFuture<byte[]> get = blobs.get(blob);
+        eventually(() -> shelves.disksWith(blob).equals(List.of(2)));
+        assertStillTrying(get);
+        shelves.start(2);
+        assertThat(get.get()).isEqualTo(bytes(5_000));
+
+        shelves.stop(2);
+        shelves.retired.add(2);
+        assertThatThrownBy(blobs.get(blob)::get).hasCauseInstanceOf(BlobGoneException.class);
+    }
+
+    @Test
+    void droppingAnEpochSparesTheSameContentInALaterOne() throws Exception {
+        Blobs blobs = start(Shelves.machines(1));
+        BlobRef old = blobs.putCheckpoint(1, bytes(1)).get();
+        BlobRef repeated = blobs.putCheckpoint(1, bytes(2)).get();
+        blobs.putCheckpoint(2, bytes(2)).get();
+        BlobRef otherRuns =
+                shelves.store(0).forRun(2).putCheckpoint(1, bytes(3)).get();
+
+        blobs.dropCheckpointsBefore(2);
+        eventually(() -> shelves.disksWith(old).isEmpty()
+                && shelves.copiesOn(0, repeated).size() == 1);
+        assertThat(blobs.get(repeated).get()).isEqualTo(bytes(2));
+        shelves.store(0).endRun(1);
+        eventually(() -> shelves.disksWith(repeated).isEmpty());
+        assertThat(shelves.disksWith(otherRuns)).containsExactly(0);
+    }
+
+    @Test
+    void aCheckpointIsNotFullyHeldOnceAHolderIsSuspected() throws Exception {
+        Blobs blobs = start(Shelves.machines(5));
+        BlobRef blob = blobs.putCheckpoint(1, bytes(9)).get();
+        assertThat(blobs.isFullyHeld(blob)).isTrue();
+        shelves.suspected.add(blob.holders().getFirst());
+        assertThat(blobs.isFullyHeld(blob)).isFalse();
+    }
+
+    @Test
+    void unwritableDisksArePassedOverUntilTooFewAreLeft() throws Exception {
+        Blobs blobs = start(Shelves.machines(4));
+        Files.delete(shelves.folderOf(1).resolve("uploads"));
+        Files.delete(shelves.folderOf(2).resolve("uploads"));
+        assertThat(shelves.disksWith(blobs.putLasting(bytes(4)).get())).containsExactly(0, 3);
+        Files.delete(shelves.folderOf(3).resolve("uploads"));
+        assertThatThrownBy(blobs.putLasting(bytes(5))::get)
+                .hasMessageContaining("is full")
+                .hasMessageContaining("free some space");
+    }
+
+    @Test
+    void aPlanSpreadsWithoutItsHoldersServingEveryone() throws Exception {
+        int nodes = 24;
+        byte[] plan = bytes(300_000);
+        start(Shelves.machines(nodes));
+        BlobRef blob = shelves.store(19).forRun(1).putLasting(plan).get();
+        shelves.stop(0);
+        for (int id = 1; id < nodes; id++) {
+            shelves.store(id).spread(blob);
+        }
+        for (int id = 1; id < nodes; id++) {
+            assertThat(shelves.store(id).forRun(1).get(blob).get()).isEqualTo(plan);
+        }
+        long fromHolders =
+                blob.holders().stream().mapToLong(shelves::bytesSentBy).sum();
+        assertThat(fromHolders).isLessThan(16L * plan.length);
+    }
+}

@@ -1,0 +1,84 @@
+package idem.cluster.store;
+
+import static idem.cluster.store.Shelves.bytes;
+import static idem.cluster.store.Shelves.eventually;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import idem.engine.ports.BlobRef;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+@Timeout(90)
+class RepairerTest {
+    @TempDir
+    Path folder;
+
+    @Test
+    void aResultOutlivesEveryDiskThatFirstHeldIt() throws Exception {
+        try (Shelves shelves = new Shelves(folder, Shelves.machines(7));
+                BlobClient client = new BlobClient(shelves.client, shelves);
+                Repairer _ = new Repairer(shelves.client, shelves, shelves)) {
+            BlobRef result = client.putLasting(bytes(2_000_000)).get();
+            shelves.named.put(result.sha256(), result);
+            for (int holder : result.holders()) {
+                shelves.stop(holder);
+                shelves.retired.add(holder);
+                eventually(() -> shelves.named.get(result.sha256()).holders().stream()
+                                .filter(id -> !shelves.isRetired(id))
+                                .count()
+                        >= 3);
+            }
+            assertThat(client.get(result).get()).isEqualTo(bytes(2_000_000));
+        }
+    }
+
+    @Test
+    void aCopyThatRottedIsFoundAndRestored() throws Exception {
+        try (Shelves shelves = new Shelves(folder, Shelves.machines(3));
+                Repairer _ = new Repairer(shelves.client, shelves, shelves)) {
+            BlobRef result = shelves.store(0).forRun(1).putLasting(bytes(500)).get();
+            shelves.named.put(result.sha256(), result);
+            eventually(() -> shelves.disksWith(result).size() == 3);
+            shelves.stop(1);
+            Path copy = shelves.copiesOn(1, result).getFirst();
+            Files.write(copy, new byte[500]);
+            shelves.start(1);
+            eventually(() -> {
+                try {
+                    return Sha256.of(copy).equals(result.sha256());
+                } catch (IOException dropped) {
+                    return false;
+                }
+            });
+        }
+    }
+
+    @Test
+    void onlyWhatNothingCanNeedIsCollected() throws Exception {
+        try (Shelves shelves = new Shelves(folder, Shelves.machines(1))) {
+            BlobRef result = shelves.store(0).forRun(1).putLasting(bytes(1)).get();
+            BlobRef orphan = shelves.store(0).forRun(1).putLasting(bytes(2)).get();
+            BlobRef ofEnded =
+                    shelves.store(0).forRun(1).putCheckpoint(1, bytes(3)).get();
+            BlobRef ofRunning =
+                    shelves.store(0).forRun(2).putCheckpoint(1, bytes(4)).get();
+            shelves.named.put(result.sha256(), result);
+            shelves.running.add(2L);
+            try (Repairer _ = new Repairer(shelves.client, shelves, shelves, Duration.ZERO)) {
+                eventually(() -> shelves.disksWith(ofEnded).isEmpty());
+                assertThat(List.of(orphan, ofRunning))
+                        .allMatch(blob -> !shelves.disksWith(blob).isEmpty());
+                shelves.running.clear();
+                eventually(() -> shelves.disksWith(orphan).isEmpty()
+                        && shelves.disksWith(ofRunning).isEmpty());
+                assertThat(shelves.disksWith(result)).containsExactly(0);
+            }
+        }
+    }
+}

@@ -1,0 +1,145 @@
+package idem.cluster.store;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import idem.cluster.net.ClusterConfig;
+import idem.cluster.net.FreePorts;
+import idem.cluster.net.Service;
+import idem.cluster.net.Transport;
+import idem.engine.ports.BlobRef;
+import java.io.File;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.BooleanSupplier;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/** Real stores on real sockets and folders, with the control group's view of them set by the test. */
+final class Shelves implements DiskDirectory, Catalogue, AutoCloseable {
+    final Set<Integer> suspected = ConcurrentHashMap.newKeySet();
+    final Set<Integer> retired = ConcurrentHashMap.newKeySet();
+    final Set<Long> running = ConcurrentHashMap.newKeySet();
+    final Map<String, BlobRef> named = new ConcurrentHashMap<>();
+    final Transport client;
+
+    private final Path folder;
+    private final ClusterConfig config;
+    private final List<Disk> disks = new ArrayList<>();
+    private final Map<Integer, Transport> transports = new HashMap<>();
+    private final Map<Integer, BlobStore> stores = new HashMap<>();
+
+    /** Starts a disk on each of the machines, numbered from 0. */
+    Shelves(Path folder, List<String> machines) throws IOException {
+        this.folder = folder;
+        config = ClusterConfig.onLoopback(FreePorts.onLoopback(machines.size()));
+        client = Transport.client(config);
+        for (int id = 0; id < machines.size(); id++) {
+            disks.add(new Disk(id, config.founders().get(id), machines.get(id)));
+            start(id);
+        }
+    }
+
+    static List<String> machines(int count) {
+        return IntStream.range(0, count).mapToObj(i -> "m" + i).toList();
+    }
+
+    static byte[] bytes(int size) {
+        byte[] bytes = new byte[size];
+        new Random(size).nextBytes(bytes);
+        return bytes;
+    }
+
+    static void eventually(BooleanSupplier condition) throws InterruptedException {
+        for (int i = 0; i < 3_000 && !condition.getAsBoolean(); i++) {
+            Thread.sleep(10);
+        }
+        assertThat(condition.getAsBoolean()).isTrue();
+    }
+
+    void start(int id) throws IOException {
+        transports.put(id, Transport.listen(config, disks.get(id).address(), 1, false));
+        stores.put(id, BlobStore.open(folderOf(id), id, transports.get(id), this));
+    }
+
+    void stop(int id) {
+        transports.remove(id).close();
+        stores.remove(id).close();
+    }
+
+    /** Makes a node take requests and never answer them. */
+    void pause(int id) {
+        transports.get(id).onRequest(Service.BLOBS, (_, _) -> new CompletableFuture<>());
+    }
+
+    BlobStore store(int id) {
+        return stores.get(id);
+    }
+
+    long bytesSentBy(int id) {
+        return transports.get(id).counters().get("net.bytesSent");
+    }
+
+    Path folderOf(int id) {
+        return folder.resolve("disk" + id);
+    }
+
+    List<Path> copiesOn(int id, BlobRef blob) {
+        return Stream.of(folderOf(id).resolve("copies").toFile().listFiles())
+                .filter(file -> file.getName().startsWith(blob.sha256()))
+                .map(File::toPath)
+                .toList();
+    }
+
+    List<Integer> disksWith(BlobRef blob) {
+        return disks.stream()
+                .map(Disk::id)
+                .filter(id -> !copiesOn(id, blob).isEmpty())
+                .toList();
+    }
+
+    @Override
+    public List<Disk> live() {
+        return known().stream().filter(disk -> !suspected.contains(disk.id())).toList();
+    }
+
+    @Override
+    public List<Disk> known() {
+        return disks.stream().filter(disk -> !isRetired(disk.id())).toList();
+    }
+
+    @Override
+    public boolean isRetired(int disk) {
+        return retired.contains(disk);
+    }
+
+    @Override
+    public CompletableFuture<List<Integer>> holdersOf(String sha256) {
+        return CompletableFuture.completedFuture(
+                named.containsKey(sha256) ? named.get(sha256).holders() : List.of());
+    }
+
+    @Override
+    public CompletableFuture<Wanted> wanted() {
+        return CompletableFuture.completedFuture(new Wanted(List.copyOf(named.values()), Set.copyOf(running)));
+    }
+
+    @Override
+    public CompletableFuture<?> recordHolders(String sha256, List<Integer> holders) {
+        return CompletableFuture.completedFuture(
+                named.computeIfPresent(sha256, (_, blob) -> new BlobRef(sha256, blob.size(), holders)));
+    }
+
+    @Override
+    public void close() {
+        client.close();
+        List.copyOf(stores.keySet()).forEach(this::stop);
+    }
+}
