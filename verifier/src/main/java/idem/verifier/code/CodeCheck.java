@@ -1,5 +1,10 @@
 package idem.verifier.code;
 
+import idem.verifier.classes.Hierarchy;
+import idem.verifier.classes.MalformedClassException;
+import idem.verifier.classes.Method;
+import idem.verifier.refusal.Refusal;
+import idem.verifier.refusal.RefusalCode;
 import idem.verifier.rewrite.Rewriter;
 import java.util.List;
 import java.util.SortedMap;
@@ -8,9 +13,15 @@ import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.objectweb.asm.tree.ClassNode;
 
-/** Checks and rewrites the bytecode that a program can reach. */
+/** Checks and rewrites the bytecode that a program can reach. The rules are in {@code docs/determinism.md}. */
 public final class CodeCheck {
-    private CodeCheck() {}
+    private final Hierarchy hierarchy;
+    private final Findings findings = new Findings();
+    private final SortedMap<String, byte[]> rewritten = new TreeMap<>();
+
+    private CodeCheck(Function<String, byte @Nullable []> classBytes) {
+        hierarchy = new Hierarchy(classBytes);
+    }
 
     /**
      * Checks a program without running any of it.
@@ -19,10 +30,47 @@ public final class CodeCheck {
      * @param classBytes gives the class file for a binary name such as {@code a.B$C}, or null if the jar has none
      */
     public static CheckedCode check(String entryClass, Function<String, byte @Nullable []> classBytes) {
-        SortedMap<String, byte[]> rewritten = new TreeMap<>();
-        for (ClassNode type : new ProgramClasses(classBytes).closure(entryClass.replace('.', '/'))) {
-            rewritten.put(type.name.replace('/', '.'), Rewriter.rewrite(type));
+        CodeCheck check = new CodeCheck(classBytes);
+        try {
+            check.run(entryClass.replace('.', '/'));
+        } catch (MalformedClassException e) {
+            check.refuseMalformed(e.className(), String.valueOf(e.getMessage()));
+        } catch (RuntimeException | AssertionError | StackOverflowError e) {
+            // ASM does not validate what it parses, so a corrupt descriptor or attribute fails wherever it is used.
+            check.refuseMalformed(entryClass, "it, or a class that it uses, is corrupt (" + e + ")");
         }
-        return new CheckedCode(List.of(), rewritten);
+        List<Refusal> refusals = check.findings.refusals();
+        return new CheckedCode(refusals, refusals.isEmpty() ? check.rewritten : new TreeMap<>());
+    }
+
+    private void run(String entry) {
+        Method constructor = hierarchy.resolve(entry, "<init>", "()V");
+        if (constructor == null || !constructor.owner().name.equals(entry) || !constructor.isProgram()) {
+            throw new MalformedClassException(entry, "it is missing, or has no constructor without arguments");
+        }
+        Reachability reachability = new Reachability(hierarchy, findings);
+        reachability.construct(constructor);
+        Outline outline = new Outline(hierarchy, reachability);
+
+        PlatformUse platformUse = new PlatformUse(hierarchy, findings);
+        reachability.methods().forEach(platformUse::checkCode);
+        reachability.instantiated().forEach(platformUse::checkInstantiated);
+        outline.classes().forEach(platformUse::checkDeclaration);
+
+        if (findings.refusals().isEmpty()) {
+            outline.prune();
+            for (ClassNode type : outline.classes()) {
+                rewritten.put(type.name.replace('/', '.'), Rewriter.rewrite(type, hierarchy));
+            }
+        }
+    }
+
+    private void refuseMalformed(String className, String problem) {
+        findings.add(new Refusal(
+                RefusalCode.MALFORMED_CLASS,
+                className,
+                "the class can't be used: " + problem,
+                List.of(),
+                "build the jar again, with all its libraries, for Java 25 or earlier."));
     }
 }

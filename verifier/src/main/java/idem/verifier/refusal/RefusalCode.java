@@ -20,6 +20,34 @@ public enum RefusalCode {
     BAD_WIRING,
     /** An object's initial state holds something that can't be copied. */
     UNCOPYABLE_STATE,
+    /** The code reads a clock. */
+    CLOCK,
+    /** The code draws random numbers that no seed fixes. */
+    RANDOMNESS,
+    /** The code reads or writes files, sockets or the console. */
+    IO,
+    /** The code uses threads, locks or concurrent collections. */
+    THREADS,
+    /** The code uses reflection, method handles or class loaders. */
+    REFLECTION,
+    /** The code calls native code, or touches raw memory. */
+    NATIVE_CODE,
+    /** The code depends on addresses, the garbage collector or the call stack. */
+    IDENTITY,
+    /** The code reads the host's settings, or controls its process. */
+    HOST_SETTING,
+    /** The code uses a part of the JDK or of Idem that is not known to be deterministic. */
+    NOT_ALLOWED,
+    /** Static state, which all active objects in a process share, can change after it is initialized. */
+    STATIC_STATE,
+    /** The code waits in a frame that can't be suspended. */
+    CANNOT_WAIT,
+    /** A child's constructor could carry state from its parent. */
+    CAPTURING_SPAWN,
+    /** A class or member that the code needs is not in the jar. */
+    MISSING_CODE,
+    /** A class file is corrupt, or is not what a Java compiler would produce. */
+    MALFORMED_CLASS,
     ;
 
     /** Returns the code as reports print it, such as {@code racing-senders}. */

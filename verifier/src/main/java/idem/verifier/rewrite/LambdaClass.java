@@ -18,9 +18,9 @@ import org.objectweb.asm.tree.MethodNode;
  * The named class that stands for one lambda or method reference. Its call is then plain bytecode, which is checked and
  * rewritten like any other, and a snapshot can name the class. Captures are final fields.
  */
-public final class LambdaClass {
+final class LambdaClass {
     /** The name of the static method that takes the captures and returns an instance. */
-    public static final String FACTORY = "capture$";
+    static final String FACTORY = "capture$";
 
     private static final Type OBJECT = Type.getType(Object.class);
 
@@ -36,12 +36,12 @@ public final class LambdaClass {
     }
 
     /** {@return whether the instruction creates a lambda or method reference} */
-    public static boolean isLambda(InvokeDynamicInsnNode site) {
+    static boolean isLambda(InvokeDynamicInsnNode site) {
         return site.bsm.getOwner().equals("java/lang/invoke/LambdaMetafactory");
     }
 
     /** Builds the class for {@code site}, which is in {@code host} at {@code line}, as a member of the nest. */
-    public static ClassNode build(String name, ClassNode host, ClassNode nest, InvokeDynamicInsnNode site, int line) {
+    static ClassNode build(String name, ClassNode host, ClassNode nest, InvokeDynamicInsnNode site, int line) {
         ClassNode lambda = new LambdaClass(site, line).build(name);
         lambda.sourceFile = host.sourceFile;
         lambda.nestHostClass = nest.name;

@@ -1,19 +1,75 @@
 package idem.verifier.rewrite;
 
+import idem.verifier.classes.Hierarchy;
 import org.objectweb.asm.ClassWriter;
+import org.objectweb.asm.Opcodes;
+import org.objectweb.asm.tree.AbstractInsnNode;
 import org.objectweb.asm.tree.ClassNode;
+import org.objectweb.asm.tree.InsnNode;
+import org.objectweb.asm.tree.InvokeDynamicInsnNode;
+import org.objectweb.asm.tree.JumpInsnNode;
+import org.objectweb.asm.tree.MethodInsnNode;
+import org.objectweb.asm.tree.MethodNode;
+import org.objectweb.asm.tree.TypeInsnNode;
 
-/** Applies every rewrite to a class. */
+/** Applies every rewrite to a class that has passed the check, and whose lambdas are already classes. */
 public final class Rewriter {
     private Rewriter() {}
 
     /** {@return the class file to load} */
-    public static byte[] rewrite(ClassNode type) {
-        if ("java/lang/Record".equals(type.superName)) {
+    public static byte[] rewrite(ClassNode type, Hierarchy hierarchy) {
+        for (MethodNode method : type.methods) {
+            rewrite(method, hierarchy);
+        }
+        if ((type.access & Opcodes.ACC_INTERFACE) == 0 && Hierarchy.isPlatform(type.superName)) {
+            StableIdentity.addTo(type, hierarchy);
+        }
+        if (type.superName.equals("java/lang/Record")) {
             RawConstructor.addToRecord(type);
+        }
+        type.superName = Calls.INSERTION_ORDERED.getOrDefault(type.superName, type.superName);
+        if (type.signature != null && Calls.INSERTION_ORDERED.containsValue(type.superName)) {
+            type.signature = null;
         }
         ClassWriter writer = new ClassWriter(ClassWriter.COMPUTE_MAXS);
         type.accept(writer);
         return writer.toByteArray();
+    }
+
+    private static void rewrite(MethodNode method, Hierarchy hierarchy) {
+        // An active object has one thread and shares only constants, so a lock could only couple it to other objects.
+        method.access &= ~Opcodes.ACC_SYNCHRONIZED;
+        Calls calls = new Calls(hierarchy, method);
+        for (AbstractInsnNode instruction : method.instructions.toArray()) {
+            switch (instruction.getOpcode()) {
+                case Opcodes.MONITORENTER, Opcodes.MONITOREXIT ->
+                    method.instructions.set(instruction, new InsnNode(Opcodes.POP));
+                case Opcodes.IF_ACMPEQ, Opcodes.IF_ACMPNE -> compareByValue(method, (JumpInsnNode) instruction);
+                case Opcodes.NEW -> {
+                    TypeInsnNode creation = (TypeInsnNode) instruction;
+                    creation.desc = Calls.INSERTION_ORDERED.getOrDefault(creation.desc, creation.desc);
+                }
+                case Opcodes.INVOKEDYNAMIC -> {
+                    InvokeDynamicInsnNode site = (InvokeDynamicInsnNode) instruction;
+                    if (site.bsm.getOwner().equals("java/lang/runtime/ObjectMethods")) {
+                        RecordMethods.rewrite(method, site);
+                    } else if (site.bsm.getOwner().equals("java/lang/invoke/StringConcatFactory")) {
+                        calls.rewriteConcatenation(site);
+                    }
+                }
+                default -> {
+                    if (instruction instanceof MethodInsnNode call) {
+                        calls.rewrite(call);
+                    }
+                }
+            }
+        }
+        HandlerGuards.addTo(method);
+    }
+
+    private static void compareByValue(MethodNode method, JumpInsnNode jump) {
+        method.instructions.insertBefore(
+                jump, Substitutes.runtime("Identities", "same", "(Ljava/lang/Object;Ljava/lang/Object;)Z"));
+        jump.setOpcode(jump.getOpcode() == Opcodes.IF_ACMPEQ ? Opcodes.IFNE : Opcodes.IFEQ);
     }
 }

@@ -1,25 +1,47 @@
 package idem.verifier.runtime;
 
 import java.util.Collection;
+import java.util.Locale;
 import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
 
 /** A program's static state, which each process computes once and all its active objects share. */
 public final class Constants {
+    // Not volatile, since every constructor reads it: a thread only asks whether the value is itself.
+    private static @Nullable Thread initializer;
+    private static int created;
+
     private Constants() {}
 
     /**
      * Runs all static initializers, by class name, so that what they compute can't depend on which class is used first.
      * Each process calls this once for each loader, before it uses any of the program's classes.
      *
+     * <p>It also fixes the process's default locale, which the JDK consults in more places than a rewrite can reach.
+     *
      * @throws ExceptionInInitializerError if an initializer throws
      */
-    public static void initialize(ClassLoader loader, Collection<String> classNames) {
-        for (String name : new TreeSet<>(classNames)) {
-            try {
+    public static synchronized void initialize(ClassLoader loader, Collection<String> classNames) {
+        Locale.setDefault(Locale.US);
+        initializer = Thread.currentThread();
+        created = 0;
+        try {
+            for (String name : new TreeSet<>(classNames)) {
                 Class.forName(name, true, loader);
-            } catch (ClassNotFoundException e) {
-                throw new IllegalArgumentException("the loader does not define " + name, e);
             }
+        } catch (ClassNotFoundException e) {
+            throw new IllegalArgumentException("the loader does not define " + e.getMessage(), e);
+        } finally {
+            initializer = null;
         }
+    }
+
+    /**
+     * Gives a new object's identity: 0, to be replaced when it is first hashed, unless it is a constant. Constants are
+     * shared, so they can't be written later, and are numbered at once.
+     */
+    @SuppressWarnings("ReferenceEquality")
+    public static int identityAtBirth() {
+        return initializer == Thread.currentThread() ? --created : 0;
     }
 }

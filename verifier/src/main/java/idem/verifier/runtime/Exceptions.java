@@ -1,6 +1,8 @@
 package idem.verifier.runtime;
 
 import java.util.List;
+import java.util.Objects;
+import java.util.regex.PatternSyntaxException;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -17,8 +19,6 @@ public final class Exceptions {
             "Cannot load from ",
             "Cannot store to ",
             "Cannot throw exception");
-    private static final List<String> RUNTIME_PACKAGES =
-            List.of("idem.api.", "idem.verifier.", "idem.reference.", "idem.engine.", "idem.cluster.", "idem.cli.");
 
     private Exceptions() {}
 
@@ -30,11 +30,12 @@ public final class Exceptions {
 
     /** {@return the innermost frame of program code, as {@code Book.java:12}, or the empty string} */
     public static String location(Throwable thrown) {
+        String ownLoader = Exceptions.class.getClassLoader().getName();
         for (StackTraceElement frame : thrown.getStackTrace()) {
             if (frame.getModuleName() == null
                     && frame.getFileName() != null
                     && frame.getLineNumber() > 0
-                    && RUNTIME_PACKAGES.stream().noneMatch(frame.getClassName()::startsWith)) {
+                    && !Objects.equals(frame.getClassLoaderName(), ownLoader)) {
                 return frame.getFileName() + ":" + frame.getLineNumber();
             }
         }
@@ -56,6 +57,10 @@ public final class Exceptions {
     public static Throwable caught(Throwable thrown) {
         if (isMachineFailure(thrown)) {
             throw (Error) thrown;
+        }
+        if (thrown instanceof PatternSyntaxException syntax
+                && syntax.getDescription().startsWith("Stack overflow")) {
+            throw new StackOverflowError(syntax.getDescription());
         }
         return settle(thrown);
     }

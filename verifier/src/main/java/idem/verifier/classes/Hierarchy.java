@@ -1,0 +1,185 @@
+package idem.verifier.classes;
+
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.UncheckedIOException;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+import org.objectweb.asm.ClassReader;
+import org.objectweb.asm.Opcodes;
+import org.objectweb.asm.tree.ClassNode;
+import org.objectweb.asm.tree.FieldInsnNode;
+import org.objectweb.asm.tree.FieldNode;
+import org.objectweb.asm.tree.MethodInsnNode;
+import org.objectweb.asm.tree.MethodNode;
+
+/** Parses classes on demand, by internal name, and resolves members as the JVM does. Nothing is loaded or run. */
+public final class Hierarchy {
+    /** The root of all classes. */
+    public static final String OBJECT = "java/lang/Object";
+
+    private static final int MAX_DEPTH = 200;
+
+    private final Function<String, byte @Nullable []> classBytes;
+    private final Map<String, Optional<ClassNode>> classes = new HashMap<>();
+    private final Map<String, Set<ClassNode>> supertypes = new HashMap<>();
+
+    /** A field and the class that declares it. */
+    public record Field(ClassNode owner, FieldNode node) {
+        @Override
+        public String toString() {
+            return Method.shortName(owner.name) + "." + node.name;
+        }
+    }
+
+    /** Reads the program's classes from a function of their binary names. */
+    public Hierarchy(Function<String, byte @Nullable []> classBytes) {
+        this.classBytes = classBytes;
+    }
+
+    /** {@return whether the class always comes from the JDK or Idem, even if the jar has one by that name} */
+    public static boolean isPlatform(String name) {
+        return name.startsWith("java/")
+                || name.startsWith("jdk/")
+                || name.startsWith("sun/")
+                || name.startsWith("idem/api/")
+                || name.startsWith("idem/verifier/runtime/");
+    }
+
+    /** {@return the class, or null if there is none} */
+    public @Nullable ClassNode find(String name) {
+        return classes.computeIfAbsent(name, absent -> Optional.ofNullable(parse(absent)))
+                .orElse(null);
+    }
+
+    /** Adds a class that a rewrite has made. */
+    public void add(ClassNode type) {
+        classes.put(type.name, Optional.of(type));
+    }
+
+    /** {@return the class itself, its superclasses from the nearest, and then its interfaces; none that is missing} */
+    public Set<ClassNode> supertypes(String name) {
+        return supertypes(name.startsWith("[") ? OBJECT : name, 0);
+    }
+
+    /** {@return whether {@code name} is, extends or implements {@code ancestor}} */
+    public boolean isSubtype(String name, String ancestor) {
+        return supertypes(name).contains(find(ancestor));
+    }
+
+    /** {@return the method that a call names, or null if there is none} */
+    public @Nullable Method resolve(MethodInsnNode call) {
+        Method method = resolve(call.owner, call.name, call.desc);
+        return method != null
+                        && call.name.equals("<init>")
+                        && !method.owner().name.equals(call.owner)
+                ? null
+                : method;
+    }
+
+    /** {@return the method that {@code owner} declares or inherits, or null if there is none} */
+    public @Nullable Method resolve(String owner, String name, String descriptor) {
+        Method best = null;
+        for (ClassNode type : supertypes(owner)) {
+            for (MethodNode node : type.methods) {
+                if (!node.name.equals(name) || !node.desc.equals(descriptor)) {
+                    continue;
+                }
+                Method found = new Method(type, node);
+                if ((type.access & Opcodes.ACC_INTERFACE) == 0 || type.name.equals(owner)) {
+                    return found;
+                } else if (found.isVirtual() && (best == null || isMoreSpecific(found, best))) {
+                    best = found;
+                }
+            }
+        }
+        return best;
+    }
+
+    /** {@return the field that an instruction names, or null if there is none} */
+    public @Nullable Field resolve(FieldInsnNode access) {
+        for (ClassNode type : supertypes(access.owner)) {
+            for (FieldNode field : type.fields) {
+                if (field.name.equals(access.name) && field.desc.equals(access.desc)) {
+                    return new Field(type, field);
+                }
+            }
+        }
+        return null;
+    }
+
+    /** {@return the virtual methods that a class declares or inherits from the JDK or from Idem} */
+    public List<Method> platformMethods(ClassNode type) {
+        List<Method> methods = new ArrayList<>();
+        for (ClassNode ancestor : supertypes(type.name)) {
+            if (isPlatform(ancestor.name)) {
+                ancestor.methods.forEach(node -> methods.add(new Method(ancestor, node)));
+            }
+        }
+        methods.removeIf(method -> !method.isVirtual());
+        return methods;
+    }
+
+    private boolean isMoreSpecific(Method found, Method best) {
+        return isSubtype(found.owner().name, best.owner().name)
+                || (best.is(Opcodes.ACC_ABSTRACT) && !isSubtype(best.owner().name, found.owner().name));
+    }
+
+    private Set<ClassNode> supertypes(String name, int depth) {
+        Set<ClassNode> known = supertypes.get(name);
+        if (known != null) {
+            return known;
+        } else if (depth > MAX_DEPTH) {
+            throw new MalformedClassException(name, "it inherits from itself, or through too many classes");
+        }
+        Set<ClassNode> all = new LinkedHashSet<>();
+        ClassNode type = find(name);
+        if (type != null) {
+            all.add(type);
+            if (type.superName != null) {
+                all.addAll(supertypes(type.superName, depth + 1));
+            }
+            type.interfaces.forEach(implemented -> all.addAll(supertypes(implemented, depth + 1)));
+        }
+        supertypes.put(name, all);
+        return all;
+    }
+
+    private @Nullable ClassNode parse(String name) {
+        boolean platform = isPlatform(name);
+        byte[] bytes = platform ? platformBytes(name) : classBytes.apply(name.replace('/', '.'));
+        if (bytes == null) {
+            return null;
+        }
+        ClassNode type = new ClassNode();
+        try {
+            new ClassReader(bytes).accept(type, platform ? ClassReader.SKIP_CODE : ClassReader.EXPAND_FRAMES);
+        } catch (RuntimeException | StackOverflowError | OutOfMemoryError e) {
+            throw new MalformedClassException(name, "it is truncated or corrupt");
+        }
+        if (!name.equals(type.name) || (!platform && type.superName == null)) {
+            throw new MalformedClassException(name, "its file holds another class");
+        } else if (!platform && (type.version & 0xFFFF) > Opcodes.V25) {
+            throw new MalformedClassException(name, "it was compiled for a Java later than 25");
+        }
+        return type;
+    }
+
+    private static byte @Nullable [] platformBytes(String name) {
+        String file = name + ".class";
+        try (InputStream in = name.startsWith("idem/")
+                ? Hierarchy.class.getClassLoader().getResourceAsStream(file)
+                : Object.class.getModule().getResourceAsStream(file)) {
+            return in == null ? null : in.readAllBytes();
+        } catch (IOException e) {
+            throw new UncheckedIOException("can't read the platform's " + file, e);
+        }
+    }
+}

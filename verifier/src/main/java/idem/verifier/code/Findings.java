@@ -1,0 +1,37 @@
+package idem.verifier.code;
+
+import idem.verifier.classes.Method;
+import idem.verifier.refusal.Refusal;
+import idem.verifier.refusal.RefusalCode;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+
+/** The refusals so far, each once, and for each method the call by which it was first reached. */
+final class Findings {
+    private final Map<String, Refusal> refusals = new LinkedHashMap<>();
+    private final Map<Method, Site> firstCallers = new HashMap<>();
+
+    void reached(Method method, Site caller) {
+        firstCallers.put(method, caller);
+    }
+
+    /** Refuses an instruction, showing how the program gets to it. */
+    void refuse(RefusalCode code, Site site, String problem, String advice) {
+        List<String> chain = new ArrayList<>();
+        for (Site step = site; step != null; step = firstCallers.get(step.method())) {
+            chain.addFirst(step.toString());
+        }
+        add(new Refusal(code, site.location(), problem, chain, advice));
+    }
+
+    void add(Refusal refusal) {
+        refusals.putIfAbsent(refusal.location() + " " + refusal.problem(), refusal);
+    }
+
+    List<Refusal> refusals() {
+        return List.copyOf(refusals.values());
+    }
+}

@@ -1,0 +1,152 @@
+package idem.verifier.code;
+
+import idem.verifier.classes.Hierarchy;
+import idem.verifier.classes.Method;
+import idem.verifier.rewrite.Lambdas;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.Map;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+import org.objectweb.asm.Opcodes;
+import org.objectweb.asm.tree.AbstractInsnNode;
+import org.objectweb.asm.tree.ClassNode;
+import org.objectweb.asm.tree.FieldInsnNode;
+import org.objectweb.asm.tree.MethodInsnNode;
+import org.objectweb.asm.tree.MethodNode;
+import org.objectweb.asm.tree.TypeInsnNode;
+
+/**
+ * Finds the methods that can run, by rapid type analysis: a virtual call reaches its implementation in each class that
+ * is ever instantiated, and the platform may call whatever overrides one of its methods. Soundness does not rest on
+ * this, because {@link Outline} deletes the code of all other methods.
+ */
+final class Reachability {
+    private final Hierarchy hierarchy;
+    private final Findings findings;
+    private final Lambdas lambdas;
+    private final Set<Method> methods = new LinkedHashSet<>();
+    private final Deque<Method> pending = new ArrayDeque<>();
+    private final Map<ClassNode, Site> instantiated = new LinkedHashMap<>();
+    private final Map<Method, Site> virtualCalls = new LinkedHashMap<>();
+    private final Set<ClassNode> initialized = new HashSet<>();
+    private final Set<Object> linked = new HashSet<>();
+
+    Reachability(Hierarchy hierarchy, Findings findings) {
+        this.hierarchy = hierarchy;
+        this.findings = findings;
+        this.lambdas = new Lambdas(hierarchy);
+    }
+
+    Set<Method> methods() {
+        return methods;
+    }
+
+    /** {@return each instantiated class of the program, with a place that instantiates it} */
+    Map<ClassNode, Site> instantiated() {
+        return instantiated;
+    }
+
+    /** {@return whether reachable code names the field or method, given as its node} */
+    boolean isLinked(Object member) {
+        return linked.contains(member);
+    }
+
+    /** Adds all that follows from the platform's calling a constructor. */
+    void construct(Method constructor) {
+        reach(constructor, null);
+        instantiate(
+                constructor.owner(),
+                new Site(constructor, constructor.node().instructions.getFirst()),
+                null);
+        drain();
+    }
+
+    /** Adds all that follows from the platform's asking an enum for its constants. */
+    void enumerate(ClassNode enumeration) {
+        initialize(enumeration, null);
+        reach(hierarchy.resolve(enumeration.name, "values", "()[L" + enumeration.name + ";"), null);
+        drain();
+    }
+
+    private void drain() {
+        while (!pending.isEmpty()) {
+            Method method = pending.remove();
+            lambdas.desugar(method);
+            for (AbstractInsnNode instruction : method.node().instructions) {
+                follow(new Site(method, instruction));
+            }
+        }
+    }
+
+    private void follow(Site site) {
+        AbstractInsnNode instruction = site.instruction();
+        if (instruction instanceof TypeInsnNode creation && creation.getOpcode() == Opcodes.NEW) {
+            ClassNode type = Hierarchy.isPlatform(creation.desc) ? null : hierarchy.find(creation.desc);
+            if (type != null) {
+                instantiate(type, site, site);
+            }
+        } else if (instruction instanceof FieldInsnNode access) {
+            Hierarchy.Field field = hierarchy.resolve(access);
+            if (field != null) {
+                linked.add(field.node());
+                initialize(field.owner(), site);
+            }
+        } else if (instruction instanceof MethodInsnNode call) {
+            Method called = hierarchy.resolve(call);
+            if (called == null || !called.isProgram()) {
+                return;
+            }
+            linked.add(called.node());
+            if (!called.isVirtual() || call.getOpcode() == Opcodes.INVOKESPECIAL) {
+                initialize(called.owner(), site);
+                reach(called, site);
+            } else if (virtualCalls.putIfAbsent(called, site) == null) {
+                // The receiver may be a reference, which runs the default methods of an interface with no instances.
+                if ((called.owner().access & Opcodes.ACC_INTERFACE) != 0) {
+                    reach(called, site);
+                }
+                instantiated.keySet().forEach(type -> dispatch(type, called, site));
+            }
+        }
+    }
+
+    private void instantiate(ClassNode type, Site site, @Nullable Site caller) {
+        if (instantiated.putIfAbsent(type, site) != null) {
+            return;
+        }
+        initialize(type, caller);
+        hierarchy.platformMethods(type).forEach(method -> dispatch(type, method, caller));
+        virtualCalls.forEach((called, call) -> dispatch(type, called, call));
+    }
+
+    private void dispatch(ClassNode type, Method called, @Nullable Site caller) {
+        if (hierarchy.isSubtype(type.name, called.owner().name)) {
+            reach(hierarchy.resolve(type.name, called.node().name, called.node().desc), caller);
+        }
+    }
+
+    private void initialize(ClassNode type, @Nullable Site cause) {
+        for (ClassNode ancestor : hierarchy.supertypes(type.name)) {
+            if (initialized.add(ancestor)) {
+                for (MethodNode method : ancestor.methods) {
+                    if (method.name.equals("<clinit>")) {
+                        reach(new Method(ancestor, method), cause);
+                    }
+                }
+            }
+        }
+    }
+
+    private void reach(@Nullable Method method, @Nullable Site caller) {
+        if (method != null && method.isProgram() && !method.is(Opcodes.ACC_ABSTRACT) && methods.add(method)) {
+            pending.add(method);
+            if (caller != null) {
+                findings.reached(method, caller);
+            }
+        }
+    }
+}

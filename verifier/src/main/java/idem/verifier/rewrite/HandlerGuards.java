@@ -1,0 +1,60 @@
+package idem.verifier.rewrite;
+
+import java.util.HashMap;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import org.objectweb.asm.Opcodes;
+import org.objectweb.asm.tree.AbstractInsnNode;
+import org.objectweb.asm.tree.FrameNode;
+import org.objectweb.asm.tree.JumpInsnNode;
+import org.objectweb.asm.tree.LabelNode;
+import org.objectweb.asm.tree.MethodNode;
+import org.objectweb.asm.tree.TryCatchBlockNode;
+import org.objectweb.asm.tree.TypeInsnNode;
+
+/**
+ * Passes each caught exception through {@link idem.verifier.runtime.Exceptions#caught}. The guards go after the end of
+ * the method, outside every try block, because a compiler's {@code finally} handler may protect its own first
+ * instruction, and would catch what its guard rethrows for ever.
+ */
+final class HandlerGuards {
+    private HandlerGuards() {}
+
+    static void addTo(MethodNode method) {
+        Map<LabelNode, LabelNode> guards = new HashMap<>();
+        for (TryCatchBlockNode block : method.tryCatchBlocks) {
+            FrameNode frame = frameAt(block.handler);
+            // Class files before Java 6 have no frames, so each of their blocks has a guard for its own type.
+            block.handler = frame == null
+                    ? guard(method, block, null)
+                    : guards.computeIfAbsent(block.handler, _ -> guard(method, block, frame));
+        }
+    }
+
+    private static LabelNode guard(MethodNode method, TryCatchBlockNode block, @Nullable FrameNode frame) {
+        LabelNode guard = new LabelNode();
+        method.instructions.add(guard);
+        String type = block.type;
+        if (frame != null) {
+            type = (String) frame.stack.getFirst();
+            method.instructions.add(
+                    new FrameNode(Opcodes.F_NEW, frame.local.size(), frame.local.toArray(), 1, frame.stack.toArray()));
+        }
+        method.instructions.add(
+                Substitutes.runtime("Exceptions", "caught", "(Ljava/lang/Throwable;)Ljava/lang/Throwable;"));
+        if (type != null) {
+            method.instructions.add(new TypeInsnNode(Opcodes.CHECKCAST, type));
+        }
+        method.instructions.add(new JumpInsnNode(Opcodes.GOTO, block.handler));
+        return guard;
+    }
+
+    private static @Nullable FrameNode frameAt(LabelNode label) {
+        for (AbstractInsnNode at = label; at != null && at.getOpcode() < 0; at = at.getNext()) {
+            if (at instanceof FrameNode frame) {
+                return frame;
+            }
+        }
+        return null;
+    }
+}

@@ -1,0 +1,102 @@
+package idem.verifier.runtime;
+
+import idem.api.spi.Activity;
+import idem.api.spi.NamedFuture;
+import idem.api.spi.Ready;
+import java.math.MathContext;
+import java.time.chrono.Chronology;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The hash codes that a program sees. They follow the JDK's formulas, but never reach an address: an enum hashes by its
+ * name, a program's object by a number from its active object, and an array or any other object to a constant. The
+ * JDK's tables may go on hashing by address, since they iterate in insertion order.
+ */
+public final class Hashes {
+    private static final int OPAQUE = 1;
+
+    private Hashes() {}
+
+    /** Replaces {@code hashCode}. */
+    public static int hashOf(Object object) {
+        if (object instanceof String || object instanceof Integer || object instanceof Long) {
+            return object.hashCode();
+        } else if (object instanceof Enum<?> constant) {
+            return constant.name().hashCode();
+        }
+        return object instanceof Identified ? object.hashCode() : byContent(object);
+    }
+
+    /** Replaces {@code Objects.hashCode}. */
+    public static int of(@Nullable Object object) {
+        return object == null ? 0 : hashOf(object);
+    }
+
+    /** Replaces {@code Objects.hash} and {@code Arrays.hashCode}. */
+    public static int ofAll(@Nullable Object @Nullable [] objects) {
+        return objects == null ? 0 : inOrder(Arrays.asList(objects));
+    }
+
+    /** Replaces {@code Arrays.deepHashCode}. */
+    public static int deep(@Nullable Object @Nullable [] objects) {
+        if (objects == null) {
+            return 0;
+        }
+        int hash = 1;
+        for (Object element : objects) {
+            hash *= 31;
+            if (element instanceof Object[] nested) {
+                hash += deep(nested);
+            } else if (element != null && element.getClass().isArray()) {
+                hash += Arrays.deepHashCode(new Object[] {element}) - 31;
+            } else {
+                hash += of(element);
+            }
+        }
+        return hash;
+    }
+
+    /** {@return an object's identity hash, given the one that it has so far, which is 0 if it has none} */
+    public static int identity(int assigned) {
+        return assigned != 0 ? assigned : Activity.current().nextIdentity();
+    }
+
+    /** Replaces a {@code hashCode} of the JDK's, also where a program's class inherits it. */
+    public static int byContent(Object object) {
+        return switch (object) {
+            case List<?> list -> inOrder(list);
+            case Set<?> set -> inAnyOrder(set);
+            case Map<?, ?> map -> inAnyOrder(map.entrySet());
+            case Map.Entry<?, ?> entry -> of(entry.getKey()) ^ of(entry.getValue());
+            case Optional<?> optional -> of(optional.orElse(null));
+            case Ready<?> ready -> of(ready.value());
+            case NamedFuture<?> future -> future.hashCode();
+            case BitSet bits -> bits.hashCode();
+            case MathContext context -> context.getPrecision();
+            case Chronology _ -> OPAQUE;
+            default -> Identities.isPlainValue(object) ? object.hashCode() : OPAQUE;
+        };
+    }
+
+    private static int inOrder(List<?> elements) {
+        int hash = 1;
+        for (Object element : elements) {
+            hash = 31 * hash + of(element);
+        }
+        return hash;
+    }
+
+    private static int inAnyOrder(Set<?> elements) {
+        int hash = 0;
+        for (Object element : elements) {
+            hash += of(element);
+        }
+        return hash;
+    }
+}

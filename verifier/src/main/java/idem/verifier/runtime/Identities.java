@@ -1,0 +1,93 @@
+package idem.verifier.runtime;
+
+import idem.api.Future;
+import idem.api.Sender;
+import idem.api.spi.NamedFuture;
+import idem.api.spi.Ready;
+import java.nio.charset.Charset;
+import java.util.Collection;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What {@code ==} and {@code getClass} mean in a program. Caches, interning and snapshots all split and merge immutable
+ * objects of the JDK, so those are compared by value.
+ */
+public final class Identities {
+    private static final Set<String> VALUE_PACKAGES =
+            Set.of("java.math", "java.time", "java.time.chrono", "java.time.temporal");
+    private static final Set<String> VALUE_CLASSES = Set.of(
+            "java.lang.String",
+            "java.lang.Boolean",
+            "java.lang.Character",
+            "java.lang.Byte",
+            "java.lang.Short",
+            "java.lang.Integer",
+            "java.lang.Long",
+            "java.lang.Float",
+            "java.lang.Double",
+            "java.util.Locale",
+            "java.util.OptionalInt",
+            "java.util.OptionalLong",
+            "java.util.OptionalDouble",
+            "java.util.UUID");
+
+    private Identities() {}
+
+    /** Replaces {@code ==} on references. */
+    @SuppressWarnings("ReferenceEquality")
+    public static boolean same(@Nullable Object left, @Nullable Object right) {
+        return left == right || (left != null && right != null && !(left instanceof Identified) && alike(left, right));
+    }
+
+    /** Replaces {@code getClass}, hiding the classes that an executor or the JDK makes up. */
+    public static Class<?> classOf(Object object) {
+        Class<?> type = object.getClass();
+        if (object instanceof Identified || object instanceof Throwable || object instanceof Sender || type.isArray()) {
+            return type;
+        } else if (object instanceof Future) {
+            return Future.class;
+        }
+        return isOfTheJdk(type) && !type.isHidden() ? type : Object.class;
+    }
+
+    /** {@return whether the object is an immutable one of the JDK's that holds nothing of the program's} */
+    static boolean isPlainValue(Object object) {
+        Class<?> type = object.getClass();
+        return VALUE_CLASSES.contains(type.getName())
+                || (!type.isArray() && VALUE_PACKAGES.contains(type.getPackageName()))
+                || object instanceof Charset
+                || object instanceof Sender;
+    }
+
+    static boolean isOfTheJdk(Class<?> type) {
+        return !type.isArray() && type.getName().startsWith("java.");
+    }
+
+    private static boolean alike(Object left, Object right) {
+        if (right instanceof Identified || left instanceof Enum || left instanceof Class) {
+            return false;
+        } else if (left instanceof Ready<?> ready) {
+            return right instanceof Ready<?> other && same(ready.value(), other.value());
+        } else if (left instanceof Optional<?> optional) {
+            return right instanceof Optional<?> other && same(optional.orElse(null), other.orElse(null));
+        } else if (left instanceof NamedFuture || isPlainValue(left) || !isOfTheJdk(left.getClass())) {
+            // The last case is an array, or an executor's reference or publisher, which is equal to its copies.
+            return left.equals(right);
+        }
+        return left.getClass() == right.getClass() && isSingleton(left);
+    }
+
+    private static boolean isSingleton(Object object) {
+        String name = object.getClass().getName();
+        if (name.startsWith("java.util.ImmutableCollections$") || name.startsWith("java.util.Collections$")) {
+            return (object instanceof Collection<?> collection && collection.isEmpty())
+                    || (object instanceof Map<?, ?> map && map.isEmpty())
+                    || name.contains("$Empty")
+                    || name.endsWith("$ReverseComparator");
+        }
+        return object.getClass().isHidden() && object.getClass().getDeclaredFields().length == 0;
+    }
+}

@@ -1,0 +1,56 @@
+package idem.verifier.runtime;
+
+import java.nio.ByteBuffer;
+import java.util.Objects;
+import java.util.Random;
+import java.util.random.RandomGenerator;
+
+/** Replacements, by the same names, for methods of the JDK that depend on the host or on the JIT. */
+public final class Portable {
+    private Portable() {}
+
+    public static String lineSeparator() {
+        return "\n";
+    }
+
+    /** Assertions are always on, whatever the JVM's flags. */
+    public static boolean desiredAssertionStatus(Class<?> type) {
+        Objects.requireNonNull(type);
+        return true;
+    }
+
+    public static ByteBuffer putDouble(ByteBuffer buffer, double value) {
+        return buffer.putLong(Double.doubleToLongBits(value));
+    }
+
+    public static ByteBuffer putDouble(ByteBuffer buffer, int index, double value) {
+        return buffer.putLong(index, Double.doubleToLongBits(value));
+    }
+
+    public static ByteBuffer putFloat(ByteBuffer buffer, float value) {
+        return buffer.putInt(Float.floatToIntBits(value));
+    }
+
+    public static ByteBuffer putFloat(ByteBuffer buffer, int index, float value) {
+        return buffer.putInt(index, Float.floatToIntBits(value));
+    }
+
+    /** Only {@link Random}'s own method is strict; the others' ziggurat calls {@code Math.exp}. This is Box-Muller. */
+    public static double nextGaussian(RandomGenerator random) {
+        if (random instanceof Random strict) {
+            return strict.nextGaussian();
+        }
+        return Math.sqrt(2 * nextExponential(random)) * StrictMath.cos(2 * Math.PI * random.nextDouble());
+    }
+
+    public static double nextGaussian(RandomGenerator random, double mean, double deviation) {
+        if (deviation < 0) {
+            throw new IllegalArgumentException("standard deviation must be non-negative");
+        }
+        return mean + deviation * nextGaussian(random);
+    }
+
+    public static double nextExponential(RandomGenerator random) {
+        return -StrictMath.log1p(-random.nextDouble());
+    }
+}
