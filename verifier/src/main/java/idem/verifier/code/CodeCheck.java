@@ -39,8 +39,7 @@ public final class CodeCheck {
             // ASM does not validate what it parses, so a corrupt descriptor or attribute fails wherever it is used.
             check.refuseMalformed(entryClass, "it, or a class that it uses, is corrupt (" + e + ")");
         }
-        List<Refusal> refusals = check.findings.refusals();
-        return new CheckedCode(refusals, refusals.isEmpty() ? check.rewritten : new TreeMap<>());
+        return new CheckedCode(check.findings.refusals(), check.rewritten);
     }
 
     private void run(String entry) {
@@ -57,15 +56,14 @@ public final class CodeCheck {
         reachability.instantiated().forEach(platformUse::checkInstantiated);
         outline.classes().forEach(platformUse::checkDeclaration);
 
-        if (findings.refusals().isEmpty()) {
-            outline.prune();
-            for (ClassNode type : outline.classes()) {
-                rewritten.put(type.name.replace('/', '.'), Rewriter.rewrite(type, hierarchy));
-            }
+        outline.prune(findings.offenders());
+        for (ClassNode type : outline.classes()) {
+            rewritten.put(type.name.replace('/', '.'), Rewriter.rewrite(type, hierarchy));
         }
     }
 
     private void refuseMalformed(String className, String problem) {
+        rewritten.clear();
         findings.add(new Refusal(
                 RefusalCode.MALFORMED_CLASS,
                 className,

@@ -5,14 +5,18 @@ import idem.verifier.refusal.Refusal;
 import idem.verifier.refusal.RefusalCode;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 
 /** The refusals so far, each once, and for each method the call by which it was first reached. */
 final class Findings {
     private final Map<String, Refusal> refusals = new LinkedHashMap<>();
     private final Map<Method, Site> firstCallers = new HashMap<>();
+
+    private final Set<Method> offenders = new HashSet<>();
 
     void reached(Method method, Site caller) {
         firstCallers.put(method, caller);
@@ -20,6 +24,7 @@ final class Findings {
 
     /** Refuses an instruction, showing how the program gets to it. */
     void refuse(RefusalCode code, Site site, String problem, String advice) {
+        offenders.add(site.method());
         List<String> chain = new ArrayList<>();
         for (Site step = site; step != null; step = firstCallers.get(step.method())) {
             chain.addFirst(step.toString());
@@ -29,6 +34,11 @@ final class Findings {
 
     void add(Refusal refusal) {
         refusals.putIfAbsent(refusal.location() + " " + refusal.problem(), refusal);
+    }
+
+    /** {@return the methods that hold a refused instruction} */
+    Set<Method> offenders() {
+        return offenders;
     }
 
     List<Refusal> refusals() {

@@ -63,8 +63,8 @@ final class Outline extends Remapper {
         return name;
     }
 
-    /** Deletes all that is not needed from the classes. */
-    void prune() {
+    /** Deletes all that is not needed from the classes, and the code of the {@code refused} methods. */
+    void prune(Set<Method> refused) {
         for (ClassNode type : classes.values()) {
             type.fields.removeIf(field -> !described.contains(field));
             type.methods.removeIf(method -> !described.contains(method));
@@ -75,8 +75,11 @@ final class Outline extends Remapper {
                 type.nestMembers.removeIf(member -> !classes.containsKey(member));
             }
             for (MethodNode method : type.methods) {
-                if ((method.access & Opcodes.ACC_ABSTRACT) == 0
-                        && !reachability.methods().contains(new Method(type, method))) {
+                Method declared = new Method(type, method);
+                if (refused.contains(declared)
+                        || declared.is(Opcodes.ACC_NATIVE)
+                        || !(declared.is(Opcodes.ACC_ABSTRACT)
+                                || reachability.methods().contains(declared))) {
                     replaceCode(method);
                 }
             }
@@ -155,7 +158,7 @@ final class Outline extends Remapper {
         method.invisibleLocalVariableAnnotations = null;
         method.visitTypeInsn(Opcodes.NEW, "java/lang/InternalError");
         method.visitInsn(Opcodes.DUP);
-        method.visitLdcInsn(method.name + " was left out because the check found no call that reaches it");
+        method.visitLdcInsn(method.name + " was left out, as refused or unreachable");
         method.visitMethodInsn(
                 Opcodes.INVOKESPECIAL, "java/lang/InternalError", "<init>", "(Ljava/lang/String;)V", false);
         method.visitInsn(Opcodes.ATHROW);
