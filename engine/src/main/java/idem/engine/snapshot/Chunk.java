@@ -1,0 +1,25 @@
+package idem.engine.snapshot;
+
+/** One distinct run of bytes in an image that is being written. It points at them rather than holding a copy. */
+final class Chunk {
+    /** The size of a large array's chunks. They start at its multiples, so a change in one leaves the others alone. */
+    static final int ARRAY_BYTES = 32 * 1024;
+
+    final ChunkName name;
+    final Object array;
+    final long offsetBytes;
+    final int length;
+
+    /** How many images ago the blob that holds it was written: 0 for the new blob. */
+    int age;
+
+    /** Its place in that blob. */
+    int number;
+
+    Chunk(ChunkName name, Object array, long offsetBytes, int length) {
+        this.name = name;
+        this.array = array;
+        this.offsetBytes = offsetBytes;
+        this.length = length;
+    }
+}

@@ -1,0 +1,96 @@
+package idem.engine.snapshot;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** Collects the chunks of one image, and decides which of them earlier blobs are to supply. */
+final class ChunkWriter {
+    private static final byte[] ZEROS = new byte[Chunk.ARRAY_BYTES];
+
+    private final ImageChain previous;
+    private final Map<ChunkName, Chunk> distinct = new LinkedHashMap<>();
+    private final List<Chunk> stream = new ArrayList<>();
+    private final List<@Nullable Chunk> arrays = new ArrayList<>();
+    private byte[] window = new byte[0];
+
+    ChunkWriter(ImageChain previous) {
+        this.previous = previous.newest(Blob.MAX_KEPT);
+    }
+
+    /** Appends a copy of the first {@code length} bytes to the stream. */
+    void addStream(byte[] bytes, int length) {
+        ChunkName name = ChunkName.of(bytes, 0, length);
+        Chunk chunk = distinct.get(name);
+        stream.add(chunk != null ? chunk : admit(new Chunk(name, Arrays.copyOf(bytes, length), 0, length)));
+    }
+
+    /** Appends part of a primitive array, which must not change before {@link #finish}. */
+    void addArray(Object array, long fromBytes, long lengthBytes) {
+        if (window.length == 0) {
+            window = new byte[Chunk.ARRAY_BYTES];
+        }
+        for (long done = 0; done < lengthBytes; done += Chunk.ARRAY_BYTES) {
+            int length = (int) Math.min(Chunk.ARRAY_BYTES, lengthBytes - done);
+            ArrayBytes.copy(array, fromBytes + done, window, 0, length);
+            if (Arrays.equals(window, 0, length, ZEROS, 0, length)) {
+                arrays.add(null);
+                continue;
+            }
+            ChunkName name = ChunkName.of(window, 0, length);
+            Chunk chunk = distinct.get(name);
+            arrays.add(chunk != null ? chunk : admit(new Chunk(name, array, fromBytes + done, length)));
+        }
+    }
+
+    Image finish() {
+        int keeps = worthKeeping();
+        List<Chunk> fresh = new ArrayList<>();
+        for (Chunk chunk : distinct.values()) {
+            if (chunk.age == 0 || chunk.age > keeps) {
+                chunk.age = 0;
+                chunk.number = fresh.size();
+                fresh.add(chunk);
+            }
+        }
+        ImageChain kept = previous.newest(keeps);
+        Blob blob = Blob.assemble(fresh, kept, stream, arrays);
+        List<BlobIndex> chain = new ArrayList<>(kept.oldestFirst());
+        chain.add(blob.index());
+        return new Image(blob.bytes, keeps, new ImageChain(chain));
+    }
+
+    private Chunk admit(Chunk chunk) {
+        distinct.put(chunk.name, chunk);
+        for (int age = 1; age <= previous.length() && chunk.age == 0; age++) {
+            chunk.number = previous.aged(age).numberOf(chunk.name);
+            if (chunk.number >= 0) {
+                chunk.age = age;
+            }
+        }
+        return chunk;
+    }
+
+    /**
+     * Returns the length of the longest run of recent blobs that ends in a useful one and is at least half live. So a
+     * chain stays within twice its live bytes, and what is stored again costs no more than the garbage dropped with it.
+     */
+    private int worthKeeping() {
+        long[] liveBytes = new long[previous.length() + 1];
+        for (Chunk chunk : distinct.values()) {
+            liveBytes[chunk.age] += chunk.length;
+        }
+        int keeps = 0;
+        long surplusBytes = 0;
+        for (int age = 1; age <= previous.length(); age++) {
+            surplusBytes += 2 * liveBytes[age] - previous.aged(age).blobBytes();
+            if (liveBytes[age] > 0 && surplusBytes >= 0) {
+                keeps = age;
+            }
+        }
+        return keeps;
+    }
+}

@@ -1,0 +1,69 @@
+package idem.engine.snapshot;
+
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Reads one image, on one thread, by the calls that match those that wrote it. */
+public final class ImageReader {
+    private final ChunkReader chunks;
+    private final StreamReader in;
+    private final GraphReader graphs;
+
+    /**
+     * Opens the image whose blob comes last. Blobs before those that it needs are ignored.
+     *
+     * @throws ImageException if a blob that it needs is missing or damaged; every byte is checked here
+     */
+    public ImageReader(ClassLoader programLoader, List<byte[]> blobsOldestFirst) {
+        chunks = new ChunkReader(blobsOldestFirst);
+        in = new StreamReader(chunks);
+        graphs = new GraphReader(programLoader, this, in);
+    }
+
+    /** Returns the chain that this image's writer ended with. */
+    public ImageChain chain() {
+        return chunks.chain();
+    }
+
+    public int readInt() {
+        return (int) in.readNumber();
+    }
+
+    public long readLong() {
+        return in.readNumber();
+    }
+
+    public boolean readBoolean() {
+        return in.readCount() != 0;
+    }
+
+    public String readString() {
+        return in.readString();
+    }
+
+    public int[] readInts() {
+        int[] values = new int[in.readLength()];
+        in.readArray(values, (long) values.length * Integer.BYTES);
+        return values;
+    }
+
+    public long[] readLongs() {
+        long[] values = new long[in.readLength()];
+        in.readArray(values, (long) values.length * Long.BYTES);
+        return values;
+    }
+
+    public byte[] readBytes() {
+        byte[] values = new byte[in.readLength()];
+        in.readArray(values, values.length);
+        return values;
+    }
+
+    /**
+     * Reads a graph. The program's classes are initialized as they are met. Its only other code that may run is the
+     * {@code hashCode} of a key whose hash depends on the JVM.
+     */
+    public @Nullable Object readGraph(Externals externals) {
+        return graphs.read(externals);
+    }
+}

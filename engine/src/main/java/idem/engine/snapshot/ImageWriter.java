@@ -1,0 +1,75 @@
+package idem.engine.snapshot;
+
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Writes one image, on one thread. The same calls over the same heap and chain give the same bytes.
+ *
+ * <p>Large arrays are copied only by {@link #finish}, and only where they are new. So <b>no array that was written,
+ * alone or within a graph, may change until then.</b>
+ */
+public final class ImageWriter {
+    private final StreamWriter out;
+    private final GraphWriter graphs;
+
+    /** Starts an image that needs no other. */
+    public ImageWriter(ClassLoader programLoader) {
+        this(programLoader, ImageChain.EMPTY);
+    }
+
+    /** Starts an image that may leave out whatever {@code previous} holds. */
+    public ImageWriter(ClassLoader programLoader, ImageChain previous) {
+        out = new StreamWriter(previous);
+        graphs = new GraphWriter(programLoader, this, out);
+    }
+
+    public void writeInt(int value) {
+        out.writeNumber(value);
+    }
+
+    public void writeLong(long value) {
+        out.writeNumber(value);
+    }
+
+    public void writeBoolean(boolean value) {
+        out.writeCount(value ? 1 : 0);
+    }
+
+    public void writeString(String value) {
+        out.writeString(value);
+    }
+
+    /** Writes the elements from {@code from} up to but not including {@code to}, and how many they are. */
+    public void writeInts(int[] values, int from, int to) {
+        Objects.checkFromToIndex(from, to, values.length);
+        out.writeCount(to - from);
+        out.writeArray(values, (long) from * Integer.BYTES, (long) (to - from) * Integer.BYTES);
+    }
+
+    public void writeLongs(long[] values) {
+        out.writeCount(values.length);
+        out.writeArray(values, 0, (long) values.length * Long.BYTES);
+    }
+
+    public void writeBytes(byte[] values) {
+        out.writeCount(values.length);
+        out.writeArray(values, 0, values.length);
+    }
+
+    /**
+     * Writes an exact copy of everything that {@code root} reaches, running none of the program's code. Identity is
+     * kept within one call. All the calls on one image must agree on which classes are external.
+     *
+     * @throws ImageException if it reaches something that belongs to this JVM, such as a thread
+     */
+    public void writeGraph(@Nullable Object root, Externals externals) {
+        graphs.write(root, externals);
+    }
+
+    /** Ends the image. The writer is of no use afterwards. */
+    public Image finish() {
+        graphs.release();
+        return out.finish();
+    }
+}
