@@ -69,7 +69,6 @@ public final class ImageWriter {
 
     /** Ends the image. The writer is of no use afterwards. */
     public Image finish() {
-        graphs.release();
         return out.finish();
     }
 }

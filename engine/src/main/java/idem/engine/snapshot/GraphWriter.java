@@ -1,0 +1,158 @@
+package idem.engine.snapshot;
+
+import idem.verifier.heap.Raw;
+import java.lang.reflect.Array;
+import java.nio.charset.Charset;
+import java.util.HashMap;
+import java.util.IdentityHashMap;
+import java.util.Locale;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** Writes the graphs of one image, breadth first, in the form that {@link Tag} describes. */
+final class GraphWriter {
+    private final ConstantNames constants;
+    private final ImageWriter image;
+    private final StreamWriter out;
+    private final Map<Class<?>, ImageClass> classes = new IdentityHashMap<>();
+    private final Map<String, Integer> constantNumbers = new HashMap<>();
+    private final Identities met = new Identities();
+    private int classesWritten;
+
+    /** A class as this image has met it. */
+    private static final class ImageClass {
+        final Shape shape;
+        final boolean external;
+        final Map<Object, String> constants;
+        int number = -1;
+
+        ImageClass(Shape shape, boolean external, Map<Object, String> constants) {
+            this.shape = shape;
+            this.external = external;
+            this.constants = constants;
+        }
+    }
+
+    GraphWriter(ClassLoader programLoader, ImageWriter image, StreamWriter out) {
+        this.constants = ConstantNames.of(programLoader);
+        this.image = image;
+        this.out = out;
+    }
+
+    void write(@Nullable Object root, Externals externals) {
+        if (met.count() > 0) {
+            throw new IllegalStateException("a graph was begun inside another, or after one that failed");
+        }
+        writeReference(root, externals);
+        for (int next = 0; next < met.count(); next++) {
+            writeBody(met.get(next), externals);
+        }
+        met.clear();
+    }
+
+    private void writeBody(Object object, Externals externals) {
+        ImageClass type = classOf(object, externals);
+        Shape shape = type.shape;
+        if (type.external) {
+            return;
+        }
+        if (shape.kind == Kind.FIELDS) {
+            if (shape.isThrowable) {
+                Throwables.materialize((Throwable) object);
+            }
+            shape.writePrimitives(object, out);
+            for (long offset : shape.referenceOffsets) {
+                writeReference(Raw.getReference(object, offset), externals);
+            }
+        } else if (shape.kind == Kind.REFERENCE_ARRAY) {
+            for (Object element : (Object[]) object) {
+                writeReference(element, externals);
+            }
+        }
+    }
+
+    private void writeReference(@Nullable Object object, Externals externals) {
+        if (object == null) {
+            writeTag(Tag.CONSTANT, 0);
+            return;
+        }
+        ImageClass type = classOf(object, externals);
+        String constant = type.constants.isEmpty() ? null : type.constants.get(object);
+        if (constant != null) {
+            writeConstant(constant);
+            return;
+        }
+        int number = type.shape.kind == Kind.BOX ? -1 : met.findOrAdd(object);
+        if (number < 0) {
+            writeClass(type);
+            if (type.external) {
+                externals.write(object, image);
+            } else {
+                writeHead(object, type.shape);
+            }
+        } else if (number < met.count() / 2) {
+            writeTag(Tag.FROM_START, number);
+        } else {
+            writeTag(Tag.FROM_HERE, met.count() - number);
+        }
+    }
+
+    private void writeHead(Object object, Shape shape) {
+        switch (shape.kind) {
+            case FIELDS -> {}
+            case REFERENCE_ARRAY -> out.writeCount(((Object[]) object).length);
+            case PRIMITIVE_ARRAY -> {
+                long length = Array.getLength(object);
+                out.writeCount(length);
+                out.writeArray(object, 0, length * shape.elementBytes);
+            }
+            case BOX -> shape.writePrimitives(object, out);
+            case STRING -> out.writeString((String) object);
+            case ENUM -> out.writeString(((Enum<?>) object).name());
+            case CLASS -> out.writeString(ClassNames.nameOf((Class<?>) object));
+            case LOCALE -> Locales.write((Locale) object, out);
+            case CHARSET -> out.writeString(((Charset) object).name());
+            case BOUND_TO_JVM ->
+                throw new ImageException("a checkpoint met a " + shape.type.getName() + ", which can't leave this JVM;"
+                        + " keep it out of the object's state");
+        }
+    }
+
+    private void writeConstant(String name) {
+        Integer known = constantNumbers.putIfAbsent(name, constantNumbers.size() + 1);
+        writeTag(Tag.CONSTANT, known != null ? known : constantNumbers.size());
+        if (known == null) {
+            out.writeString(name);
+        }
+    }
+
+    private void writeClass(ImageClass type) {
+        if (type.number >= 0) {
+            writeTag(Tag.NEW, type.number);
+            return;
+        }
+        type.number = classesWritten++;
+        writeTag(Tag.NEW, type.number);
+        image.writeBoolean(type.external);
+        if (!type.external) {
+            out.writeString(ClassNames.nameOf(type.shape.type));
+            out.writeNumber(type.shape.fingerprint);
+        }
+    }
+
+    private void writeTag(int tag, long number) {
+        out.writeCount(number << Tag.BITS | tag);
+    }
+
+    private ImageClass classOf(Object object, Externals externals) {
+        Class<?> type = object.getClass();
+        ImageClass known = classes.get(type);
+        if (known == null) {
+            boolean external = externals.isExternal(type);
+            Shape shape = Shape.of(external ? Object.class : type);
+            known = new ImageClass(shape, external, external ? Map.of() : constants.instancesOf(shape));
+            classes.put(type, known);
+        }
+        return known;
+    }
+}

@@ -1,0 +1,89 @@
+package idem.engine.snapshot;
+
+import idem.verifier.heap.Raw;
+import java.util.ArrayDeque;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.IdentityHashMap;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Tells which keys hash differently after a restore. The others must keep the hash that their table stored: asking
+ * again would run the program's code, and would bring back a key that was changed after it was put in.
+ */
+final class KeyHashes {
+    private enum Source {
+        /** The key's value, or the program's own method, which the check has made stable. */
+        VALUE,
+        IDENTITY,
+        PARTS
+    }
+
+    private static final ClassValue<Source> SOURCES = new ClassValue<>() {
+        @Override
+        protected Source computeValue(Class<?> type) {
+            Class<?> owner;
+            try {
+                owner = type.getMethod("hashCode").getDeclaringClass();
+            } catch (NoSuchMethodException e) {
+                throw new IllegalStateException(type + " has no hashCode", e);
+            }
+            if (owner == Object.class || owner == Enum.class) {
+                return Source.IDENTITY;
+            }
+            boolean container = Collection.class.isAssignableFrom(type)
+                    || Map.class.isAssignableFrom(type)
+                    || Map.Entry.class.isAssignableFrom(type)
+                    || type == Optional.class;
+            return type.isRecord() || (container && owner.getClassLoader() == null) ? Source.PARTS : Source.VALUE;
+        }
+    };
+
+    private KeyHashes() {}
+
+    static boolean dependsOnJvm(@Nullable Object key) {
+        Source source = sourceOf(key);
+        if (key == null || source != Source.PARTS) {
+            return source == Source.IDENTITY;
+        }
+        Set<Object> seen = Collections.newSetFromMap(new IdentityHashMap<>(2));
+        ArrayDeque<Object> open = new ArrayDeque<>(2);
+        for (Object whole = key; whole != null; whole = open.poll()) {
+            for (Object part : partsOf(whole)) {
+                Source partSource = sourceOf(part);
+                if (partSource == Source.IDENTITY) {
+                    return true;
+                }
+                if (partSource == Source.PARTS && seen.add(part)) {
+                    open.add(part);
+                }
+            }
+        }
+        return false;
+    }
+
+    private static Source sourceOf(@Nullable Object key) {
+        return key == null ? Source.VALUE : SOURCES.get(key.getClass());
+    }
+
+    private static @Nullable Object[] partsOf(Object whole) {
+        if (whole instanceof Record) {
+            long[] offsets = Shape.of(whole.getClass()).referenceOffsets;
+            @Nullable Object[] components = new Object[offsets.length];
+            for (int i = 0; i < offsets.length; i++) {
+                components[i] = Raw.getReference(whole, offsets[i]);
+            }
+            return components;
+        } else if (whole instanceof Collection<?> collection) {
+            return collection.toArray();
+        } else if (whole instanceof Map<?, ?> map) {
+            return map.entrySet().toArray();
+        } else if (whole instanceof Map.Entry<?, ?> entry) {
+            return new Object[] {entry.getKey(), entry.getValue()};
+        }
+        return new Object[] {((Optional<?>) whole).orElse(null)};
+    }
+}
