@@ -1,0 +1,115 @@
+package idem.engine.snapshot;
+
+import static idem.engine.snapshot.NoExternals.NONE;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import idem.engine.snapshot.states.Library;
+import idem.engine.snapshot.states.State;
+import idem.engine.snapshot.states.Structures;
+import idem.verifier.program.ProgramLoader;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.List;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+
+/** A restored state must behave as one that was never written. */
+class ExactStateTest {
+    static List<String> states() {
+        return Stream.of(Structures.class, Library.class)
+                .flatMap(group -> Arrays.stream(group.getClasses()))
+                .filter(State.class::isAssignableFrom)
+                .map(Class::getName)
+                .sorted()
+                .toList();
+    }
+
+    @ParameterizedTest
+    @MethodSource("states")
+    void survivesTwoMovesBetweenLoaders(String name) throws Exception {
+        ClassLoader first = freshLoader();
+        ClassLoader second = freshLoader();
+        ClassLoader third = freshLoader();
+        Object original = create(name, first);
+
+        Object moved = read(write(read(write(original, first), second), second), third);
+
+        String expected = observe(create(name, freshLoader()));
+        assertThat(moved.getClass().getClassLoader()).isSameAs(third);
+        assertThat(observe(moved)).isEqualTo(expected);
+        assertThat(observe(original)).as("the state that was written").isEqualTo(expected);
+    }
+
+    @Test
+    void survivesAMoveToAJvmWithOtherHashesAndFieldOffsets(@TempDir Path folder) throws Exception {
+        for (String name : states()) {
+            ClassLoader loader = freshLoader();
+            Files.write(folder.resolve(name), write(create(name, loader), loader));
+        }
+
+        Process other = new ProcessBuilder(
+                        Path.of(System.getProperty("java.home"), "bin", "java").toString(),
+                        "-XX:+UnlockExperimentalVMOptions",
+                        "-XX:hashCode=3",
+                        "-XX:+UseCompactObjectHeaders",
+                        "-XX:-UseCompressedOops",
+                        "-cp",
+                        System.getProperty("java.class.path"),
+                        OtherJvm.class.getName(),
+                        folder.toString())
+                .redirectErrorStream(true)
+                .start();
+        String output = new String(other.getInputStream().readAllBytes());
+
+        assertThat(other.waitFor()).as(output).isZero();
+        for (String name : states()) {
+            assertThat(Files.readString(folder.resolve(name))).as(name).isEqualTo(observe(create(name, freshLoader())));
+        }
+    }
+
+    /** Replaces each image in a folder by what its state does. */
+    static final class OtherJvm {
+        public static void main(String[] arguments) throws Exception {
+            for (String name : states()) {
+                Path file = Path.of(arguments[0], name);
+                Files.writeString(file, observe(read(Files.readAllBytes(file), freshLoader())));
+            }
+        }
+    }
+
+    private static Object create(String name, ClassLoader loader) throws ReflectiveOperationException {
+        return loader.loadClass(name).getConstructor().newInstance();
+    }
+
+    private static String observe(Object state) {
+        return (String) ((Supplier<?>) state).get();
+    }
+
+    private static byte[] write(Object state, ClassLoader loader) {
+        ImageWriter out = new ImageWriter(loader);
+        out.writeGraph(state, NONE);
+        return out.finish().blob();
+    }
+
+    private static Object read(byte[] blob, ClassLoader loader) {
+        return new ImageReader(loader, List.of(blob)).readGraph(NONE);
+    }
+
+    private static ClassLoader freshLoader() throws Exception {
+        SortedMap<String, byte[]> classes = new TreeMap<>();
+        try (Stream<Path> files = Files.list(Path.of(State.class.getResource("State.class").toURI()).getParent())) {
+            for (Path file : files.toList()) {
+                String simpleName = file.getFileName().toString().replace(".class", "");
+                classes.put(State.class.getPackageName() + "." + simpleName, Files.readAllBytes(file));
+            }
+        }
+        return new ProgramLoader(classes);
+    }
+}

@@ -1,0 +1,190 @@
+package idem.engine.snapshot;
+
+import static idem.engine.snapshot.NoExternals.NONE;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Random;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+class ImageTest {
+    private static final ClassLoader LOADER = ImageTest.class.getClassLoader();
+
+    private final Random random = new Random(1);
+    private final List<byte[]> stored = new ArrayList<>();
+    private ImageChain chain = ImageChain.EMPTY;
+
+    @Test
+    void readsBackPlainValuesOfEverySize() {
+        int[] ints = random.ints(50_000).toArray();
+        int[] lengths = {0, 1, 1023, 1024, 8192, 8193, 49_999};
+        String text = "naïve ".repeat(30_000);
+        ImageWriter out = new ImageWriter(LOADER);
+        for (int length : lengths) {
+            out.writeInts(ints, 1, 1 + length);
+            out.writeLongs(new long[length]);
+            out.writeBytes(Arrays.copyOf(text.getBytes(), length));
+            out.writeLong(Long.MIN_VALUE + length);
+            out.writeInt(-length);
+            out.writeBoolean(length == 1);
+            out.writeString(text + (char) length);
+            out.writeGraph(null, NONE);
+        }
+
+        ImageReader in = new ImageReader(LOADER, List.of(out.finish().blob()));
+
+        for (int length : lengths) {
+            assertThat(in.readInts()).isEqualTo(Arrays.copyOfRange(ints, 1, 1 + length));
+            assertThat(in.readLongs()).isEqualTo(new long[length]);
+            assertThat(in.readBytes()).isEqualTo(Arrays.copyOf(text.getBytes(), length));
+            assertThat(in.readLong()).isEqualTo(Long.MIN_VALUE + length);
+            assertThat(in.readInt()).isEqualTo(-length);
+            assertThat(in.readBoolean()).isEqualTo(length == 1);
+            assertThat(in.readString()).isEqualTo(text + (char) length);
+            assertThat(in.readGraph(NONE)).isNull();
+        }
+        assertThatThrownBy(in::readInt).isInstanceOf(ImageException.class).hasMessageContaining("past its end");
+    }
+
+    @Test
+    void writesAnExternalOnceInEachGraph() {
+        List<String> written = new ArrayList<>();
+        Externals threads = new Externals() {
+            @Override
+            public boolean isExternal(Class<?> type) {
+                return type == Thread.class;
+            }
+
+            @Override
+            public void write(Object external, ImageWriter out) {
+                written.add(((Thread) external).getName());
+                out.writeString(written.getLast());
+            }
+
+            @Override
+            public Object read(ImageReader in) {
+                return new StringBuilder(in.readString());
+            }
+        };
+        Thread thread = new Thread("outside");
+        ImageWriter out = new ImageWriter(LOADER);
+        out.writeGraph(new Object[] {thread, thread}, threads);
+        out.writeGraph(thread, threads);
+
+        ImageReader in = new ImageReader(LOADER, List.of(out.finish().blob()));
+        Object[] pair = (Object[]) in.readGraph(threads);
+
+        assertThat(written).hasSize(2);
+        assertThat(pair[0]).hasToString("outside").isSameAs(pair[1]);
+        assertThat(in.readGraph(threads)).hasToString("outside").isNotSameAs(pair[0]);
+        assertThatThrownBy(() -> checkpoint(List.of(thread))).hasMessageContaining("java.lang.Thread, which can't");
+    }
+
+    @Test
+    void storesOnlyTheChunksThatChanged() {
+        double[] noise = random.doubles(500_000).toArray();
+        double[][] state = {noise, noise.clone(), new double[5_000_000]};
+
+        assertThat(checkpoint(state).blob().length).isBetween(4_000_000, 4_010_000);
+        assertThat(checkpoint(state).blob().length).isLessThan(2_000);
+        state[2][4_000_000] = -0.0;
+        assertThat(checkpoint(state).blob().length).isBetween(Chunk.ARRAY_BYTES, Chunk.ARRAY_BYTES + 2_000);
+        assertThat(Arrays.deepEquals((double[][]) restore(), state)).isTrue();
+    }
+
+    @Test
+    void anInsertionAmongSmallObjectsLeavesMostChunksAlone() {
+        List<String> state = new ArrayList<>(random.longs(200_000).mapToObj(Long::toString).toList());
+        int fullBytes = checkpoint(state).blob().length;
+
+        state.addFirst("new");
+
+        assertThat(checkpoint(state).blob().length).isLessThan(fullBytes / 20);
+        assertThat(restore()).isEqualTo(state);
+    }
+
+    @Test
+    void aChainStaysCorrectAndBoundedUnderRandomChangesLossesAndRestarts() {
+        long[][] state = new long[40][8192];
+        int stateBytes = 40 * 8192 * Long.BYTES;
+        for (int round = 0; round < 300; round++) {
+            for (int changes = round % 100 == 0 ? 400 : random.nextInt(3); changes > 0; changes--) {
+                state[random.nextInt(40)][random.nextInt(8192)] = random.nextLong();
+            }
+            if (random.nextInt(90) == 0) {
+                chain = chain.newest(random.nextInt(5));
+            }
+            checkpoint(state);
+            if (round % 7 == 0) {
+                chain = new ImageReader(LOADER, stored).chain();
+            }
+
+            assertThat(Arrays.deepEquals((long[][]) restore(), state)).isTrue();
+            assertThat(stored).hasSize(chain.length()).hasSizeLessThanOrEqualTo(Blob.MAX_KEPT + 1);
+            assertThat(stored.stream().mapToInt(blob -> blob.length).sum()).isLessThan(stateBytes * 21 / 10);
+        }
+    }
+
+    @Test
+    void equalHeapsGiveEqualBytes() {
+        List<byte[]> blobs = IntStream.range(0, 2)
+                .mapToObj(_ -> {
+                    ImageWriter out = new ImageWriter(LOADER);
+                    out.writeGraph(IntStream.range(0, 9999).mapToObj(i -> List.of("k" + i, i)).toList(), NONE);
+                    return out.finish().blob();
+                })
+                .toList();
+
+        assertThat(blobs.getFirst()).isEqualTo(blobs.getLast());
+    }
+
+    @Test
+    void noticesEveryFlippedByteEveryCutAndEveryWrongBlob() {
+        long[] constant = random.longs(600).toArray();
+        byte[] base = checkpoint(List.of(constant, "one")).blob();
+        byte[] top = checkpoint(List.of(constant, "two")).blob();
+        chain = ImageChain.EMPTY;
+        byte[] otherBase = checkpoint(List.of(constant, "three")).blob();
+
+        for (int i = 0; i < base.length; i++) {
+            assertDamaged(flipped(base, i), top);
+            assertDamaged(Arrays.copyOf(base, i), top);
+        }
+        for (int i = 0; i < top.length; i++) {
+            assertDamaged(base, flipped(top, i));
+            assertDamaged(base, Arrays.copyOfRange(top, i + 1, top.length));
+        }
+        assertDamaged(top);
+        assertDamaged(otherBase, top);
+    }
+
+    private static byte[] flipped(byte[] blob, int index) {
+        byte[] copy = blob.clone();
+        copy[index] ^= (byte) 0x81;
+        return copy;
+    }
+
+    private static void assertDamaged(byte[]... blobs) {
+        assertThatThrownBy(() -> new ImageReader(LOADER, List.of(blobs)))
+                .isInstanceOf(ImageException.class)
+                .hasMessageContaining("damaged");
+    }
+
+    private Image checkpoint(Object state) {
+        ImageWriter out = new ImageWriter(LOADER, chain);
+        out.writeGraph(state, NONE);
+        Image image = out.finish();
+        stored.subList(0, stored.size() - image.keeps()).clear();
+        stored.add(image.blob());
+        chain = image.chain();
+        return image;
+    }
+
+    private Object restore() {
+        return new ImageReader(LOADER, stored).readGraph(NONE);
+    }
+}
