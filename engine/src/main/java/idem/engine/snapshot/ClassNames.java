@@ -18,6 +18,15 @@ final class ClassNames {
         }
         try {
             return Class.forName(name, false, programLoader);
+        } catch (ClassNotFoundException _) {
+            return findInEngine(name);
+        }
+    }
+
+    /** A graph may hold the engine's own objects, which a program's loader does not see. */
+    private static Class<?> findInEngine(String name) {
+        try {
+            return Class.forName(name);
         } catch (ClassNotFoundException e) {
             throw new ImageException(
                     "the image holds a " + name + ", which this program lacks; read it with the same program", e);

@@ -1,29 +1,38 @@
 package idem.engine.snapshot;
 
-import idem.verifier.heap.Raw;
+import idem.verifier.heap.RawFields;
+import idem.verifier.heap.StaticObjects;
+import java.lang.invoke.MethodHandles.Lookup;
 import java.lang.reflect.Array;
+import java.lang.reflect.Field;
 import java.nio.charset.Charset;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** Reads the graphs of one image. It makes each object when first met, and fills it in when its turn comes. */
 final class GraphReader {
     private final ClassLoader programLoader;
+    private final StaticObjects statics;
     private final ImageReader image;
     private final StreamReader in;
 
     /** Null stands for a class of externals. */
     private final List<@Nullable Shape> classes = new ArrayList<>();
 
-    private final List<Object> constants = new ArrayList<>();
+    private final Map<Class<?>, Object[]> enumConstants = new HashMap<>();
     private final List<Object> met = new ArrayList<>();
 
     /** For each object met, its shape if a body is to follow. */
     private final List<@Nullable Shape> bodies = new ArrayList<>();
 
+    private boolean anyConstants;
+
     GraphReader(ClassLoader programLoader, ImageReader image, StreamReader in) {
         this.programLoader = programLoader;
+        this.statics = StaticObjects.of(programLoader);
         this.image = image;
         this.in = in;
     }
@@ -59,7 +68,7 @@ final class GraphReader {
         }
         shape.readPrimitives(object, in);
         for (long offset : shape.referenceOffsets) {
-            Raw.putReference(object, offset, readReference(externals));
+            RawFields.putReference(object, offset, readReference(externals));
         }
     }
 
@@ -86,17 +95,16 @@ final class GraphReader {
 
     private Object readHead(Shape shape) {
         return switch (shape.kind) {
-            case FIELDS -> Raw.allocate(shape.type);
+            case FIELDS -> RawFields.allocate(shape.type);
             case REFERENCE_ARRAY -> Array.newInstance(shape.type.componentType(), in.readLength());
             case PRIMITIVE_ARRAY -> {
-                int length = in.readLength();
-                Object array = Array.newInstance(shape.type.componentType(), length);
-                in.readArray(array, (long) length * shape.elementBytes);
+                Object array = Array.newInstance(shape.type.componentType(), in.readLength());
+                in.readArray(array, ArrayBytes.size(array));
                 yield array;
             }
             case BOX -> shape.readBox(in);
             case STRING -> in.readString();
-            case ENUM -> enumConstant(shape.type, in.readString());
+            case ENUM -> readEnum(shape.type);
             case CLASS -> ClassNames.find(in.readString(), programLoader);
             case LOCALE -> Locales.read(in);
             case CHARSET -> Charset.forName(in.readString());
@@ -104,16 +112,39 @@ final class GraphReader {
         };
     }
 
-    /** Reads the constant's own field, since {@code valueOf} would run the program's {@code values()}. */
-    private static Object enumConstant(Class<?> type, String name) {
-        return JdkInternals.staticValue(type.isEnum() ? type : type.getSuperclass(), name);
+    private Object readEnum(Class<?> type) {
+        return enumConstants
+                .computeIfAbsent(type.isEnum() ? type : type.getSuperclass(), GraphReader::constantsOf)[in.readLength()];
+    }
+
+    /** Reads the constants' own fields, since a checked program keeps {@code values()} only if it can reach it. */
+    private static Object[] constantsOf(Class<?> type) {
+        List<Object> constants = new ArrayList<>();
+        try {
+            Lookup lookup = JdkInternals.lookupIn(type);
+            lookup.ensureInitialized(type);
+            for (Field field : type.getDeclaredFields()) {
+                if (field.isEnumConstant()) {
+                    constants.add(RawFields.getStatic(field));
+                }
+            }
+        } catch (IllegalAccessException e) {
+            throw JdkInternals.failed(type.getName(), e);
+        }
+        Object[] byOrdinal = new Object[constants.size()];
+        for (Object constant : constants) {
+            byOrdinal[((Enum<?>) constant).ordinal()] = constant;
+        }
+        return byOrdinal;
     }
 
     private Object readConstant(int number) {
-        if (number == constants.size()) {
-            constants.add(ConstantNames.of(programLoader).find(in.readString()));
+        if (!anyConstants && in.readWord() != statics.fingerprint()) {
+            throw new ImageException("the image was written when static fields held other objects;"
+                    + " read it with the same program and JDK");
         }
-        return constants.get(number);
+        anyConstants = true;
+        return statics.get(number);
     }
 
     private @Nullable Shape readClass(int number) {

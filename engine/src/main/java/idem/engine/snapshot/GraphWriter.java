@@ -1,9 +1,9 @@
 package idem.engine.snapshot;
 
-import idem.verifier.heap.Raw;
+import idem.verifier.heap.RawFields;
+import idem.verifier.heap.StaticObjects;
 import java.lang.reflect.Array;
 import java.nio.charset.Charset;
-import java.util.HashMap;
 import java.util.IdentityHashMap;
 import java.util.Locale;
 import java.util.Map;
@@ -11,30 +11,30 @@ import org.jspecify.annotations.Nullable;
 
 /** Writes the graphs of one image, breadth first, in the form that {@link Tag} describes. */
 final class GraphWriter {
-    private final ConstantNames constants;
+    private final StaticObjects statics;
     private final ImageWriter image;
     private final StreamWriter out;
     private final Map<Class<?>, ImageClass> classes = new IdentityHashMap<>();
-    private final Map<String, Integer> constantNumbers = new HashMap<>();
     private final Identities met = new Identities();
     private int classesWritten;
+    private boolean anyConstants;
 
     /** A class as this image has met it. */
     private static final class ImageClass {
         final Shape shape;
         final boolean external;
-        final Map<Object, String> constants;
+        final boolean hasConstants;
         int number = -1;
 
-        ImageClass(Shape shape, boolean external, Map<Object, String> constants) {
+        ImageClass(Shape shape, boolean external, boolean hasConstants) {
             this.shape = shape;
             this.external = external;
-            this.constants = constants;
+            this.hasConstants = hasConstants;
         }
     }
 
     GraphWriter(ClassLoader programLoader, ImageWriter image, StreamWriter out) {
-        this.constants = ConstantNames.of(programLoader);
+        this.statics = StaticObjects.of(programLoader);
         this.image = image;
         this.out = out;
     }
@@ -62,7 +62,7 @@ final class GraphWriter {
             }
             shape.writePrimitives(object, out);
             for (long offset : shape.referenceOffsets) {
-                writeReference(Raw.getReference(object, offset), externals);
+                writeReference(RawFields.getReference(object, offset), externals);
             }
         } else if (shape.kind == Kind.REFERENCE_ARRAY) {
             for (Object element : (Object[]) object) {
@@ -77,8 +77,8 @@ final class GraphWriter {
             return;
         }
         ImageClass type = classOf(object, externals);
-        String constant = type.constants.isEmpty() ? null : type.constants.get(object);
-        if (constant != null) {
+        int constant = type.hasConstants ? statics.numberOf(object) : -1;
+        if (constant >= 0) {
             writeConstant(constant);
             return;
         }
@@ -102,13 +102,12 @@ final class GraphWriter {
             case FIELDS -> {}
             case REFERENCE_ARRAY -> out.writeCount(((Object[]) object).length);
             case PRIMITIVE_ARRAY -> {
-                long length = Array.getLength(object);
-                out.writeCount(length);
-                out.writeArray(object, 0, length * shape.elementBytes);
+                out.writeCount(Array.getLength(object));
+                out.writeArray(object, 0, ArrayBytes.size(object));
             }
             case BOX -> shape.writePrimitives(object, out);
             case STRING -> out.writeString((String) object);
-            case ENUM -> out.writeString(((Enum<?>) object).name());
+            case ENUM -> out.writeCount(((Enum<?>) object).ordinal());
             case CLASS -> out.writeString(ClassNames.nameOf((Class<?>) object));
             case LOCALE -> Locales.write((Locale) object, out);
             case CHARSET -> out.writeString(((Charset) object).name());
@@ -118,11 +117,11 @@ final class GraphWriter {
         }
     }
 
-    private void writeConstant(String name) {
-        Integer known = constantNumbers.putIfAbsent(name, constantNumbers.size() + 1);
-        writeTag(Tag.CONSTANT, known != null ? known : constantNumbers.size());
-        if (known == null) {
-            out.writeString(name);
+    private void writeConstant(int number) {
+        writeTag(Tag.CONSTANT, number + 1L);
+        if (!anyConstants) {
+            anyConstants = true;
+            out.writeWord(statics.fingerprint());
         }
     }
 
@@ -150,7 +149,7 @@ final class GraphWriter {
         if (known == null) {
             boolean external = externals.isExternal(type);
             Shape shape = Shape.of(external ? Object.class : type);
-            known = new ImageClass(shape, external, external ? Map.of() : constants.instancesOf(shape));
+            known = new ImageClass(shape, external, !external && shape.kind.isCopied() && statics.includesAny(type));
             classes.put(type, known);
         }
         return known;

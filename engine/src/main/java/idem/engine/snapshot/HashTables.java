@@ -1,6 +1,6 @@
 package idem.engine.snapshot;
 
-import idem.verifier.heap.Raw;
+import idem.verifier.heap.RawFields;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -60,20 +60,20 @@ final class HashTables {
     }
 
     private void rebucket(Object map) {
-        @Nullable Object[] buckets = (Object[]) Raw.getReference(map, BUCKETS);
+        @Nullable Object[] buckets = (Object[]) RawFields.getReference(map, BUCKETS);
         if (buckets == null || !rehash(buckets)) {
             return;
         }
         List<Object> nodes = new ArrayList<>();
         for (Object first : buckets) {
-            for (Object node = first; node != null; node = Raw.getReference(node, NEXT)) {
+            for (Object node = first; node != null; node = RawFields.getReference(node, NEXT)) {
                 nodes.add(node.getClass() == TREE_NODE ? flatten(node) : node);
             }
         }
         Arrays.fill(buckets, null);
         for (Object node : nodes.reversed()) {
-            int bucket = Raw.getInt(node, HASH) & (buckets.length - 1);
-            Raw.putReference(node, NEXT, buckets[bucket]);
+            int bucket = RawFields.getInt(node, HASH) & (buckets.length - 1);
+            RawFields.putReference(node, NEXT, buckets[bucket]);
             buckets[bucket] = node;
         }
     }
@@ -82,10 +82,10 @@ final class HashTables {
     private static boolean rehash(@Nullable Object[] buckets) {
         boolean changed = false;
         for (Object first : buckets) {
-            for (Object node = first; node != null; node = Raw.getReference(node, NEXT)) {
-                int stored = Raw.getInt(node, HASH);
+            for (Object node = first; node != null; node = RawFields.getReference(node, NEXT)) {
+                int stored = RawFields.getInt(node, HASH);
                 int current = currentHash(((Map.Entry<?, ?>) node).getKey(), stored);
-                Raw.putInt(node, HASH, current);
+                RawFields.putInt(node, HASH, current);
                 changed |= current != stored;
             }
         }
@@ -106,10 +106,10 @@ final class HashTables {
     }
 
     private Object flatten(Object treeNode) {
-        Object node = Raw.allocate(LINKED_NODE);
-        Raw.putInt(node, HASH, Raw.getInt(treeNode, HASH));
+        Object node = RawFields.allocate(LINKED_NODE);
+        RawFields.putInt(node, HASH, RawFields.getInt(treeNode, HASH));
         for (long offset : Shape.of(LINKED_NODE).referenceOffsets) {
-            Raw.putReference(node, offset, Raw.getReference(treeNode, offset));
+            RawFields.putReference(node, offset, RawFields.getReference(treeNode, offset));
         }
         flattened.put(treeNode, node);
         return node;
@@ -122,8 +122,8 @@ final class HashTables {
             }
         } else {
             for (long offset : shape.referenceOffsets) {
-                Object target = Raw.getReference(holder, offset);
-                Raw.putReference(holder, offset, flattened.getOrDefault(target, target));
+                Object target = RawFields.getReference(holder, offset);
+                RawFields.putReference(holder, offset, flattened.getOrDefault(target, target));
             }
         }
     }
@@ -133,7 +133,7 @@ final class HashTables {
         boolean isSet = table.getClass() == SET_N;
         int stride = isSet ? 1 : 2;
         long offset = JdkInternals.offset(table.getClass(), isSet ? "elements" : "table");
-        @Nullable Object[] old = (Object[]) Objects.requireNonNull(Raw.getReference(table, offset));
+        @Nullable Object[] old = (Object[]) Objects.requireNonNull(RawFields.getReference(table, offset));
         boolean moves = false;
         for (int i = 0; i < old.length && !moves; i += stride) {
             moves = KeyHashes.dependsOnJvm(old[i]);

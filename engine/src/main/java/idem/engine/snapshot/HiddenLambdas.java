@@ -145,7 +145,7 @@ final class HiddenLambdas {
                     .invokeWithArguments(zerosFor(factory))
                     .getClass();
         } catch (Throwable e) {
-            throw new ImageException("the lambda `" + recipe + "` can't be remade; use the JDK that wrote the image", e);
+            throw JdkInternals.failed("the target of the lambda `" + recipe + "`", e);
         }
     }
 

@@ -1,6 +1,6 @@
 package idem.engine.snapshot;
 
-import idem.verifier.heap.Raw;
+import idem.verifier.heap.RawFields;
 import java.util.ArrayDeque;
 import java.util.Collection;
 import java.util.Collections;
@@ -74,7 +74,7 @@ final class KeyHashes {
             long[] offsets = Shape.of(whole.getClass()).referenceOffsets;
             @Nullable Object[] components = new Object[offsets.length];
             for (int i = 0; i < offsets.length; i++) {
-                components[i] = Raw.getReference(whole, offsets[i]);
+                components[i] = RawFields.getReference(whole, offsets[i]);
             }
             return components;
         } else if (whole instanceof Collection<?> collection) {

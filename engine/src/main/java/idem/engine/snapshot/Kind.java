@@ -1,10 +1,6 @@
 package idem.engine.snapshot;
 
-import java.lang.invoke.MethodHandle;
-import java.lang.ref.Reference;
-import java.lang.reflect.AccessibleObject;
-import java.lang.reflect.Proxy;
-import java.nio.Buffer;
+import idem.verifier.heap.Nature;
 import java.nio.charset.Charset;
 import java.util.Hashtable;
 import java.util.IdentityHashMap;
@@ -37,17 +33,11 @@ enum Kind {
             Byte.class,
             Short.class,
             Float.class);
-    private static final List<Class<?>> BOUND = List.of(
-            Thread.class,
-            ThreadLocal.class,
-            ClassLoader.class,
-            Module.class,
-            Reference.class,
-            MethodHandle.class,
-            AccessibleObject.class,
-            Proxy.class,
-            IdentityHashMap.class,
-            Hashtable.class);
+
+    /** Says whether a reader makes a new object with an identity that matters, rather than find or recreate a value. */
+    boolean isCopied() {
+        return this == FIELDS || this == REFERENCE_ARRAY || this == PRIMITIVE_ARRAY || this == BOUND_TO_JVM;
+    }
 
     static Kind of(Class<?> type) {
         if (type.isArray()) {
@@ -65,12 +55,9 @@ enum Kind {
         } else if (Charset.class.isAssignableFrom(type)) {
             return CHARSET;
         }
-        for (Class<?> bound : BOUND) {
-            if (bound.isAssignableFrom(type)) {
-                return BOUND_TO_JVM;
-            }
-        }
-        boolean offHeap = Buffer.class.isAssignableFrom(type) && type.getName().startsWith("java.nio.Direct");
-        return offHeap ? BOUND_TO_JVM : FIELDS;
+        boolean bound = Nature.of(type) == Nature.OPAQUE
+                || IdentityHashMap.class.isAssignableFrom(type)
+                || Hashtable.class.isAssignableFrom(type);
+        return bound ? BOUND_TO_JVM : FIELDS;
     }
 }

@@ -1,14 +1,13 @@
 package idem.engine.snapshot;
 
-import idem.verifier.heap.Raw;
-import java.lang.reflect.Field;
+import idem.verifier.heap.Layout;
+import idem.verifier.heap.Layout.Slot;
+import idem.verifier.heap.RawFields;
 import java.lang.reflect.Modifier;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
-import java.util.TreeMap;
 
-/** A class as an image sees it. Its fields go by class and then by name, so that their offsets may differ by JVM. */
+/** A class as an image sees it. Its fields go in the order of their {@link Layout}, so offsets may differ by JVM. */
 final class Shape {
     private static final ClassValue<Shape> SHAPES = new ClassValue<>() {
         @Override
@@ -26,9 +25,6 @@ final class Shape {
     /** A hash of the fields' names and types, by which a reader notices that it has another class of the same name. */
     final int fingerprint;
 
-    /** The size of an element, for a primitive array. */
-    final int elementBytes;
-
     private final long[] primitiveOffsets;
     private final char[] primitiveTypes;
 
@@ -37,27 +33,17 @@ final class Shape {
         kind = Kind.of(type);
         isThrowable = Throwable.class.isAssignableFrom(type);
         isHashTable = HashTables.includes(type);
-        elementBytes = kind == Kind.PRIMITIVE_ARRAY ? ArrayBytes.perElement(type) : 0;
-        List<Field> fields = kind == Kind.FIELDS || kind == Kind.BOX ? copiedFields(type) : List.of();
-        long[] references = new long[fields.size()];
-        long[] primitives = new long[fields.size()];
-        StringBuilder types = new StringBuilder();
-        int referenceCount = 0;
-        int hash = 0;
-        for (Field field : fields) {
-            String descriptor = field.getType().descriptorString();
-            hash = 31 * (31 * hash + field.getName().hashCode()) + descriptor.hashCode();
-            if (field.getType().isPrimitive()) {
-                primitives[types.length()] = Raw.offset(field);
-                types.append(descriptor);
-            } else {
-                references[referenceCount++] = Raw.offset(field);
-            }
+        boolean hasFields = kind == Kind.FIELDS || kind == Kind.BOX;
+        Layout layout = Layout.of(hasFields ? type : Object.class);
+        List<Slot> references = portable(layout.references());
+        List<Slot> primitives = portable(layout.primitives());
+        fingerprint = 31 * fingerprint(references) + fingerprint(primitives);
+        referenceOffsets = offsets(references);
+        primitiveOffsets = offsets(primitives);
+        primitiveTypes = new char[primitives.size()];
+        for (int i = 0; i < primitiveTypes.length; i++) {
+            primitiveTypes[i] = primitives.get(i).field().getType().descriptorString().charAt(0);
         }
-        fingerprint = hash;
-        referenceOffsets = Arrays.copyOf(references, referenceCount);
-        primitiveOffsets = Arrays.copyOf(primitives, types.length());
-        primitiveTypes = types.toString().toCharArray();
     }
 
     static Shape of(Class<?> type) {
@@ -68,11 +54,11 @@ final class Shape {
         for (int i = 0; i < primitiveOffsets.length; i++) {
             long offset = primitiveOffsets[i];
             switch (primitiveTypes[i]) {
-                case 'I', 'F' -> out.writeNumber(Raw.getInt(object, offset));
-                case 'J' -> out.writeNumber(Raw.getLong(object, offset));
-                case 'D' -> out.writeWord(Raw.getLong(object, offset));
-                case 'S', 'C' -> out.writeNumber(Raw.getShort(object, offset));
-                default -> out.writeNumber(Raw.getByte(object, offset));
+                case 'I', 'F' -> out.writeNumber(RawFields.getInt(object, offset));
+                case 'J' -> out.writeNumber(RawFields.getLong(object, offset));
+                case 'D' -> out.writeWord(RawFields.getLong(object, offset));
+                case 'S', 'C' -> out.writeNumber(RawFields.getShort(object, offset));
+                default -> out.writeNumber(RawFields.getByte(object, offset));
             }
         }
     }
@@ -81,11 +67,11 @@ final class Shape {
         for (int i = 0; i < primitiveOffsets.length; i++) {
             long offset = primitiveOffsets[i];
             switch (primitiveTypes[i]) {
-                case 'I', 'F' -> Raw.putInt(object, offset, (int) in.readNumber());
-                case 'J' -> Raw.putLong(object, offset, in.readNumber());
-                case 'D' -> Raw.putLong(object, offset, in.readWord());
-                case 'S', 'C' -> Raw.putShort(object, offset, (short) in.readNumber());
-                default -> Raw.putByte(object, offset, (byte) in.readNumber());
+                case 'I', 'F' -> RawFields.putInt(object, offset, (int) in.readNumber());
+                case 'J' -> RawFields.putLong(object, offset, in.readNumber());
+                case 'D' -> RawFields.putLong(object, offset, in.readWord());
+                case 'S', 'C' -> RawFields.putShort(object, offset, (short) in.readNumber());
+                default -> RawFields.putByte(object, offset, (byte) in.readNumber());
             }
         }
     }
@@ -104,17 +90,31 @@ final class Shape {
         };
     }
 
-    private static List<Field> copiedFields(Class<?> type) {
-        List<Field> fields = new ArrayList<>();
-        for (Class<?> owner = type; owner != null; owner = owner.getSuperclass()) {
-            TreeMap<String, Field> byName = new TreeMap<>();
-            for (Field field : owner.getDeclaredFields()) {
-                if (!Modifier.isStatic(field.getModifiers()) && !Throwables.isNative(field)) {
-                    byName.put(field.getName(), field);
-                }
+    /** Leaves out an exception's backtrace, which points into the JVM. */
+    private static List<Slot> portable(Slot[] slots) {
+        List<Slot> portable = new ArrayList<>();
+        for (Slot slot : slots) {
+            if (slot.field().getDeclaringClass() != Throwable.class || !Modifier.isTransient(slot.field().getModifiers())) {
+                portable.add(slot);
             }
-            fields.addAll(byName.values());
         }
-        return fields;
+        return portable;
+    }
+
+    private static long[] offsets(List<Slot> slots) {
+        long[] offsets = new long[slots.size()];
+        for (int i = 0; i < offsets.length; i++) {
+            offsets[i] = slots.get(i).offset();
+        }
+        return offsets;
+    }
+
+    private static int fingerprint(List<Slot> slots) {
+        int hash = 0;
+        for (Slot slot : slots) {
+            hash = 31 * hash + slot.field().getName().hashCode();
+            hash = 31 * hash + slot.field().getType().getName().hashCode();
+        }
+        return hash;
     }
 }

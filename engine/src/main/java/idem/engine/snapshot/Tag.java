@@ -6,12 +6,12 @@ package idem.engine.snapshot;
  *
  * <pre>
  * reference = 0                        null
- *           | 4(n+1) [name]            the image's nth constant; its name follows the first time
+ *           | 4(n+1) [fingerprint:8]   the nth static object; the image's first says which numbering it is
  *           | 4n+1                     the graph's nth object
  *           | 4n+2                     the object met n objects ago
  *           | 4n+3 [class] head        a new object of the image's nth class, which follows the first time
  * class     = 1 if external | 0 name fingerprint
- * head      = a box's or string's value, a name, an external, an array's length, and the elements if primitive
+ * head      = a box's or string's value, an ordinal, a name, an external, an array's length, and the elements if primitive
  * body      = the primitive fields and then the references; or a reference array's elements
  * </pre>
  *

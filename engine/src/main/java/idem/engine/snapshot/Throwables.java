@@ -1,21 +1,25 @@
 package idem.engine.snapshot;
 
-import java.lang.reflect.Field;
+import java.lang.invoke.MethodHandle;
 
 /** An exception's backtrace points into the JVM, so what is derived from it is worked out before it is left behind. */
 final class Throwables {
-    private Throwables() {}
+    private static final MethodHandle STACK_TRACE =
+            JdkInternals.method(Throwable.class, "getOurStackTrace", StackTraceElement[].class);
+    private static final MethodHandle NULL_POINTER_MESSAGE =
+            JdkInternals.method(NullPointerException.class, "getMessage", String.class);
 
-    static boolean isNative(Field field) {
-        return field.getDeclaringClass() == Throwable.class
-                && (field.getName().equals("backtrace") || field.getName().equals("depth"));
-    }
+    private Throwables() {}
 
     /** Makes the exception fill in its lazy fields, bypassing whatever methods the program has overridden. */
     static void materialize(Throwable thrown) {
-        JdkInternals.call(Throwable.class, "getOurStackTrace", thrown);
-        if (thrown instanceof NullPointerException) {
-            JdkInternals.call(NullPointerException.class, "getMessage", thrown);
+        try {
+            STACK_TRACE.invoke(thrown);
+            if (thrown instanceof NullPointerException nullPointer) {
+                NULL_POINTER_MESSAGE.invoke(nullPointer);
+            }
+        } catch (Throwable e) {
+            throw JdkInternals.failed("an exception's stack trace", e);
         }
     }
 }

@@ -6,7 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import idem.engine.snapshot.states.Library;
 import idem.engine.snapshot.states.State;
 import idem.engine.snapshot.states.Structures;
-import idem.verifier.program.ProgramLoader;
+import idem.verifier.ProgramLoader;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
