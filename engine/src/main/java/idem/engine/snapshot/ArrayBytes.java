@@ -44,7 +44,8 @@ final class ArrayBytes {
 
     private static long baseOffset(Class<?> arrayType) {
         try {
-            return (long) RawFields.unsafe("arrayBaseOffset", long.class, Class.class).invokeExact(arrayType);
+            return (long)
+                    RawFields.unsafe("arrayBaseOffset", long.class, Class.class).invokeExact(arrayType);
         } catch (Throwable e) {
             throw JdkInternals.failed("an array's layout", e);
         }

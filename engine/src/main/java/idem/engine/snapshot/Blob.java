@@ -98,7 +98,9 @@ final class Blob {
         }
         writePlaces(streamPlaces, out);
         writePlaces(arrayPlaces, out);
-        out.putInt(manifestBytes).putLong(sealOf(bytes, manifest, manifestBytes)).putInt(MAGIC);
+        out.putInt(manifestBytes)
+                .putLong(sealOf(bytes, manifest, manifestBytes))
+                .putInt(MAGIC);
         return new Blob(bytes);
     }
 

@@ -14,7 +14,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Reads the graphs of one image. It makes each object when first met, and fills it in when its turn comes. */
 final class GraphReader {
-    private final ClassLoader programLoader;
     private final StaticObjects statics;
     private final ImageReader image;
     private final StreamReader in;
@@ -30,9 +29,8 @@ final class GraphReader {
 
     private boolean anyConstants;
 
-    GraphReader(ClassLoader programLoader, ImageReader image, StreamReader in) {
-        this.programLoader = programLoader;
-        this.statics = StaticObjects.of(programLoader);
+    GraphReader(StaticObjects statics, ImageReader image, StreamReader in) {
+        this.statics = statics;
         this.image = image;
         this.in = in;
     }
@@ -105,7 +103,7 @@ final class GraphReader {
             case BOX -> shape.readBox(in);
             case STRING -> in.readString();
             case ENUM -> readEnum(shape.type);
-            case CLASS -> ClassNames.find(in.readString(), programLoader);
+            case CLASS -> ClassNames.find(in.readString(), statics.loader());
             case LOCALE -> Locales.read(in);
             case CHARSET -> Charset.forName(in.readString());
             case BOUND_TO_JVM -> throw ImageException.misread("no image holds a " + shape.type.getName());
@@ -114,7 +112,8 @@ final class GraphReader {
 
     private Object readEnum(Class<?> type) {
         return enumConstants
-                .computeIfAbsent(type.isEnum() ? type : type.getSuperclass(), GraphReader::constantsOf)[in.readLength()];
+                .computeIfAbsent(type.isEnum() ? type : type.getSuperclass(), GraphReader::constantsOf)[
+                in.readLength()];
     }
 
     /** Reads the constants' own fields, since a checked program keeps {@code values()} only if it can reach it. */
@@ -139,7 +138,7 @@ final class GraphReader {
     }
 
     private Object readConstant(int number) {
-        if (!anyConstants && in.readWord() != statics.fingerprint()) {
+        if (!anyConstants && in.readCount() != statics.size()) {
             throw new ImageException("the image was written when static fields held other objects;"
                     + " read it with the same program and JDK");
         }
@@ -155,7 +154,7 @@ final class GraphReader {
     }
 
     private Shape readShape() {
-        Shape shape = Shape.of(ClassNames.find(in.readString(), programLoader));
+        Shape shape = Shape.of(ClassNames.find(in.readString(), statics.loader()));
         if (in.readNumber() != shape.fingerprint) {
             throw new ImageException("the image was written when " + shape.type.getName() + " had other fields;"
                     + " read it with the same program and JDK");

@@ -33,8 +33,8 @@ final class GraphWriter {
         }
     }
 
-    GraphWriter(ClassLoader programLoader, ImageWriter image, StreamWriter out) {
-        this.statics = StaticObjects.of(programLoader);
+    GraphWriter(StaticObjects statics, ImageWriter image, StreamWriter out) {
+        this.statics = statics;
         this.image = image;
         this.out = out;
     }
@@ -121,7 +121,7 @@ final class GraphWriter {
         writeTag(Tag.CONSTANT, number + 1L);
         if (!anyConstants) {
             anyConstants = true;
-            out.writeWord(statics.fingerprint());
+            out.writeCount(statics.size());
         }
     }
 

@@ -71,7 +71,8 @@ final class HiddenLambdas {
         Class<?>[] captures = lambda.getDeclaredConstructors()[0].getParameterTypes();
         Executable target = targetOf(lambda);
         List<String> parts = new ArrayList<>(List.of(
-                Class.forName(lambda.getName().substring(0, suffix), false, LOADER).getName(),
+                Class.forName(lambda.getName().substring(0, suffix), false, LOADER)
+                        .getName(),
                 MethodType.methodType(interfaces[0], captures).descriptorString(),
                 methods.getFirst().getName(),
                 descriptorOf(methods.getFirst()),
@@ -124,12 +125,11 @@ final class HiddenLambdas {
             MethodType factory = typeOf(parts.get(1));
             MethodType erased = typeOf(parts.get(3));
             Class<?> owner = Class.forName(parts.get(5), false, LOADER);
-            MethodHandle target =
-                    switch (parts.get(4)) {
-                        case "new" -> host.findConstructor(owner, typeOf(parts.get(7)));
-                        case "static" -> host.findStatic(owner, parts.get(6), typeOf(parts.get(7)));
-                        default -> host.findVirtual(owner, parts.get(6), typeOf(parts.get(7)));
-                    };
+            MethodHandle target = switch (parts.get(4)) {
+                case "new" -> host.findConstructor(owner, typeOf(parts.get(7)));
+                case "static" -> host.findStatic(owner, parts.get(6), typeOf(parts.get(7)));
+                default -> host.findVirtual(owner, parts.get(6), typeOf(parts.get(7)));
+            };
             int flags = LambdaMetafactory.FLAG_MARKERS;
             List<Object> arguments = new ArrayList<>();
             for (String marker : parts.subList(FIXED_PARTS, parts.size())) {

@@ -1,5 +1,6 @@
 package idem.engine.snapshot;
 
+import idem.verifier.heap.StaticObjects;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -14,10 +15,10 @@ public final class ImageReader {
      *
      * @throws ImageException if a blob that it needs is missing or damaged; every byte is checked here
      */
-    public ImageReader(ClassLoader programLoader, List<byte[]> blobsOldestFirst) {
+    public ImageReader(StaticObjects statics, List<byte[]> blobsOldestFirst) {
         chunks = new ChunkReader(blobsOldestFirst);
         in = new StreamReader(chunks);
-        graphs = new GraphReader(programLoader, this, in);
+        graphs = new GraphReader(statics, this, in);
     }
 
     /** Returns the chain that this image's writer ended with. */

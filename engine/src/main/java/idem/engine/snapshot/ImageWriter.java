@@ -1,5 +1,6 @@
 package idem.engine.snapshot;
 
+import idem.verifier.heap.StaticObjects;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -14,14 +15,14 @@ public final class ImageWriter {
     private final GraphWriter graphs;
 
     /** Starts an image that needs no other. */
-    public ImageWriter(ClassLoader programLoader) {
-        this(programLoader, ImageChain.EMPTY);
+    public ImageWriter(StaticObjects statics) {
+        this(statics, ImageChain.EMPTY);
     }
 
     /** Starts an image that may leave out whatever {@code previous} holds. */
-    public ImageWriter(ClassLoader programLoader, ImageChain previous) {
+    public ImageWriter(StaticObjects statics, ImageChain previous) {
         out = new StreamWriter(previous);
-        graphs = new GraphWriter(programLoader, this, out);
+        graphs = new GraphWriter(statics, this, out);
     }
 
     public void writeInt(int value) {

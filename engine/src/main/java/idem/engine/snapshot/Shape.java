@@ -42,7 +42,8 @@ final class Shape {
         primitiveOffsets = offsets(primitives);
         primitiveTypes = new char[primitives.size()];
         for (int i = 0; i < primitiveTypes.length; i++) {
-            primitiveTypes[i] = primitives.get(i).field().getType().descriptorString().charAt(0);
+            primitiveTypes[i] =
+                    primitives.get(i).field().getType().descriptorString().charAt(0);
         }
     }
 
@@ -94,7 +95,8 @@ final class Shape {
     private static List<Slot> portable(Slot[] slots) {
         List<Slot> portable = new ArrayList<>();
         for (Slot slot : slots) {
-            if (slot.field().getDeclaringClass() != Throwable.class || !Modifier.isTransient(slot.field().getModifiers())) {
+            if (slot.field().getDeclaringClass() != Throwable.class
+                    || !Modifier.isTransient(slot.field().getModifiers())) {
                 portable.add(slot);
             }
         }

@@ -6,7 +6,7 @@ package idem.engine.snapshot;
  *
  * <pre>
  * reference = 0                        null
- *           | 4(n+1) [fingerprint:8]   the nth static object; the image's first says which numbering it is
+ *           | 4(n+1) [count]           the nth static object; the image's first says how many there are
  *           | 4n+1                     the graph's nth object
  *           | 4n+2                     the object met n objects ago
  *           | 4n+3 [class] head        a new object of the image's nth class, which follows the first time

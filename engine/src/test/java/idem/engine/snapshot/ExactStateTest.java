@@ -7,6 +7,7 @@ import idem.engine.snapshot.states.Library;
 import idem.engine.snapshot.states.State;
 import idem.engine.snapshot.states.Structures;
 import idem.verifier.ProgramLoader;
+import idem.verifier.heap.StaticObjects;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
@@ -34,15 +35,15 @@ class ExactStateTest {
     @ParameterizedTest
     @MethodSource("states")
     void survivesTwoMovesBetweenLoaders(String name) throws Exception {
-        ClassLoader first = freshLoader();
-        ClassLoader second = freshLoader();
-        ClassLoader third = freshLoader();
+        StaticObjects first = load();
+        StaticObjects second = load();
+        StaticObjects third = load();
         Object original = create(name, first);
 
         Object moved = read(write(read(write(original, first), second), second), third);
 
-        String expected = observe(create(name, freshLoader()));
-        assertThat(moved.getClass().getClassLoader()).isSameAs(third);
+        String expected = observe(create(name, load()));
+        assertThat(moved.getClass().getClassLoader()).isSameAs(third.loader());
         assertThat(observe(moved)).isEqualTo(expected);
         assertThat(observe(original)).as("the state that was written").isEqualTo(expected);
     }
@@ -50,8 +51,8 @@ class ExactStateTest {
     @Test
     void survivesAMoveToAJvmWithOtherHashesAndFieldOffsets(@TempDir Path folder) throws Exception {
         for (String name : states()) {
-            ClassLoader loader = freshLoader();
-            Files.write(folder.resolve(name), write(create(name, loader), loader));
+            StaticObjects program = load();
+            Files.write(folder.resolve(name), write(create(name, program), program));
         }
 
         Process other = new ProcessBuilder(
@@ -70,7 +71,7 @@ class ExactStateTest {
 
         assertThat(other.waitFor()).as(output).isZero();
         for (String name : states()) {
-            assertThat(Files.readString(folder.resolve(name))).as(name).isEqualTo(observe(create(name, freshLoader())));
+            assertThat(Files.readString(folder.resolve(name))).as(name).isEqualTo(observe(create(name, load())));
         }
     }
 
@@ -79,37 +80,38 @@ class ExactStateTest {
         public static void main(String[] arguments) throws Exception {
             for (String name : states()) {
                 Path file = Path.of(arguments[0], name);
-                Files.writeString(file, observe(read(Files.readAllBytes(file), freshLoader())));
+                Files.writeString(file, observe(read(Files.readAllBytes(file), load())));
             }
         }
     }
 
-    private static Object create(String name, ClassLoader loader) throws ReflectiveOperationException {
-        return loader.loadClass(name).getConstructor().newInstance();
+    private static Object create(String name, StaticObjects program) throws ReflectiveOperationException {
+        return program.loader().loadClass(name).getConstructor().newInstance();
     }
 
     private static String observe(Object state) {
         return (String) ((Supplier<?>) state).get();
     }
 
-    private static byte[] write(Object state, ClassLoader loader) {
-        ImageWriter out = new ImageWriter(loader);
+    private static byte[] write(Object state, StaticObjects program) {
+        ImageWriter out = new ImageWriter(program);
         out.writeGraph(state, NONE);
         return out.finish().blob();
     }
 
-    private static Object read(byte[] blob, ClassLoader loader) {
-        return new ImageReader(loader, List.of(blob)).readGraph(NONE);
+    private static Object read(byte[] blob, StaticObjects program) {
+        return new ImageReader(program, List.of(blob)).readGraph(NONE);
     }
 
-    private static ClassLoader freshLoader() throws Exception {
+    private static StaticObjects load() throws Exception {
         SortedMap<String, byte[]> classes = new TreeMap<>();
-        try (Stream<Path> files = Files.list(Path.of(State.class.getResource("State.class").toURI()).getParent())) {
+        try (Stream<Path> files = Files.list(
+                Path.of(State.class.getResource("State.class").toURI()).getParent())) {
             for (Path file : files.toList()) {
                 String simpleName = file.getFileName().toString().replace(".class", "");
                 classes.put(State.class.getPackageName() + "." + simpleName, Files.readAllBytes(file));
             }
         }
-        return new ProgramLoader(classes);
+        return StaticObjects.of(classes, new ProgramLoader(classes));
     }
 }

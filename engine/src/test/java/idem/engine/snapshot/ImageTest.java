@@ -4,15 +4,17 @@ import static idem.engine.snapshot.NoExternals.NONE;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import idem.verifier.heap.StaticObjects;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Random;
+import java.util.TreeMap;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 class ImageTest {
-    private static final ClassLoader LOADER = ImageTest.class.getClassLoader();
+    private static final StaticObjects STATICS = StaticObjects.of(new TreeMap<>(), ImageTest.class.getClassLoader());
 
     private final Random random = new Random(1);
     private final List<byte[]> stored = new ArrayList<>();
@@ -23,7 +25,7 @@ class ImageTest {
         int[] ints = random.ints(50_000).toArray();
         int[] lengths = {0, 1, 1023, 1024, 8192, 8193, 49_999};
         String text = "naïve ".repeat(30_000);
-        ImageWriter out = new ImageWriter(LOADER);
+        ImageWriter out = new ImageWriter(STATICS);
         for (int length : lengths) {
             out.writeInts(ints, 1, 1 + length);
             out.writeLongs(new long[length]);
@@ -35,7 +37,7 @@ class ImageTest {
             out.writeGraph(null, NONE);
         }
 
-        ImageReader in = new ImageReader(LOADER, List.of(out.finish().blob()));
+        ImageReader in = new ImageReader(STATICS, List.of(out.finish().blob()));
 
         for (int length : lengths) {
             assertThat(in.readInts()).isEqualTo(Arrays.copyOfRange(ints, 1, 1 + length));
@@ -71,11 +73,11 @@ class ImageTest {
             }
         };
         Thread thread = new Thread("outside");
-        ImageWriter out = new ImageWriter(LOADER);
+        ImageWriter out = new ImageWriter(STATICS);
         out.writeGraph(new Object[] {thread, thread}, threads);
         out.writeGraph(thread, threads);
 
-        ImageReader in = new ImageReader(LOADER, List.of(out.finish().blob()));
+        ImageReader in = new ImageReader(STATICS, List.of(out.finish().blob()));
         Object[] pair = (Object[]) in.readGraph(threads);
 
         assertThat(written).hasSize(2);
@@ -98,7 +100,8 @@ class ImageTest {
 
     @Test
     void anInsertionAmongSmallObjectsLeavesMostChunksAlone() {
-        List<String> state = new ArrayList<>(random.longs(200_000).mapToObj(Long::toString).toList());
+        List<String> state =
+                new ArrayList<>(random.longs(200_000).mapToObj(Long::toString).toList());
         int fullBytes = checkpoint(state).blob().length;
 
         state.addFirst("new");
@@ -120,7 +123,7 @@ class ImageTest {
             }
             checkpoint(state);
             if (round % 7 == 0) {
-                chain = new ImageReader(LOADER, stored).chain();
+                chain = new ImageReader(STATICS, stored).chain();
             }
 
             assertThat(Arrays.deepEquals((long[][]) restore(), state)).isTrue();
@@ -133,8 +136,12 @@ class ImageTest {
     void equalHeapsGiveEqualBytes() {
         List<byte[]> blobs = IntStream.range(0, 2)
                 .mapToObj(_ -> {
-                    ImageWriter out = new ImageWriter(LOADER);
-                    out.writeGraph(IntStream.range(0, 9999).mapToObj(i -> List.of("k" + i, i)).toList(), NONE);
+                    ImageWriter out = new ImageWriter(STATICS);
+                    out.writeGraph(
+                            IntStream.range(0, 9999)
+                                    .mapToObj(i -> List.of("k" + i, i))
+                                    .toList(),
+                            NONE);
                     return out.finish().blob();
                 })
                 .toList();
@@ -169,13 +176,13 @@ class ImageTest {
     }
 
     private static void assertDamaged(byte[]... blobs) {
-        assertThatThrownBy(() -> new ImageReader(LOADER, List.of(blobs)))
+        assertThatThrownBy(() -> new ImageReader(STATICS, List.of(blobs)))
                 .isInstanceOf(ImageException.class)
                 .hasMessageContaining("damaged");
     }
 
     private Image checkpoint(Object state) {
-        ImageWriter out = new ImageWriter(LOADER, chain);
+        ImageWriter out = new ImageWriter(STATICS, chain);
         out.writeGraph(state, NONE);
         Image image = out.finish();
         stored.subList(0, stored.size() - image.keeps()).clear();
@@ -185,6 +192,6 @@ class ImageTest {
     }
 
     private Object restore() {
-        return new ImageReader(LOADER, stored).readGraph(NONE);
+        return new ImageReader(STATICS, stored).readGraph(NONE);
     }
 }

@@ -129,7 +129,7 @@ public final class RawFields {
     }
 
     /** Reads a static field of reference type, without initializing its class. */
-    static @Nullable Object getStatic(Field field) {
+    public static @Nullable Object getStatic(Field field) {
         try {
             return getReference((Object) STATIC_BASE.invokeExact(field), (long) STATIC_OFFSET.invokeExact(field));
         } catch (Throwable e) {
@@ -167,7 +167,8 @@ public final class RawFields {
         }
     }
 
-    private static MethodHandle unsafe(String name, Class<?> result, Class<?>... parameters) {
+    /** Returns a method of the JDK's internal {@code Unsafe}, bound to its instance. */
+    public static MethodHandle unsafe(String name, Class<?> result, Class<?>... parameters) {
         try {
             Class<?> unsafe = Class.forName("jdk.internal.misc.Unsafe");
             Object instance = TRUSTED.findStatic(unsafe, "getUnsafe", MethodType.methodType(unsafe))

@@ -17,6 +17,8 @@ final class SentinelHolders {
             "java.lang.String",
             "java.lang.Throwable",
             "java.math.MathContext",
+            "java.time.ZoneOffset",
+            "java.time.chrono.IsoChronology",
             "java.util.ArrayList",
             "java.util.Collections",
             "java.util.Collections$EmptyEnumeration",

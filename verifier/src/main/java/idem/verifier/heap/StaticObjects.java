@@ -3,11 +3,15 @@ package idem.verifier.heap;
 import idem.verifier.runtime.Constants;
 import java.lang.reflect.Field;
 import java.lang.reflect.Modifier;
+import java.math.BigDecimal;
+import java.math.BigInteger;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Deque;
+import java.util.HashSet;
 import java.util.IdentityHashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Set;
 import java.util.SortedMap;
@@ -26,8 +30,12 @@ public final class StaticObjects {
     private final List<@Nullable Object> objects = new ArrayList<>();
     private final IdentityHashMap<Object, Integer> numbers = new IdentityHashMap<>();
     private final List<Field> programFields = new ArrayList<>();
+    private final Set<Class<?>> types = new HashSet<>();
+    private final ClassLoader loader;
 
-    private StaticObjects() {}
+    private StaticObjects(ClassLoader loader) {
+        this.loader = loader;
+    }
 
     /**
      * Initializes the program's classes through {@link Constants#initialize}, and numbers what their fields then hold.
@@ -36,7 +44,7 @@ public final class StaticObjects {
      * @param loader defines those classes, or further transformed ones
      */
     public static StaticObjects of(SortedMap<String, byte[]> classes, ClassLoader loader) {
-        StaticObjects index = new StaticObjects();
+        StaticObjects index = new StaticObjects(loader);
         Constants.initialize(loader, classes.keySet());
         try {
             for (String name : classes.keySet()) {
@@ -54,6 +62,21 @@ public final class StaticObjects {
         sentinels.addAll(index.numbers.keySet());
         index.walk(sentinels, (field, object) -> index.add(object));
         return index;
+    }
+
+    /** Returns the loader that defines the program's classes. */
+    public ClassLoader loader() {
+        return loader;
+    }
+
+    /** Returns how many numbers are in use. */
+    public int size() {
+        return objects.size();
+    }
+
+    /** Says whether any numbered object is of exactly this class. If not, there is no need to ask for its number. */
+    public boolean includesAny(Class<?> type) {
+        return types.contains(type);
     }
 
     /** Returns the number of {@code object}, or -1 if no static field leads to it. An atom may have none even so. */
@@ -79,6 +102,7 @@ public final class StaticObjects {
     private void add(@Nullable Object object) {
         if (object != null) {
             numbers.putIfAbsent(object, objects.size());
+            types.add(object.getClass());
         }
         objects.add(object);
     }
@@ -90,6 +114,10 @@ public final class StaticObjects {
             while (!pending.isEmpty()) {
                 Object object = pending.remove();
                 visitor.accept(field, object);
+                if (object instanceof LinkedHashMap<?, ?> map) {
+                    // Before its buckets, whose order differs between JVMs if the keys are enums.
+                    map.entrySet().forEach(entry -> offer(entry, seen, pending));
+                }
                 if (object instanceof Object[] elements) {
                     for (Object element : elements) {
                         offer(element, seen, pending);
@@ -104,7 +132,8 @@ public final class StaticObjects {
     }
 
     private static void offer(@Nullable Object object, Set<Object> seen, Deque<Object> pending) {
-        if (object != null && Nature.of(object.getClass()) != Nature.ATOM && seen.add(object)) {
+        boolean bigNumber = object instanceof BigDecimal || object instanceof BigInteger;
+        if (object != null && (bigNumber || Nature.of(object.getClass()) != Nature.ATOM) && seen.add(object)) {
             pending.add(object);
         }
     }

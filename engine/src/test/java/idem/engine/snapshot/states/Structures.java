@@ -1,5 +1,6 @@
 package idem.engine.snapshot.states;
 
+import java.time.Month;
 import java.util.*;
 import java.util.stream.*;
 
@@ -33,9 +34,20 @@ public final class Structures {
 
         @Override
         List<?> observe() {
-            return List.of(flag, small, medium, (int) letter, large, Float.floatToRawIntBits(single),
-                    Arrays.stream(doubles).mapToLong(Double::doubleToRawLongBits).boxed().toList(),
-                    Arrays.hashCode(flags), Arrays.hashCode(boxes), boxes[0] == Boolean.TRUE);
+            return List.of(
+                    flag,
+                    small,
+                    medium,
+                    (int) letter,
+                    large,
+                    Float.floatToRawIntBits(single),
+                    Arrays.stream(doubles)
+                            .mapToLong(Double::doubleToRawLongBits)
+                            .boxed()
+                            .toList(),
+                    Arrays.hashCode(flags),
+                    Arrays.hashCode(boxes),
+                    boxes[0] == Boolean.TRUE);
         }
     }
 
@@ -65,8 +77,16 @@ public final class Structures {
         @Override
         List<?> observe() {
             shared[3]++;
-            return List.of(((int[]) pair.left())[3], twin[3], cycle[0] == pair, cycle[1] == this, pair.right() == cycle,
-                    derived.shadowed, ((Base) derived).shadowed, classes[2] == Pair.class, List.of(classes));
+            return List.of(
+                    ((int[]) pair.left())[3],
+                    twin[3],
+                    cycle[0] == pair,
+                    cycle[1] == this,
+                    pair.right() == cycle,
+                    derived.shadowed,
+                    ((Base) derived).shadowed,
+                    classes[2] == Pair.class,
+                    List.of(classes));
         }
     }
 
@@ -102,14 +122,27 @@ public final class Structures {
             halfway.remove();
             halfway.next().setValue(7);
             recent.get(2);
-            return List.of(outcome(stale::next), list, sorted, drain(halfway), plain, ring, recent, ties.toString(),
+            return List.of(
+                    outcome(stale::next),
+                    list,
+                    sorted,
+                    drain(halfway),
+                    plain,
+                    ring,
+                    recent,
+                    ties.toString(),
                     Stream.generate(ties::poll).limit(9).toList());
         }
     }
 
     public static final class Sentinels extends State {
         private static final List<int[]> TABLE = List.of(new int[] {1}, new int[] {2});
-        private static final Map<Peril, Object> MARKERS = new LinkedHashMap<>(Map.of(Peril.FIRE, new Object()));
+        private static final Map<Object, Object> MARKERS = new LinkedHashMap<>();
+
+        static {
+            Stream.of(Peril.values()).forEach(peril -> MARKERS.put(peril, new Object()));
+            Stream.of(Month.values()).forEach(month -> MARKERS.put(month, new Object()));
+        }
 
         Set<String> set = new HashSet<>(Set.of("a"));
         Set<String> sorted = new TreeSet<>(set);
@@ -117,9 +150,10 @@ public final class Structures {
         Set<String> single = Set.of("only");
         Map<Peril, String> nulls = new EnumMap<>(Peril.class);
         Set<Peril> some = EnumSet.of(Peril.FLOOD);
-        Object[] shared = {Collections.emptyList(), List.of(), Optional.empty(), Locale.ROOT, Comparator.naturalOrder()};
+        Object[] shared = {Collections.emptyList(), List.of(), Optional.empty(), Locale.ROOT, Comparator.naturalOrder()
+        };
         int[] row = TABLE.get(1);
-        Object marker = MARKERS.get(Peril.FIRE);
+        List<Object> markers = new ArrayList<>(MARKERS.values());
 
         public Sentinels() {
             nulls.put(Peril.FLOOD, null);
@@ -128,10 +162,20 @@ public final class Structures {
         @Override
         List<?> observe() {
             some.addAll(EnumSet.of(Peril.WIND));
-            return List.of(set.remove("a"), sorted.remove("a"), one.size(), single.size(), nulls, some,
-                    shared[0] == Collections.EMPTY_LIST, shared[1] == List.of(), shared[2] == Optional.empty(),
-                    shared[3] == Locale.ROOT, shared[4] == Comparator.naturalOrder(), row == TABLE.get(1),
-                    marker == MARKERS.get(Peril.FIRE));
+            return List.of(
+                    set.remove("a"),
+                    sorted.remove("a"),
+                    one.size(),
+                    single.size(),
+                    nulls,
+                    some,
+                    shared[0] == Collections.EMPTY_LIST,
+                    shared[1] == List.of(),
+                    shared[2] == Optional.empty(),
+                    shared[3] == Locale.ROOT,
+                    shared[4] == Comparator.naturalOrder(),
+                    row == TABLE.get(1),
+                    markers.equals(new ArrayList<>(MARKERS.values())));
         }
     }
 
@@ -146,9 +190,18 @@ public final class Structures {
             }
         }
 
-        List<Object> keys = new ArrayList<>(List.of(Peril.WIND, Peril.FLOOD, String.class, new Object(), new int[0],
-                new Key(Peril.FIRE, 1), List.of(1, List.of(Peril.FIRE)), Optional.of(java.time.Month.MAY), "plain",
-                Map.entry(1, Peril.WIND), new HashSet<>(Set.of(Peril.WIND, Peril.FIRE))));
+        List<Object> keys = new ArrayList<>(List.of(
+                Peril.WIND,
+                Peril.FLOOD,
+                String.class,
+                new Object(),
+                new int[0],
+                new Key(Peril.FIRE, 1),
+                List.of(1, List.of(Peril.FIRE)),
+                Optional.of(Month.MAY),
+                "plain",
+                Map.entry(1, Peril.WIND),
+                new HashSet<>(Set.of(Peril.WIND, Peril.FIRE))));
         Map<Object, Integer> linked = new LinkedHashMap<>();
         Set<Object> frozenSet;
         Map<Object, Integer> frozenMap;
@@ -168,10 +221,15 @@ public final class Structures {
         List<?> observe() {
             held.setValue(-1);
             halfway.remove();
-            List<Integer> rest = drain(halfway).stream().map(Map.Entry::getValue).toList();
+            List<Integer> rest =
+                    drain(halfway).stream().map(Map.Entry::getValue).toList();
             List<Integer> found = keys.stream().map(linked::get).toList();
             IntStream.range(0, 200).forEach(i -> linked.merge(new Colliding(Peril.FIRE, i), 1, Integer::sum));
-            return List.of(rest, found, linked.values(), frozenSet.containsAll(keys),
+            return List.of(
+                    rest,
+                    found,
+                    linked.values(),
+                    frozenSet.containsAll(keys),
                     keys.stream().map(frozenMap::get).toList());
         }
     }
@@ -188,7 +246,8 @@ public final class Structures {
     }
 
     public static final class LongChain extends State {
-        LinkedList<Integer> links = IntStream.range(0, 1_000_000).boxed().collect(Collectors.toCollection(LinkedList::new));
+        LinkedList<Integer> links =
+                IntStream.range(0, 1_000_000).boxed().collect(Collectors.toCollection(LinkedList::new));
 
         @Override
         List<?> observe() {
