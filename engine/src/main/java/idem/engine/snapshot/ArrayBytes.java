@@ -14,7 +14,7 @@ final class ArrayBytes {
 
     private ArrayBytes() {}
 
-    static int perElement(Object array) {
+    private static int perElement(Object array) {
         if (array instanceof byte[] || array instanceof boolean[]) {
             return Byte.BYTES;
         } else if (array instanceof long[] || array instanceof double[]) {
@@ -38,7 +38,7 @@ final class ArrayBytes {
     }
 
     /** With compact headers, only the elements of eight bytes are padded to a multiple of eight. */
-    private static long base(Object array) {
+    static long base(Object array) {
         return perElement(array) == Long.BYTES ? WIDE_BASE : NARROW_BASE;
     }
 

@@ -74,7 +74,7 @@ final class Blob {
         int[] arrayPlaces = placesOf(arrays);
         int manifestBytes =
                 ENTRY_BYTES * fresh.size() + 8 * kept.length() + 4 * (4 + streamPlaces.length + arrayPlaces.length);
-        long total = manifestBytes + TRAILER_BYTES;
+        long total = (long) manifestBytes + TRAILER_BYTES;
         for (Chunk chunk : fresh) {
             total += chunk.length;
         }

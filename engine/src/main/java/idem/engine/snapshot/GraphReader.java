@@ -117,6 +117,7 @@ final class GraphReader {
     }
 
     /** Reads the constants' own fields, since a checked program keeps {@code values()} only if it can reach it. */
+    @SuppressWarnings("EnumOrdinal") // Both sides run the same program and JDK.
     private static Object[] constantsOf(Class<?> type) {
         List<Object> constants = new ArrayList<>();
         try {

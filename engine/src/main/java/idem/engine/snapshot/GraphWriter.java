@@ -6,7 +6,6 @@ import java.lang.reflect.Array;
 import java.nio.charset.Charset;
 import java.util.IdentityHashMap;
 import java.util.Locale;
-import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** Writes the graphs of one image, breadth first, in the form that {@link Tag} describes. */
@@ -14,7 +13,7 @@ final class GraphWriter {
     private final StaticObjects statics;
     private final ImageWriter image;
     private final StreamWriter out;
-    private final Map<Class<?>, ImageClass> classes = new IdentityHashMap<>();
+    private final IdentityHashMap<Class<?>, ImageClass> classes = new IdentityHashMap<>();
     private final Identities met = new Identities();
     private int classesWritten;
     private boolean anyConstants;
@@ -97,6 +96,7 @@ final class GraphWriter {
         }
     }
 
+    @SuppressWarnings("EnumOrdinal") // Both sides run the same program and JDK.
     private void writeHead(Object object, Shape shape) {
         switch (shape.kind) {
             case FIELDS -> {}

@@ -25,7 +25,7 @@ final class HashTables {
     private static final long NEXT = JdkInternals.offset(NODE, "next");
 
     /** The plain node that takes each tree node's place, since a bucket that starts with one is taken for a tree. */
-    private final Map<Object, Object> flattened = new IdentityHashMap<>();
+    private final IdentityHashMap<Object, Object> flattened = new IdentityHashMap<>();
 
     private HashTables() {}
 

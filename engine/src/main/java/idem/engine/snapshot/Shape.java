@@ -3,12 +3,17 @@ package idem.engine.snapshot;
 import idem.verifier.heap.Layout;
 import idem.verifier.heap.Layout.Slot;
 import idem.verifier.heap.RawFields;
+import java.lang.reflect.Field;
 import java.lang.reflect.Modifier;
+import java.nio.Buffer;
 import java.util.ArrayList;
 import java.util.List;
 
 /** A class as an image sees it. Its fields go in the order of their {@link Layout}, so offsets may differ by JVM. */
 final class Shape {
+    /** The type of a heap buffer's address. It counts its array's header, whose size depends on the JVM's flags. */
+    private static final char ADDRESS = 'A';
+
     private static final ClassValue<Shape> SHAPES = new ClassValue<>() {
         @Override
         protected Shape computeValue(Class<?> type) {
@@ -27,6 +32,7 @@ final class Shape {
 
     private final long[] primitiveOffsets;
     private final char[] primitiveTypes;
+    private final long arrayHeaderBytes;
 
     private Shape(Class<?> type) {
         this.type = type;
@@ -42,9 +48,12 @@ final class Shape {
         primitiveOffsets = offsets(primitives);
         primitiveTypes = new char[primitives.size()];
         for (int i = 0; i < primitiveTypes.length; i++) {
-            primitiveTypes[i] =
-                    primitives.get(i).field().getType().descriptorString().charAt(0);
+            Field field = primitives.get(i).field();
+            boolean isAddress = field.getDeclaringClass() == Buffer.class && field.getName().equals("address");
+            primitiveTypes[i] = isAddress ? ADDRESS : field.getType().descriptorString().charAt(0);
         }
+        boolean wide = type.getName().startsWith("java.nio.HeapLong") || type.getName().startsWith("java.nio.HeapDouble");
+        arrayHeaderBytes = ArrayBytes.base(wide ? new long[0] : new byte[0]);
     }
 
     static Shape of(Class<?> type) {
@@ -57,6 +66,7 @@ final class Shape {
             switch (primitiveTypes[i]) {
                 case 'I', 'F' -> out.writeNumber(RawFields.getInt(object, offset));
                 case 'J' -> out.writeNumber(RawFields.getLong(object, offset));
+                case ADDRESS -> out.writeNumber(RawFields.getLong(object, offset) - arrayHeaderBytes);
                 case 'D' -> out.writeWord(RawFields.getLong(object, offset));
                 case 'S', 'C' -> out.writeNumber(RawFields.getShort(object, offset));
                 default -> out.writeNumber(RawFields.getByte(object, offset));
@@ -70,6 +80,7 @@ final class Shape {
             switch (primitiveTypes[i]) {
                 case 'I', 'F' -> RawFields.putInt(object, offset, (int) in.readNumber());
                 case 'J' -> RawFields.putLong(object, offset, in.readNumber());
+                case ADDRESS -> RawFields.putLong(object, offset, in.readNumber() + arrayHeaderBytes);
                 case 'D' -> RawFields.putLong(object, offset, in.readWord());
                 case 'S', 'C' -> RawFields.putShort(object, offset, (short) in.readNumber());
                 default -> RawFields.putByte(object, offset, (byte) in.readNumber());

@@ -146,7 +146,7 @@ public final class Library {
         PrimitiveIterator.OfDouble doubles =
                 new Random(1).ints(4).asDoubleStream().iterator();
         Object[] firsts = {started.next(), split.next(), doubles.next()};
-        List<Collector<String, ?, ?>> collectors = List.of(
+        List<Collector<? super String, ?, ?>> collectors = List.<Collector<? super String, ?, ?>>of(
                 Collectors.toList(),
                 Collectors.toSet(),
                 Collectors.toUnmodifiableList(),
@@ -157,7 +157,7 @@ public final class Library {
                 Collectors.summarizingInt(new Length()),
                 Collectors.averagingInt(new Length()),
                 Collectors.toMap(Function.identity(), new Length()),
-                Collectors.mapping(new Length(), Collectors.maxBy(Comparator.naturalOrder())));
+                Collectors.mapping(new Length(), Collectors.<Integer>maxBy(Comparator.naturalOrder())));
 
         @Override
         List<?> observe() {
