@@ -49,10 +49,13 @@ final class Shape {
         primitiveTypes = new char[primitives.size()];
         for (int i = 0; i < primitiveTypes.length; i++) {
             Field field = primitives.get(i).field();
-            boolean isAddress = field.getDeclaringClass() == Buffer.class && field.getName().equals("address");
-            primitiveTypes[i] = isAddress ? ADDRESS : field.getType().descriptorString().charAt(0);
+            boolean isAddress =
+                    field.getDeclaringClass() == Buffer.class && field.getName().equals("address");
+            primitiveTypes[i] =
+                    isAddress ? ADDRESS : field.getType().descriptorString().charAt(0);
         }
-        boolean wide = type.getName().startsWith("java.nio.HeapLong") || type.getName().startsWith("java.nio.HeapDouble");
+        boolean wide =
+                type.getName().startsWith("java.nio.HeapLong") || type.getName().startsWith("java.nio.HeapDouble");
         arrayHeaderBytes = ArrayBytes.base(wide ? new long[0] : new byte[0]);
     }
 
