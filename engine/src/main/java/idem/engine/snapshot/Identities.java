@@ -27,6 +27,7 @@ final class Identities {
     }
 
     /** Returns the object's number, or gives it the next one and returns -1. */
+    @SuppressWarnings("ReferenceEquality") // Identity is the point.
     int findOrAdd(Object object) {
         if (count == objects.length) {
             grow();
@@ -70,6 +71,6 @@ final class Identities {
     }
 
     private static int hash(Object object) {
-        return (int) (System.identityHashCode(object) * 0x9E3779B97F4A7C15L >>> 32);
+        return (int) ((System.identityHashCode(object) * 0x9E3779B97F4A7C15L) >>> 32);
     }
 }

@@ -70,20 +70,21 @@ final class KeyHashes {
     }
 
     private static @Nullable Object[] partsOf(Object whole) {
-        if (whole instanceof Record) {
-            long[] offsets = Shape.of(whole.getClass()).referenceOffsets;
-            @Nullable Object[] components = new Object[offsets.length];
-            for (int i = 0; i < offsets.length; i++) {
-                components[i] = RawFields.getReference(whole, offsets[i]);
-            }
-            return components;
-        } else if (whole instanceof Collection<?> collection) {
-            return collection.toArray();
-        } else if (whole instanceof Map<?, ?> map) {
-            return map.entrySet().toArray();
-        } else if (whole instanceof Map.Entry<?, ?> entry) {
-            return new Object[] {entry.getKey(), entry.getValue()};
+        return switch (whole) {
+            case Record record -> componentsOf(record);
+            case Collection<?> collection -> collection.toArray();
+            case Map<?, ?> map -> map.entrySet().toArray();
+            case Map.Entry<?, ?> entry -> new Object[] {entry.getKey(), entry.getValue()};
+            default -> new Object[] {((Optional<?>) whole).orElse(null)};
+        };
+    }
+
+    private static @Nullable Object[] componentsOf(Record record) {
+        long[] offsets = Shape.of(record.getClass()).referenceOffsets;
+        @Nullable Object[] components = new Object[offsets.length];
+        for (int i = 0; i < offsets.length; i++) {
+            components[i] = RawFields.getReference(record, offsets[i]);
         }
-        return new Object[] {((Optional<?>) whole).orElse(null)};
+        return components;
     }
 }
