@@ -14,6 +14,7 @@
   <modules>
     <module>api</module>
     <module>examples</module>
+    <module>workloads</module>
     <module>verifier</module>
     <module>reference</module>
     <module>engine</module>
@@ -32,6 +33,7 @@
     <dependencies>
       <dependency><groupId>dev.idem</groupId><artifactId>idem-api</artifactId><version>${project.version}</version></dependency>
       <dependency><groupId>dev.idem</groupId><artifactId>idem-examples</artifactId><version>${project.version}</version></dependency>
+      <dependency><groupId>dev.idem</groupId><artifactId>idem-workloads</artifactId><version>${project.version}</version></dependency>
       <dependency><groupId>dev.idem</groupId><artifactId>idem-verifier</artifactId><version>${project.version}</version></dependency>
       <dependency><groupId>dev.idem</groupId><artifactId>idem-reference</artifactId><version>${project.version}</version></dependency>
       <dependency><groupId>dev.idem</groupId><artifactId>idem-engine</artifactId><version>${project.version}</version></dependency>

@@ -4,6 +4,7 @@ import idem.api.Merged;
 import idem.verifier.heap.RawFields;
 import java.lang.invoke.MethodHandle;
 import java.lang.invoke.MethodType;
+import java.lang.ref.Reference;
 import java.lang.reflect.InvocationHandler;
 import java.lang.reflect.Method;
 import java.lang.reflect.Proxy;
@@ -48,7 +49,12 @@ public record WiredReference(long id, String name) implements InvocationHandler 
                     .computeIfAbsent(method, WiredReference::bodyOf)
                     .invokeExact(proxy, arguments);
         }
-        return WiredActivity.running().send(id, method, arguments);
+        try {
+            return WiredActivity.running().send(id, method, arguments);
+        } finally {
+            // A child is forgotten once its reference is unreachable, which must not happen halfway through a call.
+            Reference.reachabilityFence(proxy);
+        }
     }
 
     /** {@link InvocationHandler#invokeDefault} would not do, since it refuses an interface that is not public. */

@@ -1,0 +1,347 @@
+package idem.reference;
+
+import idem.api.Merged;
+import idem.api.RequestFailedException;
+import idem.api.Selective;
+import idem.api.Sender;
+import idem.api.spi.Activity;
+import idem.api.spi.Misuse;
+import idem.api.spi.NamedFuture;
+import idem.api.spi.Ready;
+import idem.verifier.outcome.Failure;
+import idem.verifier.outcome.History;
+import idem.verifier.outcome.Wait;
+import idem.verifier.program.ObjectIds;
+import idem.verifier.program.WiredActivity;
+import idem.verifier.program.WiredReference;
+import idem.verifier.program.WiringFuture;
+import idem.verifier.runtime.Exceptions;
+import java.lang.reflect.InvocationTargetException;
+import java.lang.reflect.Method;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One active object. It has a thread while it has something to serve, and keeps that thread when it waits in the middle
+ * of a method. An idle object has none, which is what lets an idle child be collected.
+ */
+final class ActiveObject extends WiredActivity {
+    private record Sleep(Thread thread, Supplier<String> awaited) {}
+
+    final Mailbox mailbox;
+
+    private final Run run;
+    private final WiredReference address;
+    private final Class<?> type;
+    private final Map<Method, RequestType> requestTypes;
+    private final Supplier<?> constructor;
+    private final Chronicle chronicle;
+    private final Jitter jitter;
+    private final Semaphore wakeUps = new Semaphore(0);
+    private @Nullable Object state;
+    private @Nullable Sleep sleep;
+    private @Nullable Failure failure;
+    private long futuresAsked;
+    private long childrenSpawned;
+    private int identitiesGiven;
+
+    ActiveObject(
+            Run run,
+            WiredReference address,
+            Class<?> type,
+            Supplier<?> constructor,
+            List<Lane> lanes,
+            Chronicle chronicle,
+            Jitter jitter) {
+        this.run = run;
+        this.address = address;
+        this.type = type;
+        this.requestTypes = run.requestTypes.of(type);
+        this.constructor = constructor;
+        this.mailbox = new Mailbox(lanes, Merged.class.isAssignableFrom(type));
+        this.chronicle = chronicle;
+        this.jitter = jitter;
+    }
+
+    // Serving
+
+    void start() {
+        run.motion.start(this::serveWhatCanBeServed);
+    }
+
+    private void serveWhatCanBeServed() {
+        try {
+            Activity.enter(this);
+            if (state == null) {
+                state = callOrHalt("constructor", () -> Objects.requireNonNull(constructor.get(), ""));
+            }
+            for (Request request; (request = mailbox.next(this::chooseLane, this::start)) != null; ) {
+                serve(request);
+            }
+            run.motion.pause();
+        } catch (RuntimeException | Error e) {
+            run.motion.abort(name(), e);
+        }
+    }
+
+    private Lane chooseLane() {
+        if (!(state instanceof Selective selective)) {
+            // The check allows arrival order only with at most one sender.
+            return mailbox.lanes().isEmpty()
+                    ? laneFrom(null)
+                    : mailbox.lanes().iterator().next();
+        }
+        Lane lane = callOrHalt("nextSender", () -> laneFrom(selective.nextSender()));
+        if (ObjectIds.isChild(address.id()) && !mailbox.lanes().contains(lane)) {
+            run.troubledChildren.add(this);
+        }
+        return lane;
+    }
+
+    /** An object that can't call this one, or no object, gets a lane that stays empty. */
+    private Lane laneFrom(@Nullable Sender sender) {
+        Lane lane = sender == null ? null : mailbox.laneFrom(sender.id());
+        return lane != null ? lane : new Lane(ObjectIds.WIRING, sender == null ? null : run.nameOf(sender.id()), 0);
+    }
+
+    @Override
+    public void serve(Sender sender) {
+        if (mailbox.isMerged()) {
+            throw Misuse.serveWhileMerged();
+        }
+        Request request = sender.id() == address.id() ? mailbox.pollFromSelf() : null;
+        Lane lane = laneFrom(sender);
+        while (request == null && (request = lane.poll(this::wake)) == null) {
+            sleep(lane::describeWait);
+        }
+        serve(request);
+    }
+
+    private void serve(Request request) {
+        step();
+        try {
+            chronicle.began(request);
+        } catch (RuntimeException fromTracer) {
+            abort(fromTracer);
+        }
+        Method method = request.type().method();
+        Promise<?> promise = request.promise();
+        Words reply;
+        try {
+            Object returned = method.invoke(state, new Decoder(request.arguments()).arguments(request.type()));
+            if (promise == null) {
+                return;
+            }
+            if (returned == null) {
+                throw Misuse.nullFuture();
+            }
+            reply = Encoder.value(returned);
+        } catch (Throwable e) {
+            Throwable thrown = e instanceof InvocationTargetException wrapper ? wrapper.getTargetException() : e;
+            if (promise == null) {
+                throw halt(method.getName(), thrown);
+            }
+            reply = Encoder.failure(summarise(thrown));
+        }
+        chronicle.replied(reply);
+        promise.fill(reply);
+    }
+
+    // What the program can ask for
+
+    @Override
+    public @Nullable Object send(long receiverId, Method method, @Nullable Object[] arguments) {
+        step();
+        ActiveObject receiver = receiverId == address.id() ? this : run.object(receiverId);
+        Lane lane = receiver == this ? null : Objects.requireNonNull(receiver.mailbox.laneFrom(address.id()));
+        if (method.getDeclaringClass() == Merged.class) {
+            if (lane != null && arguments.length == 0) {
+                lane.close(receiver.name());
+            } else if (lane != null) {
+                lane.mark(keyIn(arguments), receiver.name());
+            }
+            return null;
+        }
+
+        RequestType requestType = receiver.requestType(method);
+        boolean keyed = receiver.mailbox.isMerged();
+        Promise<?> promise = requestType.hasFuture()
+                ? new Promise<>(address.id(), futuresAsked, receiver.name(), requestType)
+                : null;
+        Request request = new Request(
+                address.id(),
+                name(),
+                requestType,
+                keyed ? keyIn(arguments) : 0,
+                Encoder.arguments(requestType, arguments),
+                promise);
+        if (lane == null) {
+            mailbox.addFromSelf(request);
+        } else if (lane.add(request, keyed, receiver.name(), this::wake)) {
+            run.fullLanes.add(lane);
+            sleep(() -> "room at " + receiver.name());
+            run.fullLanes.remove(lane);
+        }
+        futuresAsked += promise == null ? 0 : 1;
+        return promise;
+    }
+
+    private static long keyIn(@Nullable Object[] arguments) {
+        return ((Number) Objects.requireNonNull(arguments[0])).longValue();
+    }
+
+    @Override
+    public @Nullable Object await(WiringFuture<?> future) {
+        return await(run.promiseOf(future));
+    }
+
+    /** Follows a future through every request that answered with another's. */
+    @Nullable
+    Object await(Promise<?> asked) {
+        Set<Promise<?>> followed = new HashSet<>();
+        for (Promise<?> promise = asked; ; ) {
+            Words reply;
+            while ((reply = promise.poll(this::wake)) == null) {
+                sleep(asked::describeWait);
+            }
+            Object answer = new Decoder(reply).value();
+            if (answer instanceof Ready<?> ready) {
+                return ready.value();
+            }
+            if (answer instanceof RequestFailedException failed) {
+                throw failed;
+            }
+            promise = run.promiseOf((NamedFuture<?>) Objects.requireNonNull(answer));
+            if (!followed.add(promise)) {
+                sleep(asked::describeWait); // The futures stand for each other in a circle, so nobody will wake it.
+            }
+        }
+    }
+
+    @Override
+    public void publish(String name, byte[] content) {
+        Words result = Encoder.result(name, content);
+        if (!run.publish(name, content)) {
+            throw Misuse.alreadyPublished(name);
+        }
+        chronicle.published(result);
+    }
+
+    @Override
+    public Object self() {
+        return address.as(type);
+    }
+
+    @Override
+    @SuppressWarnings("unchecked") // Idem.spawn ties the argument's type to the constructor's.
+    public Object spawn(Class<?> childType, Function<?, ?> childConstructor, @Nullable Object argument) {
+        step();
+        Words words = Encoder.value(argument);
+        return run.spawn(
+                address, childrenSpawned++, childType, (Function<@Nullable Object, ?>) childConstructor, words);
+    }
+
+    @Override
+    public int nextIdentity() {
+        return ++identitiesGiven;
+    }
+
+    // Waiting and halting
+
+    private void sleep(Supplier<String> awaited) {
+        boolean isChild = ObjectIds.isChild(address.id());
+        sleep = new Sleep(Thread.currentThread(), awaited);
+        if (isChild) {
+            run.troubledChildren.add(this);
+        }
+        run.motion.pause();
+        wakeUps.acquireUninterruptibly();
+        if (isChild) {
+            run.troubledChildren.remove(this);
+        }
+        sleep = null;
+    }
+
+    private void wake() {
+        run.motion.resume();
+        wakeUps.release();
+    }
+
+    private void step() {
+        jitter.step();
+        while (run.motion.isAborted()) {
+            LockSupport.park();
+        }
+    }
+
+    private void abort(Throwable cause) {
+        run.motion.abort(name(), cause);
+        step();
+    }
+
+    private <T> T callOrHalt(String during, Supplier<T> programCode) {
+        try {
+            return programCode.get();
+        } catch (Throwable thrown) {
+            throw halt(during, thrown);
+        }
+    }
+
+    /** Never returns, so that no handler or {@code finally} block of a method further out runs. */
+    private IllegalStateException halt(String during, Throwable thrown) {
+        String exception = String.valueOf(summarise(thrown).getMessage());
+        failure = new Failure(address.id(), name(), during, exception, Exceptions.location(thrown));
+        mailbox.lanes().forEach(Lane::discard);
+        sleep(Wait::nobody);
+        return new IllegalStateException(name() + " was woken after it halted");
+    }
+
+    private RequestFailedException summarise(Throwable thrown) {
+        if (Exceptions.isMachineFailure(thrown)) {
+            abort(thrown);
+        }
+        return thrown instanceof RequestFailedException passedOn
+                ? passedOn
+                : new RequestFailedException(thrown.getClass().getName(), Exceptions.message(thrown));
+    }
+
+    // What the run asks
+
+    String name() {
+        return address.name();
+    }
+
+    RequestType requestType(Method method) {
+        return Objects.requireNonNull(requestTypes.get(method));
+    }
+
+    History history() {
+        return chronicle.history(name());
+    }
+
+    Optional<Failure> failure() {
+        return Optional.ofNullable(failure);
+    }
+
+    /** At the end of the run, says what this object was waiting for, if it had work left. */
+    Optional<Wait> unfinished() {
+        if (failure != null) {
+            return Optional.empty();
+        }
+        if (sleep == null) {
+            return mailbox.describeWait().map(awaited -> new Wait(address.id(), name(), awaited, ""));
+        }
+        Throwable frames = new Throwable();
+        frames.setStackTrace(sleep.thread().getStackTrace());
+        return Optional.of(new Wait(address.id(), name(), sleep.awaited().get(), Exceptions.location(frames)));
+    }
+}

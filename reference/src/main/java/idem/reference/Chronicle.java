@@ -1,0 +1,87 @@
+package idem.reference;
+
+import idem.reference.Reference.Served;
+import idem.verifier.outcome.Children;
+import idem.verifier.outcome.History;
+import java.util.Arrays;
+import java.util.concurrent.atomic.LongAdder;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** Hashes one object's history, as {@code docs/receipt.md} says. */
+final class Chronicle {
+    /** The sums over all children. Each child keeps its own share up to date, so it need not be kept until the end. */
+    static final class ChildSums {
+        private final LongAdder count = new LongAdder();
+        private final LongAdder served = new LongAdder();
+        private final LongAdder digest = new LongAdder();
+
+        void replace(Children before, Children after) {
+            count.add(after.count() - before.count());
+            served.add(after.served() - before.served());
+            digest.add(after.digest() - before.digest());
+        }
+
+        Children total() {
+            return new Children(count.sum(), served.sum(), digest.sum());
+        }
+    }
+
+    private static final long REPLIED = -2;
+    private static final long PUBLISHED = -3;
+    private static final long CREATED = -4;
+
+    private final long id;
+    private final @Nullable Consumer<Served> tracer;
+    private final @Nullable ChildSums childSums;
+    private Children share = Children.NONE;
+    private long[] milestones = {};
+    private long served;
+    private long hash;
+
+    /** A wired object has no {@code childSums}. */
+    Chronicle(long id, @Nullable Consumer<Served> tracer, @Nullable ChildSums childSums) {
+        this.id = id;
+        this.tracer = tracer;
+        this.childSums = childSums;
+    }
+
+    void created(Words argument) {
+        add(CREATED, argument);
+    }
+
+    void began(Request request) {
+        served++;
+        request.type().served().increment();
+        add(request.sender() * 65_536 + request.type().number(), request.arguments());
+        if (Long.bitCount(served) == 1) {
+            milestones = Arrays.copyOf(milestones, milestones.length + 1);
+            milestones[milestones.length - 1] = hash;
+        }
+        if (tracer != null) {
+            tracer.accept(new Served(
+                    served, request.senderName(), request.type().method().getName(), hash));
+        }
+    }
+
+    void replied(Words reply) {
+        add(REPLIED, reply);
+    }
+
+    void published(Words nameAndContent) {
+        add(PUBLISHED, nameAndContent);
+    }
+
+    History history(String name) {
+        return new History(name, served, hash, milestones);
+    }
+
+    private void add(long what, Words words) {
+        hash = words.foldInto(Words.fold(hash, what));
+        if (childSums != null) {
+            Children before = share;
+            share = Children.of(id, served, hash);
+            childSums.replace(before, share);
+        }
+    }
+}

@@ -1,0 +1,162 @@
+package idem.reference;
+
+import idem.api.Future;
+import idem.api.RequestFailedException;
+import java.lang.reflect.Array;
+import java.lang.reflect.Field;
+import java.math.BigDecimal;
+import java.math.BigInteger;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+
+/** Makes new values from {@link Words}. A failure comes out as a {@link RequestFailedException}. */
+final class Decoder {
+    private final Words source;
+    private int nextWord;
+    private int nextNamed;
+
+    Decoder(Words source) {
+        this.source = source;
+    }
+
+    @Nullable
+    Object[] arguments(RequestType type) {
+        @Nullable Object[] arguments = new Object[type.parameters().size()];
+        for (int i = 0; i < arguments.length; i++) {
+            arguments[i] = declared(type.parameters().get(i));
+        }
+        return arguments;
+    }
+
+    @Nullable
+    Object value() {
+        int tag = word();
+        return switch (tag) {
+            case Tags.NULL -> null;
+            case Tags.STRING -> string();
+            case Tags.BIG_INTEGER -> new BigInteger(bytes());
+            case Tags.BIG_DECIMAL -> {
+                int scale = word();
+                yield new BigDecimal(new BigInteger(bytes()), scale);
+            }
+            case Tags.ENUM -> type().getEnumConstants()[word()];
+            case Tags.RECORD -> record(RecordShape.of(type()));
+            case Tags.ARRAY -> array(type());
+            case Tags.LIST -> fill(new ArrayList<>());
+            case Tags.SET -> fill(new LinkedHashSet<>());
+            case Tags.MAP -> map();
+            case Tags.OPTIONAL -> Optional.ofNullable(value());
+            case Tags.READY_FUTURE -> ready();
+            case Tags.NAMED_FUTURE -> named(4);
+            case Tags.FAILURE -> new RequestFailedException(string(), string());
+            default ->
+                tag < Tags.STRING
+                        ? bare(Tags.PRIMITIVES.get(tag - Tags.FIRST_BOX))
+                        : array(Tags.PRIMITIVES.get(tag - Tags.FIRST_PRIMITIVE_ARRAY));
+        };
+    }
+
+    private @Nullable Object declared(Class<?> type) {
+        return type.isPrimitive() ? bare(type) : value();
+    }
+
+    private Object bare(Class<?> type) {
+        if (type == double.class) {
+            return Double.longBitsToDouble(twoWords());
+        } else if (type == long.class) {
+            return twoWords();
+        } else if (type == int.class) {
+            return word();
+        } else if (type == float.class) {
+            return Float.intBitsToFloat(word());
+        } else if (type == boolean.class) {
+            return word() != 0;
+        } else if (type == char.class) {
+            return (char) word();
+        } else if (type == short.class) {
+            return (short) word();
+        }
+        return (byte) word();
+    }
+
+    @SuppressWarnings("NullAway") // A result may be null, whatever its type.
+    private Future<?> ready() {
+        return Future.of(value());
+    }
+
+    private Object record(RecordShape shape) {
+        List<@Nullable Object> values = new ArrayList<>();
+        for (Field component : shape.components()) {
+            values.add(declared(component.getType()));
+        }
+        return shape.build(values.toArray());
+    }
+
+    private Object array(Class<?> elementType) {
+        if (elementType == byte.class) {
+            return bytes();
+        }
+        int length = word();
+        Object array = Array.newInstance(elementType, length);
+        for (int i = 0; i < length; i++) {
+            Array.set(array, i, declared(elementType));
+        }
+        return array;
+    }
+
+    private Object fill(Collection<@Nullable Object> collection) {
+        for (int left = word(); left > 0; left--) {
+            collection.add(value());
+        }
+        return collection;
+    }
+
+    private Object map() {
+        Map<@Nullable Object, @Nullable Object> map = new LinkedHashMap<>();
+        for (int left = word(); left > 0; left--) {
+            map.put(value(), value());
+        }
+        return map;
+    }
+
+    private String string() {
+        char[] chars = new char[word()];
+        for (int i = 0; i < chars.length; i++) {
+            chars[i] = (char) (source.words()[nextWord + i / 2] >>> (16 * (i % 2)));
+        }
+        nextWord += Math.ceilDiv(chars.length, 2);
+        return new String(chars);
+    }
+
+    private byte[] bytes() {
+        byte[] bytes = new byte[word()];
+        for (int i = 0; i < bytes.length; i++) {
+            bytes[i] = (byte) (source.words()[nextWord + i / 4] >>> (8 * (i % 4)));
+        }
+        nextWord += Math.ceilDiv(bytes.length, 4);
+        return bytes;
+    }
+
+    private Class<?> type() {
+        return (Class<?>) named(2);
+    }
+
+    private Object named(int nameWords) {
+        nextWord += nameWords;
+        return source.named().get(nextNamed++);
+    }
+
+    private long twoWords() {
+        return Integer.toUnsignedLong(word()) | (long) word() << 32;
+    }
+
+    private int word() {
+        return source.words()[nextWord++];
+    }
+}

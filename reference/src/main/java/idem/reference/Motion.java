@@ -1,0 +1,70 @@
+package idem.reference;
+
+import java.util.concurrent.Executor;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.atomic.AtomicLong;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Knows when nothing moves. It counts the threads that are not waiting for another object. Whoever wakes an object
+ * counts it first, while still counted itself, so the count reaches zero only at a true standstill.
+ */
+final class Motion {
+    /** Never shut down: unwinding a stuck object would run its {@code finally} blocks. It is collected with the run. */
+    private final Executor threads = Executors.newVirtualThreadPerTaskExecutor();
+
+    /** Starts at one, for the thread that sets the run up. */
+    private final AtomicLong moving = new AtomicLong(1);
+
+    private final Semaphore standstills = new Semaphore(0);
+    private volatile @Nullable Throwable abortCause;
+    private volatile String abortPlace = "";
+
+    void start(Runnable work) {
+        resume();
+        threads.execute(work);
+    }
+
+    void resume() {
+        moving.incrementAndGet();
+    }
+
+    void pause() {
+        if (moving.decrementAndGet() == 0) {
+            standstills.release();
+        }
+    }
+
+    /** Allocates nothing, since the cause may be that memory ran out. */
+    synchronized void abort(String place, Throwable cause) {
+        if (abortCause == null) {
+            abortPlace = place;
+            abortCause = cause;
+            standstills.release();
+        }
+    }
+
+    boolean isAborted() {
+        return abortCause != null;
+    }
+
+    /** Waits, on the thread that set the run up, until nothing else moves or the run is aborted. */
+    void awaitStandstill() {
+        pause();
+        try {
+            standstills.acquire();
+        } catch (InterruptedException e) {
+            abort("the calling thread", e);
+            Thread.currentThread().interrupt();
+        }
+        resume();
+    }
+
+    void throwIfAborted() {
+        Throwable cause = abortCause;
+        if (cause != null) {
+            throw new RunAbortedException(abortPlace, cause);
+        }
+    }
+}

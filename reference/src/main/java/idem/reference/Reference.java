@@ -1,0 +1,60 @@
+package idem.reference;
+
+import idem.verifier.outcome.Outcome;
+import idem.verifier.program.CheckedProgram;
+import java.io.IOException;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.OptionalLong;
+import java.util.function.Consumer;
+
+/** Runs a checked program in this process. */
+public final class Reference {
+    /** Takes each result as it is published. Calls never overlap. If one throws, the run is abandoned. */
+    @FunctionalInterface
+    public interface ResultSink {
+        void accept(String name, byte[] content) throws IOException;
+    }
+
+    /**
+     * One request, as an object began to serve it.
+     *
+     * @param number its place in the object's history, from 1
+     * @param hash the history's hash once the request had been added
+     */
+    public record Served(long number, String sender, String method, long hash) {}
+
+    private final CheckedProgram program;
+    private final Map<Long, Consumer<Served>> tracers = new HashMap<>();
+    private OptionalLong perturbation = OptionalLong.empty();
+
+    public Reference(CheckedProgram program) {
+        this.program = program;
+    }
+
+    /** Runs {@code program} with no perturbation and no tracing. */
+    public static Outcome run(CheckedProgram program, ResultSink results) {
+        return new Reference(program).run(results);
+    }
+
+    /**
+     * Runs until nothing can move.
+     *
+     * @throws RunAbortedException if the machine failed, as by running out of memory, or a result could not be kept
+     */
+    public Outcome run(ResultSink results) {
+        return new Run(program, results, perturbation, tracers).toEnd();
+    }
+
+    /** Delays objects at random and makes queues short, which must change nothing but the time that the run takes. */
+    public Reference perturbed(long seed) {
+        perturbation = OptionalLong.of(seed);
+        return this;
+    }
+
+    /** Shows {@code tracer} every request that one object serves, in order, on that object's thread. */
+    public Reference tracing(long objectId, Consumer<Served> tracer) {
+        tracers.put(objectId, tracer);
+        return this;
+    }
+}

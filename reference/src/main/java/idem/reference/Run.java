@@ -1,0 +1,164 @@
+package idem.reference;
+
+import idem.api.spi.NamedFuture;
+import idem.reference.Reference.ResultSink;
+import idem.reference.Reference.Served;
+import idem.verifier.outcome.Outcome;
+import idem.verifier.program.CheckedProgram;
+import idem.verifier.program.ObjectIds;
+import idem.verifier.program.WiredObject;
+import idem.verifier.program.WiredReference;
+import idem.verifier.program.WiringFuture;
+import idem.verifier.program.WiringRequest;
+import java.io.IOException;
+import java.lang.ref.Cleaner;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.OptionalLong;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** What the objects of one run have in common, and how that run starts and ends. */
+final class Run {
+    private static final Cleaner CLEANER = Cleaner.create();
+
+    final Motion motion = new Motion();
+    final RequestTypes requestTypes = new RequestTypes();
+    final Set<Lane> fullLanes = ConcurrentHashMap.newKeySet();
+
+    /** The children that would have something to report if the run ended now, even if their parents let go of them. */
+    final Set<ActiveObject> troubledChildren = ConcurrentHashMap.newKeySet();
+
+    private final CheckedProgram program;
+    private final ResultSink results;
+    private final OptionalLong perturbation;
+    private final Map<Long, Consumer<Served>> tracers;
+    private final List<ActiveObject> wired = new ArrayList<>();
+    private final Map<Long, ActiveObject> callableChildren = new ConcurrentHashMap<>();
+    private final Map<Long, Promise<?>> wiringPromises = new HashMap<>();
+    private final Set<String> published = new HashSet<>();
+    private final Chronicle.ChildSums childSums = new Chronicle.ChildSums();
+
+    Run(CheckedProgram program, ResultSink results, OptionalLong perturbation, Map<Long, Consumer<Served>> tracers) {
+        this.program = program;
+        this.results = results;
+        this.perturbation = perturbation;
+        this.tracers = Map.copyOf(tracers);
+    }
+
+    Outcome toEnd() {
+        program.objects().forEach(this::create);
+        program.requests().forEach(this::deliver);
+        wired.forEach(ActiveObject::start);
+        do {
+            motion.awaitStandstill();
+        } while (!motion.isAborted() && widenSmallestFullLanes());
+        callableChildren.clear();
+        synchronized (published) { // A result that was on its way to the sink at an abort has now arrived.
+            motion.throwIfAborted();
+        }
+
+        List<ActiveObject> all =
+                Stream.concat(wired.stream(), troubledChildren.stream()).toList();
+        return new Outcome(
+                wired.stream().map(ActiveObject::history).toList(),
+                childSums.total(),
+                requestTypes.servedByName(),
+                all.stream().flatMap(object -> object.failure().stream()).toList(),
+                all.stream().flatMap(object -> object.unfinished().stream()).toList());
+    }
+
+    private void create(WiredObject object) {
+        long id = wired.size();
+        Jitter jitter = new Jitter(perturbation, id);
+        List<Lane> lanes = Arrays.stream(object.senders())
+                .mapToObj(sender -> new Lane(sender, nameOf(sender), jitter.laneLimitWords()))
+                .toList();
+        Chronicle chronicle = new Chronicle(id, tracers.get(id), null);
+        wired.add(new ActiveObject(
+                this, new WiredReference(id, object.name()), object.type(), object::state, lanes, chronicle, jitter));
+    }
+
+    private void deliver(WiringRequest request) {
+        ActiveObject receiver = wired.get(request.receiver());
+        RequestType type = receiver.requestType(request.method());
+        WiringFuture<?> future = request.future();
+        Promise<?> promise = null;
+        if (future != null) {
+            promise = new Promise<>(ObjectIds.WIRING, future.number(), receiver.name(), type);
+            wiringPromises.put(future.number(), promise);
+        }
+        receiver.mailbox.addFromWiring(new Request(
+                ObjectIds.WIRING, "the wiring", type, 0, Encoder.arguments(type, request.arguments()), promise));
+    }
+
+    /** Starts a child, and returns a reference. Once that is unreachable and the child is idle, nothing holds it. */
+    Object spawn(
+            WiredReference parent, long k, Class<?> type, Function<@Nullable Object, ?> constructor, Words argument) {
+        long id = ObjectIds.child(parent.id(), k);
+        WiredReference address = new WiredReference(id, ObjectIds.childName(parent.name(), k));
+        Jitter jitter = new Jitter(perturbation, id);
+        Chronicle chronicle = new Chronicle(id, tracers.get(id), childSums);
+        chronicle.created(argument);
+        List<Lane> lanes = List.of(new Lane(parent.id(), parent.name(), jitter.laneLimitWords()));
+        ActiveObject child = new ActiveObject(
+                this, address, type, () -> constructor.apply(new Decoder(argument).value()), lanes, chronicle, jitter);
+
+        Object reference = address.as(type);
+        Map<Long, ActiveObject> callable = callableChildren;
+        callable.put(id, child);
+        CLEANER.register(reference, () -> callable.remove(id));
+        child.start();
+        return reference;
+    }
+
+    /** Parks' rule: a standstill with full queues may be their doing, so the smallest of them get more room. */
+    private boolean widenSmallestFullLanes() {
+        List<Lane> full = List.copyOf(fullLanes);
+        long smallest = full.stream().mapToLong(Lane::limitWords).min().orElse(0);
+        full.stream().filter(lane -> lane.limitWords() == smallest).toList().forEach(Lane::widen);
+        return !full.isEmpty();
+    }
+
+    ActiveObject object(long id) {
+        return ObjectIds.isChild(id) ? Objects.requireNonNull(callableChildren.get(id)) : wired.get((int) id);
+    }
+
+    /** Returns a wired object's name, or null if there is none with that id. */
+    @Nullable
+    String nameOf(int id) {
+        return id >= 0 && id < program.objects().size()
+                ? program.objects().get(id).name()
+                : null;
+    }
+
+    Promise<?> promiseOf(NamedFuture<?> future) {
+        return future instanceof Promise<?> promise
+                ? promise
+                : Objects.requireNonNull(wiringPromises.get(future.number()));
+    }
+
+    /** Hands a result to the sink, or returns false if there already is one by that name. */
+    boolean publish(String name, byte[] content) {
+        synchronized (published) {
+            boolean isNew = published.add(name);
+            try {
+                if (isNew && !motion.isAborted()) {
+                    results.accept(name, content);
+                }
+            } catch (IOException | RuntimeException e) {
+                motion.abort("saving " + name, e);
+            }
+            return isNew;
+        }
+    }
+}

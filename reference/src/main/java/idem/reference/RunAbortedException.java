@@ -1,0 +1,16 @@
+package idem.reference;
+
+/** The run was abandoned for a reason that is not the program's behaviour, so it has no outcome. */
+public final class RunAbortedException extends RuntimeException {
+    RunAbortedException(String where, Throwable cause) {
+        super("the run was abandoned in " + where + ": " + cause + advice(cause), cause);
+    }
+
+    private static String advice(Throwable cause) {
+        return switch (cause) {
+            case OutOfMemoryError _ -> ". Give the JVM a larger heap with -Xmx.";
+            case StackOverflowError _ -> ". Look for endless recursion, or give the JVM larger stacks with -Xss.";
+            default -> "";
+        };
+    }
+}

@@ -1,0 +1,123 @@
+package idem.workloads;
+
+import java.io.IOException;
+import java.io.Writer;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Random;
+import java.util.function.IntFunction;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+
+/** Writes the main job's input. The order of the random draws is fixed, since {@link Expected} depends on it. */
+public final class Generator {
+    private static final int PERILS = 8;
+    private static final int STEPS_PER_UNIT = 10_000;
+
+    private final Size size;
+    private final Size.Portfolio portfolio;
+    private final Random random;
+    private final Path folder;
+
+    private Generator(Size size, long seed, Path folder) {
+        this.size = size;
+        this.portfolio = size.portfolio;
+        this.random = new Random(seed);
+        this.folder = folder;
+    }
+
+    /** Writes the four files into {@code folder}, which is created if need be. */
+    public static void write(Size size, long seed, Path folder) throws IOException {
+        Generator generator = new Generator(size, seed, Files.createDirectories(folder));
+        double[] positions = generator.policies();
+        generator.books();
+        generator.events(positions);
+        generator.settings(seed);
+    }
+
+    private double[] policies() throws IOException {
+        Lottery region = new Lottery(random, portfolio.regions, 0.5);
+        Lottery book = new Lottery(random, portfolio.books, 0.6);
+        double[] positions = IntStream.range(0, portfolio.policies)
+                .mapToLong(_ -> (long) region.draw() * STEPS_PER_UNIT + random.nextInt(STEPS_PER_UNIT))
+                .mapToDouble(steps -> (double) steps / STEPS_PER_UNIT)
+                .sorted()
+                .toArray();
+        table(
+                "policies.csv",
+                "policy,book,position,value,fragility,deductible,limit,annual_limit",
+                positions.length,
+                id -> {
+                    long value = (long) spread(2e6, 1.0);
+                    return List.of(
+                            id,
+                            book.draw(),
+                            positions[id],
+                            value,
+                            onGrid(spread(1, 0.3)),
+                            value / 100,
+                            value / 2,
+                            value * 6 / 10);
+                });
+        return positions;
+    }
+
+    private void books() throws IOException {
+        table("books.csv", "book,attachment,occurrence_limit,annual_limit,share", portfolio.books, id -> {
+            long attachment = (long) spread(1e6, 0.7);
+            return List.of(id, attachment, 3 * attachment, 6 * attachment, onGrid(0.1 + 0.8 * random.nextDouble()));
+        });
+    }
+
+    /** Each event falls on some policy, so the busiest regions are struck the most. */
+    private void events(double[] policyPositions) throws IOException {
+        Lottery peril = new Lottery(random, PERILS, 1.0);
+        int[] years = random.ints(size.events, 0, size.years).toArray();
+        Arrays.sort(years);
+        double typicalRadius = 0.4 * portfolio.policiesPerEvent * portfolio.regions / portfolio.policies;
+        table(
+                "events.csv",
+                "event,year,peril,position,radius,severity",
+                years.length,
+                id -> List.of(
+                        id,
+                        years[id],
+                        peril.draw(),
+                        policyPositions[random.nextInt(policyPositions.length)],
+                        onGrid(0.01 + spread(typicalRadius, 0.6)),
+                        onGrid(spread(0.5, 0.6))));
+    }
+
+    private void settings(long seed) throws IOException {
+        double surgeScale = 1e5 * portfolio.policiesPerEvent * size.events / size.years * portfolio.yearsPerPeriod;
+        List<List<?>> rows = List.of(
+                List.of("seed", seed),
+                List.of("years", size.years),
+                List.of("years_per_period", portfolio.yearsPerPeriod),
+                List.of("samples", size.samples),
+                List.of("perils", PERILS),
+                List.of("regions", portfolio.regions),
+                List.of("surge_scale", (long) surgeScale));
+        table("settings.csv", "key,value", rows.size(), rows::get);
+    }
+
+    /** Draws from a log-normal distribution. */
+    private double spread(double median, double sigma) {
+        return median * StrictMath.exp(sigma * random.nextGaussian());
+    }
+
+    private static double onGrid(double value) {
+        return (double) Math.round(value * STEPS_PER_UNIT) / STEPS_PER_UNIT;
+    }
+
+    private void table(String file, String header, int rows, IntFunction<List<?>> row) throws IOException {
+        try (Writer out = Files.newBufferedWriter(folder.resolve(file))) {
+            out.write(header + "\n");
+            for (int id = 0; id < rows; id++) {
+                out.write(row.apply(id).stream().map(String::valueOf).collect(Collectors.joining(",", "", "\n")));
+            }
+        }
+    }
+}
