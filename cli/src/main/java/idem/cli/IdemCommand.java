@@ -16,6 +16,8 @@ import picocli.CommandLine.ScopeType;
         exitCodeList = {"0:done", "1:the run failed", "2:bad usage or input", "3:refused by the check"},
         subcommands = {
             CheckCommand.class,
+            ReferenceCommand.class,
+            GenerateCommand.class,
         })
 public final class IdemCommand {
     @Option(

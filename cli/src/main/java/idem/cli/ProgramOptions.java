@@ -6,6 +6,8 @@ import idem.verifier.MemoryInput;
 import idem.verifier.ProgramSource;
 import idem.verifier.Verifier;
 import idem.verifier.program.CheckedProgram;
+import idem.workloads.Generator;
+import idem.workloads.Size;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import org.jspecify.annotations.Nullable;
@@ -21,7 +23,10 @@ final class ProgramOptions {
             description = "A jar, or a bundled example: ${COMPLETION-CANDIDATES}.")
     private String program = "";
 
-    @Option(names = "--input", paramLabel = "DIR", description = "The folder of files that the program reads.")
+    @Option(
+            names = "--input",
+            paramLabel = "DIR",
+            description = "The folder of files that the program reads. For catloss, the default is size small, seed 1.")
     private @Nullable Path input;
 
     /** Returns the example's name, or the jar's without its folder. */
@@ -47,6 +52,9 @@ final class ProgramOptions {
     }
 
     private Input input() {
-        return input == null ? MemoryInput.EMPTY : new FolderInput(input);
+        if (input != null) {
+            return new FolderInput(input);
+        }
+        return program.equals("catloss") ? new MemoryInput(Generator.inMemory(Size.SMALL, 1)) : MemoryInput.EMPTY;
     }
 }

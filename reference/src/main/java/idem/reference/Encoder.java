@@ -1,6 +1,5 @@
 package idem.reference;
 
-import idem.api.Publisher;
 import idem.api.RequestFailedException;
 import idem.api.spi.Misuse;
 import idem.api.spi.NamedFuture;
@@ -79,6 +78,7 @@ final class Encoder {
                 word(Tags.NAMED_FUTURE).twoWords(future.caller()).twoWords(future.number());
             }
             case Ready<?> ready -> word(Tags.READY_FUTURE).tagged(ready.value(), depth + 1);
+            case Object other when !ValueTypes.admits(other) -> throw Misuse.notAValue();
             case String string -> word(Tags.STRING).string(string);
             case BigInteger integer -> word(Tags.BIG_INTEGER).bytes(integer.toByteArray());
             case BigDecimal decimal ->
@@ -87,7 +87,6 @@ final class Encoder {
                         .bytes(decimal.unscaledValue().toByteArray());
             case Enum<?> constant ->
                 word(Tags.ENUM).type(constant.getDeclaringClass()).word(ordinalOf(constant));
-            case Publisher _ -> throw Misuse.notAValue();
             case Record record -> {
                 word(Tags.RECORD).type(record.getClass());
                 for (Field component : RecordShape.of(record.getClass()).components()) {

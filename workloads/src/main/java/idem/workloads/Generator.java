@@ -1,12 +1,14 @@
 package idem.workloads;
 
 import java.io.IOException;
-import java.io.Writer;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.Random;
+import java.util.TreeMap;
 import java.util.function.IntFunction;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -19,25 +21,33 @@ public final class Generator {
     private final Size size;
     private final Size.Portfolio portfolio;
     private final Random random;
-    private final Path folder;
+    private final Map<String, byte[]> files = new TreeMap<>();
 
-    private Generator(Size size, long seed, Path folder) {
+    private Generator(Size size, long seed) {
         this.size = size;
         this.portfolio = size.portfolio;
         this.random = new Random(seed);
-        this.folder = folder;
     }
 
     /** Writes the four files into {@code folder}, which is created if need be. */
     public static void write(Size size, long seed, Path folder) throws IOException {
-        Generator generator = new Generator(size, seed, Files.createDirectories(folder));
+        Files.createDirectories(folder);
+        for (Map.Entry<String, byte[]> file : inMemory(size, seed).entrySet()) {
+            Files.write(folder.resolve(file.getKey()), file.getValue());
+        }
+    }
+
+    /** Returns the four files by name. */
+    public static Map<String, byte[]> inMemory(Size size, long seed) {
+        Generator generator = new Generator(size, seed);
         double[] positions = generator.policies();
         generator.books();
         generator.events(positions);
         generator.settings(seed);
+        return generator.files;
     }
 
-    private double[] policies() throws IOException {
+    private double[] policies() {
         Lottery region = new Lottery(random, portfolio.regions, 0.5);
         Lottery book = new Lottery(random, portfolio.books, 0.6);
         double[] positions = IntStream.range(0, portfolio.policies)
@@ -64,7 +74,7 @@ public final class Generator {
         return positions;
     }
 
-    private void books() throws IOException {
+    private void books() {
         table("books.csv", "book,attachment,occurrence_limit,annual_limit,share", portfolio.books, id -> {
             long attachment = (long) spread(1e6, 0.7);
             return List.of(id, attachment, 3 * attachment, 6 * attachment, onGrid(0.1 + 0.8 * random.nextDouble()));
@@ -72,7 +82,7 @@ public final class Generator {
     }
 
     /** Each event falls on some policy, so the busiest regions are struck the most. */
-    private void events(double[] policyPositions) throws IOException {
+    private void events(double[] policyPositions) {
         Lottery peril = new Lottery(random, PERILS, 1.0);
         int[] years = random.ints(size.events, 0, size.years).toArray();
         Arrays.sort(years);
@@ -90,7 +100,7 @@ public final class Generator {
                         onGrid(spread(0.5, 0.6))));
     }
 
-    private void settings(long seed) throws IOException {
+    private void settings(long seed) {
         double surgeScale = 1e5 * portfolio.policiesPerEvent * size.events / size.years * portfolio.yearsPerPeriod;
         List<List<?>> rows = List.of(
                 List.of("seed", seed),
@@ -112,12 +122,11 @@ public final class Generator {
         return (double) Math.round(value * STEPS_PER_UNIT) / STEPS_PER_UNIT;
     }
 
-    private void table(String file, String header, int rows, IntFunction<List<?>> row) throws IOException {
-        try (Writer out = Files.newBufferedWriter(folder.resolve(file))) {
-            out.write(header + "\n");
-            for (int id = 0; id < rows; id++) {
-                out.write(row.apply(id).stream().map(String::valueOf).collect(Collectors.joining(",", "", "\n")));
-            }
+    private void table(String file, String header, int rows, IntFunction<List<?>> row) {
+        StringBuilder text = new StringBuilder(header).append('\n');
+        for (int id = 0; id < rows; id++) {
+            text.append(row.apply(id).stream().map(String::valueOf).collect(Collectors.joining(",", "", "\n")));
         }
+        files.put(file, text.toString().getBytes(StandardCharsets.US_ASCII));
     }
 }

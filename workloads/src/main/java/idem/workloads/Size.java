@@ -1,7 +1,5 @@
 package idem.workloads;
 
-import java.util.Arrays;
-import java.util.List;
 import java.util.Locale;
 
 /** The sizes in {@code docs/catloss.md}. */
@@ -43,15 +41,6 @@ public enum Size {
         this.years = years;
         this.events = events;
         this.samples = samples;
-    }
-
-    /** Finds a size by its name, in either case. */
-    public static Size named(String name) {
-        return Arrays.stream(values())
-                .filter(size -> size.name().equalsIgnoreCase(name))
-                .findAny()
-                .orElseThrow(() ->
-                        new IllegalArgumentException("there is no size " + name + "; use one of " + List.of(values())));
     }
 
     @Override
