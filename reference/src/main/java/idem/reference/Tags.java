@@ -1,5 +1,6 @@
 package idem.reference;
 
+import java.lang.invoke.MethodType;
 import java.util.List;
 
 /** The table of tags in {@code docs/receipt.md}. */
@@ -25,15 +26,8 @@ final class Tags {
     static final List<Class<?>> PRIMITIVES = List.of(
             boolean.class, byte.class, short.class, char.class, int.class, long.class, float.class, double.class);
 
-    static final List<Class<?>> BOXES = List.of(
-            Boolean.class,
-            Byte.class,
-            Short.class,
-            Character.class,
-            Integer.class,
-            Long.class,
-            Float.class,
-            Double.class);
+    static final List<Class<?>> BOXES =
+            MethodType.methodType(void.class, PRIMITIVES).wrap().parameterList();
 
     private Tags() {}
 }
