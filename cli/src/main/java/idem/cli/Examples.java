@@ -5,6 +5,7 @@ import idem.examples.catloss.CatLoss;
 import idem.examples.fanout.Fanout;
 import idem.examples.firehose.Firehose;
 import idem.examples.hello.Hello;
+import idem.examples.oasis.Oasis;
 import idem.examples.racy.Racy;
 import idem.examples.stencil.Stencil;
 import idem.examples.tally.Tally;
@@ -19,6 +20,7 @@ final class Examples implements Iterable<String> {
     private static final List<Class<? extends Program>> PROGRAMS = List.of(
             Hello.class,
             CatLoss.class,
+            Oasis.class,
             Fanout.class,
             Tally.class,
             Stencil.class,
