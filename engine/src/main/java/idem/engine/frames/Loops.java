@@ -5,6 +5,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 import org.objectweb.asm.Opcodes;
 import org.objectweb.asm.Type;
 import org.objectweb.asm.tree.AbstractInsnNode;
@@ -12,6 +13,7 @@ import org.objectweb.asm.tree.IincInsnNode;
 import org.objectweb.asm.tree.InsnList;
 import org.objectweb.asm.tree.JumpInsnNode;
 import org.objectweb.asm.tree.LabelNode;
+import org.objectweb.asm.tree.LdcInsnNode;
 import org.objectweb.asm.tree.MethodInsnNode;
 import org.objectweb.asm.tree.MethodNode;
 import org.objectweb.asm.tree.TryCatchBlockNode;
@@ -25,11 +27,31 @@ import org.objectweb.asm.tree.VarInsnNode;
  * head: if (i &gt;= anything) goto out;  ...no other change to i...  i++;  goto head;
  * </pre>
  *
- * That ends within 2^32 turns even if the bound moves, since {@code i} rises and can never wrap. The same holds for its
- * mirror image, and for {@code i >= 0} with any step down. It does not hold for {@code i <= n} or for a longer step up.
+ * That ends within 2^32 turns even if the bound moves, since {@code i} rises and can never wrap. So does its mirror
+ * image. With {@code i <= n} or a longer step, it does unless the bound is next to the end of {@code int}'s range. There
+ * the bound passes through {@link Strand#watchBound}, a test that the JIT lifts out of the loop.
  */
 final class Loops {
     private record BackEdge(int from, int to) {}
+
+    /**
+     * The test that ends a counted loop.
+     *
+     * @param overshoot how far past the bound the counter can get, if that might wrap it; otherwise 0
+     */
+    record Exit(JumpInsnNode test, int overshoot) {
+        void watchBound(InsnList code) {
+            code.insertBefore(test, new LdcInsnNode(overshoot));
+            code.insertBefore(
+                    test, new MethodInsnNode(Opcodes.INVOKESTATIC, Instructions.STRAND, "watchBound", "(II)I"));
+        }
+    }
+
+    /**
+     * @param polls the instructions that need a poll in front of them
+     * @param watched the exits whose bounds must be watched
+     */
+    record Checks(Set<AbstractInsnNode> polls, List<Exit> watched) {}
 
     private final InsnList code;
     private final List<BackEdge> edges = new ArrayList<>();
@@ -51,14 +73,17 @@ final class Loops {
     }
 
     /** @param brief whether an instruction surely ends soon, without a send or a suspension */
-    Set<AbstractInsnNode> polls(Predicate<AbstractInsnNode> brief) {
-        Set<AbstractInsnNode> heads = new HashSet<>();
+    Checks checks(Predicate<AbstractInsnNode> brief) {
+        var checks = new Checks(new HashSet<>(), new ArrayList<>());
         for (BackEdge edge : edges) {
-            if (!isInnermost(edge) || !isCounted(edge, brief)) {
-                heads.add(Instructions.executable(code.get(edge.to())));
+            Exit exit = isInnermost(edge) ? countedExit(edge, brief) : null;
+            if (exit == null) {
+                checks.polls().add(Instructions.executable(code.get(edge.to())));
+            } else if (exit.overshoot() != 0) {
+                checks.watched().add(exit);
             }
         }
-        return heads;
+        return checks;
     }
 
     /** javac lets a {@code finally} handler cover its own first instructions. Those can't throw, so that is no loop. */
@@ -80,7 +105,7 @@ final class Loops {
                 .allMatch(other -> other.equals(loop) || other.from() < loop.to() || other.from() > loop.from());
     }
 
-    private boolean isCounted(BackEdge loop, Predicate<AbstractInsnNode> brief) {
+    private @Nullable Exit countedExit(BackEdge loop, Predicate<AbstractInsnNode> brief) {
         AbstractInsnNode back = code.get(loop.from());
         // A label between the step and the jump would let some path skip the step.
         if (back.getOpcode() != Opcodes.GOTO
@@ -88,34 +113,41 @@ final class Loops {
                 || !(Instructions.executable(code.get(loop.to())) instanceof VarInsnNode counter)
                 || counter.getOpcode() != Opcodes.ILOAD
                 || counter.var != step.var) {
-            return false;
+            return null;
         }
         for (int at = loop.to(); at < loop.from() - 1; at++) {
             if (changes(code.get(at), step.var) || !brief.test(code.get(at))) {
-                return false;
+                return null;
             }
         }
-        return leavesInTime(counter, step.incr, loop);
+        return exitOf(counter, step.incr, loop);
     }
 
     /** Follows the bound's expression, counting the operands above the counter, to the test that compares the two. */
-    private boolean leavesInTime(VarInsnNode counter, int step, BackEdge loop) {
+    private @Nullable Exit exitOf(VarInsnNode counter, int step, BackEdge loop) {
         int above = 0;
         AbstractInsnNode next = Instructions.executable(counter.getNext());
         for (; !(next instanceof JumpInsnNode); next = Instructions.executable(next.getNext())) {
             int taken = operandsOf(next);
             if (taken < 0 || taken > above) {
-                return false;
+                return null;
             }
             above += 1 - taken;
         }
-        return code.indexOf(((JumpInsnNode) next).label) > loop.from()
-                && switch (next.getOpcode()) {
-                    case Opcodes.IF_ICMPGE -> above == 1 && step == 1;
-                    case Opcodes.IF_ICMPLE -> above == 1 && step == -1;
-                    case Opcodes.IFLT, Opcodes.IFLE -> above == 0 && step < 0;
-                    default -> false;
-                };
+        var test = (JumpInsnNode) next;
+        if (code.indexOf(test.label) <= loop.from()) {
+            return null;
+        }
+        boolean rises = above == 1 && step > 0;
+        boolean falls = above == 1 && step < 0;
+        return switch (test.getOpcode()) {
+            case Opcodes.IF_ICMPGE -> rises ? new Exit(test, step - 1) : null;
+            case Opcodes.IF_ICMPGT -> rises ? new Exit(test, step) : null;
+            case Opcodes.IF_ICMPLE -> falls ? new Exit(test, step + 1) : null;
+            case Opcodes.IF_ICMPLT -> falls ? new Exit(test, step) : null;
+            case Opcodes.IFLT, Opcodes.IFLE -> above == 0 && step < 0 ? new Exit(test, 0) : null;
+            default -> null;
+        };
     }
 
     /** {@return how many operands the instruction turns into one, or -1 if it is not usual in a bound} */

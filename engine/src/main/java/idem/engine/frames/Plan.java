@@ -3,7 +3,6 @@ package idem.engine.frames;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -27,7 +26,7 @@ final class Plan {
 
     private final CallGraph graph;
     private final Set<String> oversized;
-    private final Map<ProgramMethod, Set<AbstractInsnNode>> polls = new HashMap<>();
+    private final Map<ProgramMethod, Loops.Checks> checks = new HashMap<>();
     private final Set<ProgramMethod> suspendable;
     private final Set<ProgramMethod> doubtful;
 
@@ -52,7 +51,11 @@ final class Plan {
 
     /** {@return the instructions that need a poll in front of them} */
     Set<AbstractInsnNode> polls(ProgramMethod method) {
-        return Objects.requireNonNull(polls.get(method));
+        return Objects.requireNonNull(checks.get(method)).polls();
+    }
+
+    List<Loops.Exit> watchedExits(ProgramMethod method) {
+        return Objects.requireNonNull(checks.get(method)).watched();
     }
 
     boolean isSuspendable(ProgramMethod method) {
@@ -82,11 +85,11 @@ final class Plan {
                         || !Arrays.stream(method.code.instructions.toArray()).allMatch(at -> isBrief(at, Set.of())),
                 method -> method.callers);
         loops.forEach((method, found) -> {
-            Set<AbstractInsnNode> places = new HashSet<>(found.polls(at -> isBrief(at, lengthy)));
+            Loops.Checks needed = found.checks(at -> isBrief(at, lengthy));
             if (recursive.contains(method)) {
-                places.add(Instructions.executable(method.code.instructions.getFirst()));
+                needed.polls().add(Instructions.executable(method.code.instructions.getFirst()));
             }
-            polls.put(method, places);
+            checks.put(method, needed);
         });
     }
 

@@ -49,6 +49,9 @@ public final class Suspendable {
      * @throws IllegalArgumentException if a class or method cannot be transformed; the message says what to change
      */
     public static SortedMap<String, byte[]> transform(SortedMap<String, byte[]> program) {
+        if (program.containsKey(Strand.class.getName())) {
+            throw new IllegalArgumentException(Strand.class.getName() + " is Idem's own; rename the program's class");
+        }
         Set<String> oversized = new HashSet<>();
         while (true) {
             var attempt = new Suspendable(program, oversized);
@@ -71,6 +74,10 @@ public final class Suspendable {
     }
 
     private void rewrite(ProgramMethod method) {
+        for (Loops.Exit exit : plan.watchedExits(method)) {
+            change(method);
+            exit.watchBound(method.code.instructions);
+        }
         if (plan.isSuspendable(method)) {
             change(method);
             for (MethodNode copy : new SuspendableMethod(method, plan, hierarchy).rewrite()) {

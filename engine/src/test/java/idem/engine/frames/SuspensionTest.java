@@ -3,14 +3,18 @@ package idem.engine.frames;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import idem.api.Sender;
+import idem.api.spi.Activity;
 import java.lang.reflect.Field;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.FutureTask;
+import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
@@ -22,6 +26,38 @@ class SuspensionTest {
 
     private static final class Abort extends Error {
         private static final long serialVersionUID = 1;
+    }
+
+    /** An object whose first {@code serve} finds no request yet. */
+    private static final class WaitingOnce extends Activity {
+        private final List<Sender> asked;
+
+        WaitingOnce(List<Sender> asked) {
+            this.asked = asked;
+        }
+
+        @Override
+        public void serve(Sender sender) {
+            asked.add(sender);
+            if (asked.size() == 1) {
+                Strand.current().suspend();
+            }
+        }
+
+        @Override
+        public Object self() {
+            throw new UnsupportedOperationException();
+        }
+
+        @Override
+        public Object spawn(Class<?> type, Function<?, ?> constructor, @Nullable Object argument) {
+            throw new UnsupportedOperationException();
+        }
+
+        @Override
+        public int nextIdentity() {
+            return 0;
+        }
     }
 
     static List<String> bounded() throws ClassNotFoundException {
@@ -99,6 +135,18 @@ class SuspensionTest {
         trial.run(PROGRAM, "Frames$DeadAndLive");
         assertThat(held).contains("live", "for the handler").doesNotContain("dead", "overwritten");
         assertThat(trial.locations).containsExactly("Frames.java:14", "Frames.java:14");
+    }
+
+    @Test
+    void serveIsCalledAgainOnResuming() {
+        List<Sender> asked = new ArrayList<>();
+        Activity.enter(new WaitingOnce(asked));
+        try {
+            assertThat(new Trial(false).run(PROGRAM, "Frames$Serves").history()).containsExactly("before", "after");
+        } finally {
+            Activity.enter(null);
+        }
+        assertThat(asked).containsExactly(new Sender(7), new Sender(7));
     }
 
     @Test

@@ -25,6 +25,17 @@ class Bounded {
         }
     }
 
+    static class UpToTheLastSafeBound implements Case {
+        public Object run(Probe p) {
+            int max = Integer.MAX_VALUE, min = Integer.MIN_VALUE, turns = 0;
+            for (int i = max - 9; i <= max - 1; i++) turns++;
+            for (int i = max - 9; i < max - 2; i += 3) turns++;
+            for (int i = min + 9; i >= min + 1; i--) turns++;
+            for (int i = min + 9; i > min + 2; i -= 3) turns++;
+            return turns;
+        }
+    }
+
     static class BothWaysOverAnArray implements Case {
         public Object run(Probe p) {
             long[] cells = new long[100];

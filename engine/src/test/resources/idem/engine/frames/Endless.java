@@ -46,6 +46,13 @@ class Endless {
         }
     }
 
+    static class StepsUnderTheBound implements Case {
+        public Object run(Probe p) throws Exception {
+            for (int i = 1; i > -max - 1; i -= 2) {}
+            return "ended";
+        }
+    }
+
     static class StepsTheWrongWay implements Case {
         public Object run(Probe p) throws Exception {
             for (int i = 0; i < max; i--) {}

@@ -37,6 +37,14 @@ class Frames {
         }
     }
 
+    static class Serves implements Case {
+        public Object run(Probe p) {
+            p.note("before");
+            idem.api.Idem.serve(new idem.api.Sender(7));
+            return "after";
+        }
+    }
+
     static class Deep implements Case {
         public Object run(Probe p) {
             return depth(100);
