@@ -3,7 +3,7 @@ package idem.engine.snapshot;
 /** One distinct run of bytes in an image that is being written. It points at them rather than holding a copy. */
 final class Chunk {
     /** The size of a large array's chunks. They start at its multiples, so a change in one leaves the others alone. */
-    static final int ARRAY_BYTES = 32 * 1024;
+    static final int ARRAY_BYTES = 8 * 1024;
 
     final ChunkName name;
     final Object array;

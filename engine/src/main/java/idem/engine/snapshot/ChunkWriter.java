@@ -16,6 +16,7 @@ final class ChunkWriter {
     private final List<Chunk> stream = new ArrayList<>();
     private final List<@Nullable Chunk> arrays = new ArrayList<>();
     private byte[] window = new byte[0];
+    private int lastFoundAge;
 
     ChunkWriter(ImageChain previous) {
         this.previous = previous.newest(Blob.MAX_KEPT);
@@ -63,12 +64,16 @@ final class ChunkWriter {
         return new Image(blob.bytes, keeps, new ImageChain(chain));
     }
 
+    /** Looks first where the last chunk was, then in newer blobs: an array tends to be filled from start to end. */
     private Chunk admit(Chunk chunk) {
         distinct.put(chunk.name, chunk);
-        for (int age = 1; age <= previous.length() && chunk.age == 0; age++) {
+        for (int tried = 0; tried < previous.length(); tried++) {
+            int age = Math.floorMod(lastFoundAge - 1 - tried, previous.length()) + 1;
             chunk.number = previous.aged(age).numberOf(chunk.name);
             if (chunk.number >= 0) {
                 chunk.age = age;
+                lastFoundAge = age;
+                break;
             }
         }
         return chunk;

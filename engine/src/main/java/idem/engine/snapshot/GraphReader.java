@@ -27,6 +27,9 @@ final class GraphReader {
     /** For each object met, its shape if a body is to follow. */
     private final List<@Nullable Shape> bodies = new ArrayList<>();
 
+    /** The number of the object whose body is being read. */
+    private int current;
+
     private boolean anyConstants;
 
     GraphReader(StaticObjects statics, ImageReader image, StreamReader in) {
@@ -37,14 +40,15 @@ final class GraphReader {
 
     @Nullable
     Object read(Externals externals) {
+        current = 0;
         Object root = readReference(externals);
         List<Object> hashTables = new ArrayList<>();
-        for (int next = 0; next < met.size(); next++) {
-            Shape shape = bodies.get(next);
+        for (; current < met.size(); current++) {
+            Shape shape = bodies.get(current);
             if (shape != null) {
-                readBody(met.get(next), shape, externals);
+                readBody(met.get(current), shape, externals);
                 if (shape.isHashTable) {
-                    hashTables.add(met.get(next));
+                    hashTables.add(met.get(current));
                 }
             }
         }
@@ -64,6 +68,11 @@ final class GraphReader {
             }
             return;
         }
+        if (shape.isLinkedTable) {
+            while (readReference(externals) != null) {
+                // The nodes are only met here; their fields link them.
+            }
+        }
         shape.readPrimitives(object, in);
         for (long offset : shape.referenceOffsets) {
             RawFields.putReference(object, offset, readReference(externals));
@@ -76,7 +85,7 @@ final class GraphReader {
         return switch ((int) tag & Tag.MASK) {
             case Tag.CONSTANT -> number == 0 ? null : readConstant(number - 1);
             case Tag.FROM_START -> met.get(number);
-            case Tag.FROM_HERE -> met.get(met.size() - number);
+            case Tag.FROM_HERE -> met.get(current + (number % 2 == 0 ? number / 2 : -(number + 1) / 2));
             default -> readNew(readClass(number), externals);
         };
     }

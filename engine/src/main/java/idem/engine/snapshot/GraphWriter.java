@@ -15,6 +15,10 @@ final class GraphWriter {
     private final StreamWriter out;
     private final IdentityHashMap<Class<?>, ImageClass> classes = new IdentityHashMap<>();
     private final Identities met = new Identities();
+
+    /** The number of the object whose body is being written. */
+    private int current;
+
     private int classesWritten;
     private boolean anyConstants;
 
@@ -42,9 +46,10 @@ final class GraphWriter {
         if (met.count() > 0) {
             throw new IllegalStateException("a graph was begun inside another, or after one that failed");
         }
+        current = 0;
         writeReference(root, externals);
-        for (int next = 0; next < met.count(); next++) {
-            writeBody(met.get(next), externals);
+        for (; current < met.count(); current++) {
+            writeBody(met.get(current), externals);
         }
         met.clear();
     }
@@ -58,6 +63,12 @@ final class GraphWriter {
         if (shape.kind == Kind.FIELDS) {
             if (shape.isThrowable) {
                 Throwables.materialize((Throwable) object);
+            }
+            if (shape.isLinkedTable) {
+                for (Object node = HashTables.first(object); node != null; node = HashTables.after(node)) {
+                    writeReference(node, externals);
+                }
+                writeReference(null, externals);
             }
             shape.writePrimitives(object, out);
             for (long offset : shape.referenceOffsets) {
@@ -81,7 +92,7 @@ final class GraphWriter {
             writeConstant(constant);
             return;
         }
-        int number = type.shape.kind == Kind.BOX ? -1 : met.findOrAdd(object);
+        int number = type.shape.kind == Kind.BOX ? -1 : met.findOrAdd(object, current);
         if (number < 0) {
             writeClass(type);
             if (type.external) {
@@ -89,10 +100,10 @@ final class GraphWriter {
             } else {
                 writeHead(object, type.shape);
             }
-        } else if (number < met.count() / 2) {
+        } else if (number < current / 2) {
             writeTag(Tag.FROM_START, number);
         } else {
-            writeTag(Tag.FROM_HERE, met.count() - number);
+            writeTag(Tag.FROM_HERE, number < current ? 2L * (current - number) - 1 : 2L * (number - current));
         }
     }
 

@@ -5,6 +5,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.IdentityHashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -23,6 +24,8 @@ final class HashTables {
     private static final long BUCKETS = JdkInternals.offset(HashMap.class, "table");
     private static final long HASH = JdkInternals.offset(NODE, "hash");
     private static final long NEXT = JdkInternals.offset(NODE, "next");
+    private static final long HEAD = JdkInternals.offset(LinkedHashMap.class, "head");
+    private static final long AFTER = JdkInternals.offset(LINKED_NODE, "after");
 
     /** The plain node that takes each tree node's place, since a bucket that starts with one is taken for a tree. */
     private final IdentityHashMap<Object, Object> flattened = new IdentityHashMap<>();
@@ -31,6 +34,14 @@ final class HashTables {
 
     static boolean includes(Class<?> type) {
         return HashMap.class.isAssignableFrom(type) || type == SET_N || type == MAP_N;
+    }
+
+    static @Nullable Object first(Object linkedMap) {
+        return RawFields.getReference(linkedMap, HEAD);
+    }
+
+    static @Nullable Object after(Object linkedNode) {
+        return RawFields.getReference(linkedNode, AFTER);
     }
 
     /** Repairs the {@code tables} among a graph's {@code objects}, and returns its root. */

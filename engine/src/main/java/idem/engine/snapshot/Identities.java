@@ -26,9 +26,18 @@ final class Identities {
         return objects[number];
     }
 
-    /** Returns the object's number, or gives it the next one and returns -1. */
+    /**
+     * Returns the object's number, or gives it the next one and returns -1. It tries the two beside {@code near} first,
+     * which finds a linked node's neighbours without a cache miss.
+     */
     @SuppressWarnings("ReferenceEquality") // Identity is the point.
-    int findOrAdd(Object object) {
+    int findOrAdd(Object object, int near) {
+        if (near > 0 && objects[near - 1] == object) {
+            return near - 1;
+        }
+        if (near + 1 < count && objects[near + 1] == object) {
+            return near + 1;
+        }
         if (count == objects.length) {
             grow();
         }

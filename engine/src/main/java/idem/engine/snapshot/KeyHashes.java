@@ -1,6 +1,8 @@
 package idem.engine.snapshot;
 
 import idem.verifier.heap.RawFields;
+import idem.verifier.runtime.Identified;
+import java.math.MathContext;
 import java.util.ArrayDeque;
 import java.util.Collection;
 import java.util.Collections;
@@ -31,7 +33,10 @@ final class KeyHashes {
             } catch (NoSuchMethodException e) {
                 throw new IllegalStateException(type + " has no hashCode", e);
             }
-            if (owner == Object.class || owner == Enum.class) {
+            if (Identified.class.isAssignableFrom(owner)) {
+                return Source.VALUE;
+            }
+            if (owner == Object.class || owner == Enum.class || hashesAnAddress(type)) {
                 return Source.IDENTITY;
             }
             boolean container = Collection.class.isAssignableFrom(type)
@@ -63,6 +68,11 @@ final class KeyHashes {
             }
         }
         return false;
+    }
+
+    /** These immutable values mix in the hash of an enum, or of a chronology's class. */
+    private static boolean hashesAnAddress(Class<?> type) {
+        return type == MathContext.class || type.getPackageName().equals("java.time.chrono");
     }
 
     private static Source sourceOf(@Nullable Object key) {

@@ -7,6 +7,7 @@ import java.lang.reflect.Field;
 import java.lang.reflect.Modifier;
 import java.nio.Buffer;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
 
 /** A class as an image sees it. Its fields go in the order of their {@link Layout}, so offsets may differ by JVM. */
@@ -26,6 +27,7 @@ final class Shape {
     final long[] referenceOffsets;
     final boolean isThrowable;
     final boolean isHashTable;
+    final boolean isLinkedTable;
 
     /** A hash of the fields' names and types, by which a reader notices that it has another class of the same name. */
     final int fingerprint;
@@ -38,6 +40,7 @@ final class Shape {
         this.type = type;
         kind = Kind.of(type);
         isThrowable = Throwable.class.isAssignableFrom(type);
+        isLinkedTable = LinkedHashMap.class.isAssignableFrom(type);
         isHashTable = HashTables.includes(type);
         boolean hasFields = kind == Kind.FIELDS || kind == Kind.BOX;
         Layout layout = Layout.of(hasFields ? type : Object.class);

@@ -8,14 +8,16 @@ package idem.engine.snapshot;
  * reference = 0                        null
  *           | 4(n+1) [count]           the nth static object; the image's first says how many there are
  *           | 4n+1                     the graph's nth object
- *           | 4n+2                     the object met n objects ago
+ *           | 4n+2                     the object n (zigzag-coded) from the one whose body this is
  *           | 4n+3 [class] head        a new object of the image's nth class, which follows the first time
  * class     = 1 if external | 0 name fingerprint
  * head      = a box's or string's value, an ordinal, a name, an external, an array's length, and the elements if primitive
  * body      = the primitive fields and then the references; or a reference array's elements
  * </pre>
  *
- * An object met before goes by the shorter distance, which an insertion elsewhere is less likely to change.
+ * An object met before goes by the shorter distance, which an insertion elsewhere is less likely to change. A {@code
+ * LinkedHashMap}'s body starts with references to its nodes and a null. That numbers them in linked order, which is
+ * roughly their order in memory; in the order of their buckets, every step would miss the cache.
  */
 final class Tag {
     static final int BITS = 2;

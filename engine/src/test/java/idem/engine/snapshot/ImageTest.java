@@ -91,10 +91,10 @@ class ImageTest {
         double[] noise = random.doubles(500_000).toArray();
         double[][] state = {noise, noise.clone(), new double[5_000_000]};
 
-        assertThat(checkpoint(state).blob().length).isBetween(4_000_000, 4_010_000);
-        assertThat(checkpoint(state).blob().length).isLessThan(2_000);
+        assertThat(checkpoint(state).blob().length).isBetween(4_000_000, 4_040_000);
+        assertThat(checkpoint(state).blob().length).isLessThan(5_000);
         state[2][4_000_000] = -0.0;
-        assertThat(checkpoint(state).blob().length).isBetween(Chunk.ARRAY_BYTES, Chunk.ARRAY_BYTES + 2_000);
+        assertThat(checkpoint(state).blob().length).isBetween(Chunk.ARRAY_BYTES, Chunk.ARRAY_BYTES + 5_000);
         assertThat(Arrays.deepEquals((double[][]) restore(), state)).isTrue();
     }
 

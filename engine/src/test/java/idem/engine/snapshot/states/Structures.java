@@ -1,6 +1,8 @@
 package idem.engine.snapshot.states;
 
+import java.math.MathContext;
 import java.time.Month;
+import java.time.chrono.IsoChronology;
 import java.util.*;
 import java.util.stream.*;
 
@@ -199,7 +201,7 @@ public final class Structures {
                 new Key(Peril.FIRE, 1),
                 List.of(1, List.of(Peril.FIRE)),
                 Optional.of(Month.MAY),
-                "plain",
+                "plain", MathContext.DECIMAL32, IsoChronology.INSTANCE,
                 Map.entry(1, Peril.WIND),
                 new HashSet<>(Set.of(Peril.WIND, Peril.FIRE))));
         Map<Object, Integer> linked = new LinkedHashMap<>();
