@@ -201,7 +201,9 @@ public final class Structures {
                 new Key(Peril.FIRE, 1),
                 List.of(1, List.of(Peril.FIRE)),
                 Optional.of(Month.MAY),
-                "plain", MathContext.DECIMAL32, IsoChronology.INSTANCE,
+                "plain",
+                MathContext.DECIMAL32,
+                IsoChronology.INSTANCE,
                 Map.entry(1, Peril.WIND),
                 new HashSet<>(Set.of(Peril.WIND, Peril.FIRE))));
         Map<Object, Integer> linked = new LinkedHashMap<>();
