@@ -7,11 +7,19 @@ import idem.api.Future;
 import idem.api.Merged;
 import idem.api.spi.Misuse;
 import idem.engine.calls.elsewhere.Foreign;
+import idem.examples.tally.Tally;
+import idem.verifier.MemoryInput;
+import idem.verifier.ProgramLoader;
+import idem.verifier.ProgramSource;
+import idem.verifier.Verifier;
+import idem.verifier.program.CheckedProgram;
 import idem.verifier.program.WiringFuture;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.SortedMap;
+import java.util.TreeMap;
 import java.util.function.IntConsumer;
 import org.junit.jupiter.api.Test;
 
@@ -163,5 +171,19 @@ class ProtocolsTest {
         String name = Desk.class.getName();
         assertThat(Stubs.generate(loader, List.of(name, Clerk.class.getName(), "java.lang.Comparable")))
                 .containsOnlyKeys(name + "-Stub", name + "-Protocol");
+    }
+
+    @Test
+    void classesGeneratedAheadServeAnotherLoader() throws Exception {
+        CheckedProgram program = Verifier.check(ProgramSource.ofClass(Tally.class), MemoryInput.EMPTY);
+        SortedMap<String, byte[]> classes = new TreeMap<>(program.classes());
+        classes.putAll(Stubs.generate(program.loader(), classes.keySet()));
+        ClassLoader node = new ProgramLoader(classes, List.of("idem.engine.calls."));
+        Class<?> ledger = node.loadClass(Tally.Ledger.class.getName());
+        assertThat(Generated.protocolOf(ledger).isDefined()).isTrue();
+
+        Stub stub = new Protocols(node, classes.keySet()).of(ledger).newStub(tape);
+        ledger.getMethod("post", long.class, long.class, int.class).invoke(stub, 1, 2, 3);
+        assertThat(tape.written()).containsExactly(1, 0, 2, 0, 3);
     }
 }
