@@ -2,6 +2,7 @@ package idem.cluster.net;
 
 /** What a frame is for. Each service has at most one handler for messages and one for requests. */
 public enum Service {
+    PING(Lane.CONTROL),
     RAFT(Lane.CONTROL),
     BULK_RAFT(Lane.BULK),
     MEMBERSHIP(Lane.CONTROL),

@@ -36,6 +36,7 @@ public final class Transport implements AutoCloseable {
             throws IOException {
         config.checkAllowed(address);
         Transport transport = new Transport(config, address, threads);
+        transport.onRequest(Service.PING, (_, body) -> CompletableFuture.completedFuture(body));
         if (allowFaults) {
             FaultInjection.serve(transport.links, transport.ownLoop);
         }
