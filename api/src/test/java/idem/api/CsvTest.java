@@ -1,0 +1,112 @@
+package idem.api;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Random;
+import java.util.zip.GZIPOutputStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class CsvTest {
+    private record OneFile(String name, byte[] content) implements Input {
+        @Override
+        public List<String> files() {
+            return List.of(name);
+        }
+
+        @Override
+        public byte[] bytes(String file) {
+            assertThat(file).isEqualTo(name);
+            return content;
+        }
+    }
+
+    private static Csv open(String text, String... header) {
+        return Csv.open(new OneFile("t.csv", text.getBytes(UTF_8)), "t.csv", header);
+    }
+
+    private static Csv at(String field) {
+        Csv rows = open("x,y\n" + field + ",\n");
+        rows.next();
+        return rows;
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"a,b\n1,x\n-2,\n", "a,b\r\n1,x\r\n-2,\r\n", "\uFEFFa,\"b\"\n\"1\",x\n-2,"})
+    void readsRowsWhateverTheLineEnds(String text) {
+        Csv rows = open(text, "a", "b");
+        assertThat(rows.remainingRows()).isEqualTo(2);
+        List<String> seen = new ArrayList<>();
+        while (rows.next()) {
+            seen.add(rows.line() + ":" + rows.longInteger("a") + rows.text("b"));
+        }
+        assertThat(seen).containsExactly("2:1x", "3:-2");
+    }
+
+    @Test
+    void readsQuotedFields() {
+        assertThat(at("\"a,\"\"b\"\"\"").text("x")).isEqualTo("a,\"b\"");
+    }
+
+    @Test
+    void readsDecimalsToTheSameBitsAsTheJdk() {
+        Random random = new Random(1);
+        for (int i = 0; i < 50_000; i++) {
+            StringBuilder text = new StringBuilder();
+            random.ints(1 + random.nextInt(22), 0, 10).forEach(text::append);
+            text.insert(random.nextInt(text.length() + 1), i % 5 == 0 ? "" : ".");
+            text.insert(0, i % 7 == 0 ? "-" : "").append(i % 11 == 0 ? "E" + random.nextInt(-330, 200) : "");
+            assertThat(Double.doubleToLongBits(at(text.toString()).number("x")))
+                    .as(text::toString)
+                    .isEqualTo(Double.doubleToLongBits(Double.parseDouble(text.toString())));
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {"", ".", "-", " 1", "1 ", "1d", "1e", "1e+", "1e5f", "0x1p3", "1.2.3", "NaN", "Infinity", "1e999"
+            })
+    void refusesWhatIsNotADecimal(String field) {
+        assertThatThrownBy(() -> at(field).number("x")).hasMessageStartingWith("t.csv:2: x must be a finite decimal");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"", "-", "1.0", "1e3", "9223372036854775808", "\u0663"})
+    void refusesWhatIsNotAWholeNumber(String field) {
+        assertThatThrownBy(() -> at(field).longInteger("x"))
+                .hasMessageStartingWith("t.csv:2: x must be a whole number");
+    }
+
+    @Test
+    void namesTheLineOfBrokenSyntax() {
+        assertThatThrownBy(() -> open("")).hasMessage("t.csv:1: the header line is missing");
+        assertThatThrownBy(() -> open("a,a\n")).hasMessage("t.csv:1: the header repeats a column");
+        assertThatThrownBy(() -> open("b,a\n", "a", "b")).hasMessage("t.csv:1: the header must be a,b");
+        assertThatThrownBy(() -> at("1").text("z")).hasMessage("t.csv:1: the header has no column z");
+        assertThatThrownBy(() -> at("1,2")).hasMessage("t.csv:2: expected 2 fields, found 3");
+        assertThatThrownBy(() -> at("\"1")).hasMessage("t.csv:2: a quote is not closed on this line");
+        assertThatThrownBy(() -> at("1\r2")).hasMessageStartingWith("t.csv:2: field 1 is followed by neither");
+    }
+
+    @Test
+    void fallsBackToAGzipFile() throws IOException {
+        ByteArrayOutputStream zipped = new ByteArrayOutputStream();
+        try (GZIPOutputStream out = new GZIPOutputStream(zipped)) {
+            out.write("a\n7\n".getBytes(UTF_8));
+        }
+        Csv rows = Csv.open(new OneFile("t.csv.gz", zipped.toByteArray()), "t.csv");
+        assertThat(rows.next()).isTrue();
+        assertThat(rows.integer("a", 0, 7)).isEqualTo(7);
+
+        Input truncated = new OneFile("t.csv.gz", Arrays.copyOf(zipped.toByteArray(), zipped.size() - 3));
+        assertThatThrownBy(() -> Csv.open(truncated, "t.csv")).hasMessage("t.csv.gz: this is not a whole gzip file");
+    }
+}
