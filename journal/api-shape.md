@@ -7,7 +7,7 @@ are reasoning, not measurement, except where a figure is given.
 
 | choice | instead of | why |
 | --- | --- | --- |
-| A class behind an interface whose methods return `void` or `Future` | message classes and a `receive` method | The compiler checks every call, and `hello` is 25 lines with no annotation processor. |
+| A class behind an interface whose methods return `void` or `Future` | message classes and a `receive` method | The compiler checks every call, and `hello` is 24 lines with no annotation processor. |
 | References are handed out only by the wiring | references as values | The graph is known before anything runs. The price is `declare` and `define` for cycles, which `stencil` and `catloss` both use. |
 | `Future` has `get` and nothing else | `CompletableFuture` | `isDone`, timeouts and callbacks all let a program see timing. |
 | The policy is a marker: `Merged` on the interface, `Selective` on the class | a parameter of `create` | A merge is a contract with the senders, who must give keys and marks, so it belongs to the type that they see. Selection is private. |

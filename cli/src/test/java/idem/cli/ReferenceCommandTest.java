@@ -19,7 +19,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 class ReferenceCommandTest {
     private static final Map<String, String> VALID = Map.of(
             "settings.csv",
-            "key,value\nseed,-1\nyears,4\nyears_per_period,2\nsamples,1\nperils,2\nregions,3\nsurge_scale,1e3\n",
+            "key,value\nseed,-1\nyears,4\nyears_per_period,2\nsamples,1\nperils,2\nregions,3\nsurge_scale,2875000000000\n",
             "events.csv",
             "event,year,peril,position,radius,severity\n0,1,0,1,2,1\n1,2,1,7,1,1\n",
             "policies.csv",
@@ -101,6 +101,7 @@ class ReferenceCommandTest {
             settings.csv | 3 | years,5                  | :3: years must be a multiple
             settings.csv | 3 | years,200002             | :3: years must make at most 100000
             settings.csv | 8 | surge_scale,0            | :8: value must be above 0
+            settings.csv | 8 | surge_scale,2e13         | :8: value must be from 0
             events.csv   | 1 | event,year               | :1: the header must be
             events.csv   | 3 | 2,2,1,7,1,1              | :3: event must be 1
             events.csv   | 3 | 1,4,1,7,1,1              | :3: year must be from 0 to 3

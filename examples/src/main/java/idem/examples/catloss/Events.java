@@ -24,7 +24,7 @@ record Events(int[] years, int[] perils, double[] positions, double[] radii, dou
         }
         perils[event] = rows.integer("peril", 0, settings.perils() - 1);
         positions[event] = rows.unsigned("position", Settings.MAX_NUMBER);
-        radii[event] = Settings.positive(rows, "radius");
+        radii[event] = Settings.positive(rows, "radius", Settings.MAX_NUMBER);
         severities[event] = rows.unsigned("severity", Settings.MAX_NUMBER);
     }
 }

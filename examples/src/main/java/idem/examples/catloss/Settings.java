@@ -10,6 +10,9 @@ record Settings(long seed, int years, int yearsPerPeriod, int samples, int peril
     /** The largest decimal allowed in any input file. */
     static final double MAX_NUMBER = 1e12;
 
+    /** The one exception, since the size tenfold has a scale of 2.875e12. */
+    private static final double MAX_SURGE_SCALE = 1e13;
+
     private static final int MAX_PERIODS = 100_000;
     private static final String FILE = "settings.csv";
 
@@ -32,7 +35,7 @@ record Settings(long seed, int years, int yearsPerPeriod, int samples, int peril
             lines[at] = rows.line();
             switch (key) {
                 case "seed" -> seed = rows.longInteger("value");
-                case "surge_scale" -> surgeScale = positive(rows, "value");
+                case "surge_scale" -> surgeScale = positive(rows, "value", MAX_SURGE_SCALE);
                 default -> counts[at] = rows.integer("value", 1, Integer.MAX_VALUE);
             }
         }
@@ -53,8 +56,8 @@ record Settings(long seed, int years, int yearsPerPeriod, int samples, int peril
         return settings;
     }
 
-    static double positive(Csv rows, String column) {
-        double value = rows.unsigned(column, MAX_NUMBER);
+    static double positive(Csv rows, String column, double max) {
+        double value = rows.unsigned(column, max);
         if (value == 0) {
             throw rows.mustBe(column, "above 0");
         }
