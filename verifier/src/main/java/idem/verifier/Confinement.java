@@ -61,6 +61,10 @@ final class Confinement {
         } catch (InterruptedException _) {
             Thread.currentThread().interrupt();
             throw new CancellationException("the check was interrupted");
+        } finally {
+            if (!task.isDone()) {
+                Watchdog.stop(thread);
+            }
         }
     }
 

@@ -9,6 +9,7 @@ import idem.verifier.graph.Interfaces;
 import idem.verifier.graph.Node;
 import idem.verifier.graph.Publishers;
 import idem.verifier.graph.Senders;
+import idem.verifier.graph.Spawns;
 import idem.verifier.heap.StaticObjects;
 import idem.verifier.program.CheckedProgram;
 import idem.verifier.program.WiredObject;
@@ -20,6 +21,7 @@ import java.lang.reflect.InvocationTargetException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 
 /** The determinism check, from a program's class files to its wired objects. It has no off switch. */
 public final class Verifier {
@@ -68,7 +70,10 @@ public final class Verifier {
 
     private CheckedProgram wire(CheckedCode code, boolean traced) {
         confinement.enter("loading the program");
-        ProgramLoader loader = new ProgramLoader(code.classes());
+        ProgramLoader loader = Polls.stoppableLoader(code.classes());
+        for (String name : code.classes().keySet()) {
+            verify(name, loader);
+        }
         confinement.enter("a static initializer");
         StaticObjects statics = StaticObjects.of(code.classes(), loader);
         confinement.enter("the wiring");
@@ -77,6 +82,8 @@ public final class Verifier {
         confinement.enter("checking the graph");
         Interfaces interfaces = new Interfaces();
         interfaces.judge(run.nodes());
+        Spawns spawns = new Spawns(loader, interfaces);
+        code.classes().keySet().stream().map(source::classFile).filter(Objects::nonNull).forEach(spawns::judge);
         Senders senders = new Senders(run.nodes());
         List<Refusal> refusals = new ArrayList<>(run.refusals());
         refusals.addAll(interfaces.refusals());
@@ -90,6 +97,16 @@ public final class Verifier {
             objects.add(new WiredObject(node.name(), node.type(), node.state(), senders.of(objects.size())));
         }
         return new CheckedProgram(code.classes(), loader, statics, objects, run.requests());
+    }
+
+    /** Has the JVM verify a class now, so that no code runs in a program of which any part is malformed. */
+    private static void verify(String name, ClassLoader loader) {
+        try {
+            // Listing a class's constructors links it, without initializing it.
+            var _ = Class.forName(name, false, loader).getDeclaredConstructors();
+        } catch (ClassNotFoundException e) {
+            throw new LinkageError(name, e);
+        }
     }
 
     private Program instantiate(ClassLoader loader) {
