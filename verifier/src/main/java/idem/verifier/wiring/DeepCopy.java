@@ -35,6 +35,10 @@ final class DeepCopy {
 
     DeepCopy(Object root, StaticObjects statics) {
         this.statics = statics;
+        // An object that is about to become active will change, so even one from a static field is copied.
+        if (statics.numberOf(root) >= 0 && !(root instanceof Enum) && Nature.of(root.getClass()) == Nature.PLAIN) {
+            copies.put(root, allocate(root));
+        }
         result = copyOf(root);
         while (!unfilled.isEmpty()) {
             fill(unfilled.remove(), unfilled.remove());

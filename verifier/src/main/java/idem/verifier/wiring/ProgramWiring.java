@@ -87,14 +87,6 @@ final class ProgramWiring implements Wiring {
         }
         DeepCopy copy = new DeepCopy(object, statics);
         refuseUncopyable(declared.name, copy.uncopyable());
-        if (statics.numberOf(object) >= 0
-                && !(object instanceof Enum)
-                && !object.getClass().isSynthetic()) {
-            findings.refuseHere(
-                    RefusalCode.UNCOPYABLE_STATE,
-                    declared.name + " is defined as an object that a static field holds, and so is not private",
-                    "pass a new instance");
-        }
         int[] callees = new int[copy.references().size()];
         for (int i = 0; i < callees.length; i++) {
             callees[i] = (int) copy.references().get(i).id();
