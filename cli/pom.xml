@@ -11,6 +11,7 @@
     <dependency><groupId>dev.idem</groupId><artifactId>idem-examples</artifactId></dependency>
     <dependency><groupId>dev.idem</groupId><artifactId>idem-workloads</artifactId></dependency>
     <dependency><groupId>info.picocli</groupId><artifactId>picocli</artifactId></dependency>
+    <dependency><groupId>com.tngtech.archunit</groupId><artifactId>archunit</artifactId><version>1.5.1</version><scope>test</scope></dependency>
   </dependencies>
 
   <!-- target/lib receives every jar that the launcher needs, so it can be copied to a machine without Maven. -->

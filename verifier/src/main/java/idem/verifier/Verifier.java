@@ -30,6 +30,7 @@ public final class Verifier {
     private final ProgramSource source;
     private final Input input;
     private final Confinement confinement;
+    private volatile List<Refusal> codeRefusals = List.of();
 
     private Verifier(ProgramSource source, Input input, Confinement confinement) {
         this.source = source;
@@ -52,13 +53,20 @@ public final class Verifier {
     /** Does as {@link #check(ProgramSource, Input)}, but gives up after {@code limit}. */
     public static CheckedProgram check(ProgramSource source, Input input, Duration limit) {
         Confinement confinement = new Confinement(limit);
-        return confinement.run(new Verifier(source, input, confinement)::checkAll);
+        Verifier verifier = new Verifier(source, input, confinement);
+        try {
+            return confinement.run(verifier::checkAll);
+        } catch (BadProgramException | InvalidInputException e) {
+            // Refused code is wired only to find more to report, and its refused methods throw.
+            throw verifier.codeRefusals.isEmpty() ? e : new RefusedException(verifier.codeRefusals);
+        }
     }
 
     private CheckedProgram checkAll() {
         CheckedCode code = CodeCheck.check(source.entryClass(), source::classFile);
-        if (!code.refusals().isEmpty()) {
-            throw new RefusedException(code.refusals());
+        codeRefusals = code.refusals();
+        if (!code.loadable()) {
+            throw new RefusedException(codeRefusals);
         }
         try {
             return wire(code, false);
@@ -83,9 +91,13 @@ public final class Verifier {
         Interfaces interfaces = new Interfaces();
         interfaces.judge(run.nodes());
         Spawns spawns = new Spawns(loader, interfaces);
-        code.classes().keySet().stream().map(source::classFile).filter(Objects::nonNull).forEach(spawns::judge);
+        code.classes().keySet().stream()
+                .map(source::classFile)
+                .filter(Objects::nonNull)
+                .forEach(spawns::judge);
         Senders senders = new Senders(run.nodes());
-        List<Refusal> refusals = new ArrayList<>(run.refusals());
+        List<Refusal> refusals = new ArrayList<>(codeRefusals);
+        refusals.addAll(run.refusals());
         refusals.addAll(interfaces.refusals());
         refusals.addAll(senders.races());
         refusals.addAll(Publishers.conflicts(run.nodes()));
@@ -102,8 +114,8 @@ public final class Verifier {
     /** Has the JVM verify a class now, so that no code runs in a program of which any part is malformed. */
     private static void verify(String name, ClassLoader loader) {
         try {
-            // Listing a class's constructors links it, without initializing it.
-            var _ = Class.forName(name, false, loader).getDeclaredConstructors();
+            // Listing a class's fields links it, without initializing it.
+            var _ = Class.forName(name, false, loader).getDeclaredFields();
         } catch (ClassNotFoundException e) {
             throw new LinkageError(name, e);
         }

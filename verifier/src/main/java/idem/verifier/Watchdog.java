@@ -58,7 +58,9 @@ public final class Watchdog {
 
     private static MethodHandle handleOf(Runnable action) {
         try {
-            return MethodHandles.publicLookup().findVirtual(Runnable.class, "run", NO_ARGUMENTS).bindTo(action);
+            return MethodHandles.publicLookup()
+                    .findVirtual(Runnable.class, "run", NO_ARGUMENTS)
+                    .bindTo(action);
         } catch (ReflectiveOperationException e) {
             throw new LinkageError("Runnable has no method run", e);
         }

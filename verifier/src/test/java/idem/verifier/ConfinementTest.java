@@ -4,6 +4,7 @@ import static idem.verifier.Verdicts.accepted;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowableOfType;
+
 import idem.api.Input;
 import idem.api.InvalidInputException;
 import idem.api.Program;
@@ -12,15 +13,15 @@ import idem.examples.hello.Hello;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.stream.Stream;
-import org.junit.jupiter.api.io.TempDir;
-
 import java.time.Duration;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 
 class ConfinementTest {
     private static String errorOf(Class<? extends Program> program) {
-        return catchThrowableOfType(BadProgramException.class, () -> accepted(program)).getMessage();
+        return catchThrowableOfType(BadProgramException.class, () -> accepted(program))
+                .getMessage();
     }
 
     public static final class Loops implements Program {
@@ -40,7 +41,8 @@ class ConfinementTest {
     }
 
     public static final class LoopsInAStream implements Program {
-        private static final long COUNT = Stream.iterate(0, n -> n).filter(n -> n > 0).count();
+        private static final long COUNT =
+                Stream.iterate(0, n -> n).filter(n -> n > 0).count();
 
         @Override
         public void wire(Wiring wiring) {
@@ -60,7 +62,8 @@ class ConfinementTest {
 
     private static void assertStopped(Class<? extends Program> program, String message) throws InterruptedException {
         accepted(Hello.class); // Loads the verifier, which must not count against the short limit.
-        assertThatThrownBy(() -> Verifier.check(ProgramSource.ofClass(program), MemoryInput.EMPTY, Duration.ofSeconds(3)))
+        assertThatThrownBy(
+                        () -> Verifier.check(ProgramSource.ofClass(program), MemoryInput.EMPTY, Duration.ofSeconds(3)))
                 .isInstanceOf(BadProgramException.class)
                 .hasMessageStartingWith(message);
         for (Thread thread : Thread.getAllStackTraces().keySet()) {

@@ -35,7 +35,8 @@ public final class JarFuzzer {
         List<byte[]> seeds = new ArrayList<>(SOUND.values());
         seeds.add(Jars.zip(SOUND));
         seeds.add(Jars.zip(Jars.withManifest(
-                Map.of("lib/all.jar", Jars.zip(SOUND)), "Idem-Program: " + Tree.class.getName() + "\nClass-Path: a.jar")));
+                Map.of("lib/all.jar", Jars.zip(SOUND)),
+                "Idem-Program: " + Tree.class.getName() + "\nClass-Path: a.jar")));
         return seeds;
     }
 

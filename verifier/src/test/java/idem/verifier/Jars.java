@@ -2,10 +2,10 @@ package idem.verifier;
 
 import idem.api.Program;
 import idem.verifier.code.CodeCheck;
-import java.time.LocalDateTime;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
+import java.time.LocalDateTime;
 import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
@@ -21,7 +21,8 @@ final class Jars {
     static SortedMap<String, byte[]> entriesOf(Class<? extends Program> program) {
         ProgramSource source = ProgramSource.ofClass(program);
         SortedMap<String, byte[]> entries = new TreeMap<>();
-        for (String name : CodeCheck.check(program.getName(), source::classFile).classes().keySet()) {
+        for (String name :
+                CodeCheck.check(program.getName(), source::classFile).classes().keySet()) {
             byte[] classFile = source.classFile(name);
             if (classFile != null) {
                 entries.put(pathOf(name), classFile);

@@ -40,14 +40,18 @@ class ProgramSourceTest {
     }
 
     private void assertBad(byte[] jar, String message) {
-        assertThatThrownBy(() -> check(jar)).isInstanceOf(BadProgramException.class).hasMessageContaining(message);
+        assertThatThrownBy(() -> check(jar))
+                .isInstanceOf(BadProgramException.class)
+                .hasMessageContaining(message);
     }
 
     @Test
     void librariesAreShadedNestedOrOnTheClassPath() throws IOException {
         assertThat(check(Jars.zip(hello)).objects()).hasSize(2);
         byte[] entry = hello.remove(ENTRY);
-        assertThat(check(Jars.zip(Map.of(ENTRY, entry, "lib/rest.jar", Jars.zip(hello)))).objects()).hasSize(2);
+        assertThat(check(Jars.zip(Map.of(ENTRY, entry, "lib/rest.jar", Jars.zip(hello))))
+                        .objects())
+                .hasSize(2);
         Files.write(folder.resolve("the rest.jar"), Jars.zip(Jars.withManifest(hello, "Class-Path: program.jar")));
         byte[] thin = Jars.zip(Jars.withManifest(Map.of(ENTRY, entry), "Class-Path: gone.jar the%20rest.jar"));
         assertThat(check(thin).objects()).hasSize(2);
@@ -59,7 +63,8 @@ class ProgramSourceTest {
         hello.putAll(Jars.entriesOf(Tree.class));
         assertBad(Jars.zip(hello), "has 2 programs");
         assertBad(Jars.zip(Jars.withManifest(hello, "Idem-Program: a.B")), "has no class a.B");
-        assertThat(check(Jars.zip(Jars.withManifest(hello, "Idem-Program: " + Tree.class.getName()))).classes())
+        assertThat(check(Jars.zip(Jars.withManifest(hello, "Idem-Program: " + Tree.class.getName())))
+                        .classes())
                 .containsKey(Tree.class.getName())
                 .doesNotContainKey(Hello.class.getName());
     }
@@ -103,13 +108,11 @@ class ProgramSourceTest {
         ClassNode type = new ClassNode();
         new ClassReader(hello.get(ENTRY)).accept(type, 0);
         // A constructor that returns without calling its superclass's is wrong in a way that only the JVM looks for.
-        type.methods.stream()
-                .filter(method -> method.name.equals("<init>"))
-                .forEach(method -> {
-                    method.instructions.clear();
-                    method.localVariables = null;
-                    method.instructions.add(new InsnNode(Opcodes.RETURN));
-                });
+        type.methods.stream().filter(method -> method.name.equals("<init>")).forEach(method -> {
+            method.instructions.clear();
+            method.localVariables = null;
+            method.instructions.add(new InsnNode(Opcodes.RETURN));
+        });
         ClassWriter writer = new ClassWriter(0);
         type.accept(writer);
         hello.put(ENTRY, writer.toByteArray());
@@ -131,10 +134,12 @@ class ProgramSourceTest {
 
     @Test
     void whatTheFuzzerFoundEndsInAVerdict() throws IOException, URISyntaxException {
-        try (Stream<Path> corpus = Files.list(Path.of(getClass().getResource("fuzz-corpus").toURI()))) {
+        try (Stream<Path> corpus =
+                Files.list(Path.of(getClass().getResource("fuzz-corpus").toURI()))) {
             assertThat(corpus.toList())
                     .isNotEmpty()
-                    .allSatisfy(file -> assertThat(JarFuzzer.verdictOn(Files.readAllBytes(file))).isNotEqualTo("accepted"));
+                    .allSatisfy(file -> assertThat(JarFuzzer.verdictOn(Files.readAllBytes(file)))
+                            .isNotEqualTo("accepted"));
         }
     }
 }

@@ -24,6 +24,8 @@ public final class Verdicts {
 
     /** Returns each refusal as {@code code: problem}. */
     public static List<String> problems(Class<? extends Program> program) {
-        return refusals(program).stream().map(refusal -> refusal.code().label() + ": " + refusal.problem()).toList();
+        return refusals(program).stream()
+                .map(refusal -> refusal.code().label() + ": " + refusal.problem())
+                .toList();
     }
 }

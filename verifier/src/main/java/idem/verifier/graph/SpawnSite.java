@@ -61,7 +61,8 @@ record SpawnSite(
 
     private static boolean refersToSpawn(InvokeDynamicInsnNode lambda) {
         return Arrays.stream(lambda.bsmArgs)
-                .anyMatch(argument -> argument instanceof Handle handle && isSpawn(handle.getOwner(), handle.getName()));
+                .anyMatch(
+                        argument -> argument instanceof Handle handle && isSpawn(handle.getOwner(), handle.getName()));
     }
 
     private static boolean isSpawn(String owner, String name) {
@@ -82,7 +83,7 @@ record SpawnSite(
                 return value;
             }
 
-            /** A parameter needs a producer, or it would vanish where it merges with a value that has one. */
+            // A parameter needs a producer, or it would vanish where it merges with a value that has one.
             @Override
             public SourceValue newParameterValue(boolean isInstanceMethod, int local, Type type) {
                 return new SourceValue(type.getSize(), new LabelNode());

@@ -111,6 +111,7 @@ public final class Spawns {
     }
 
     private Class<?> load(Type type) {
-        return MethodType.fromMethodDescriptorString("()" + type.getDescriptor(), loader).returnType();
+        return MethodType.fromMethodDescriptorString("()" + type.getDescriptor(), loader)
+                .returnType();
     }
 }

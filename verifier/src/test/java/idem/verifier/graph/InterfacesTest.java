@@ -1,9 +1,10 @@
 package idem.verifier.graph;
 
 import static idem.verifier.Verdicts.accepted;
-import static idem.verifier.Verdicts.refusals;
 import static idem.verifier.Verdicts.problems;
+import static idem.verifier.Verdicts.refusals;
 import static org.assertj.core.api.Assertions.assertThat;
+
 import idem.api.Future;
 import idem.api.Idem;
 import idem.api.Merged;
@@ -16,8 +17,6 @@ import idem.verifier.refusal.RefusalCode;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Function;
-
-import java.time.Duration;
 import org.junit.jupiter.api.Test;
 
 class InterfacesTest {
@@ -76,13 +75,15 @@ class InterfacesTest {
 
     @Test
     void eachFaultOfAnInterfaceOrClassIsReportedOnce() {
-        assertThat(problems(BadObjects.class)).containsExactly(
-                "not-a-value: the result of Blunt.anything can carry a java.lang.Object, which is not a value",
-                "bad-interface: Blunt.count returns int, but a request returns at once",
-                "leaked-reference: parameter 1 of Blunt.introduce can carry a " + Job.class.getName() + ", which is not a value",
-                "bad-policy: Keyless.add is a request of a Merged interface, but has no key",
-                "bad-policy: Confused is Selective, and its interface Keyless is Merged",
-                "bad-policy: Confused overrides Merged.close, which is not a request and never reaches the object");
+        assertThat(problems(BadObjects.class))
+                .containsExactly(
+                        "not-a-value: the result of Blunt.anything can carry a java.lang.Object, which is not a value",
+                        "bad-interface: Blunt.count returns int, but a request returns at once",
+                        "leaked-reference: parameter 1 of Blunt.introduce can carry a " + Job.class.getName()
+                                + ", which is not a value",
+                        "bad-policy: Keyless.add is a request of a Merged interface, but has no key",
+                        "bad-policy: Confused is Selective, and its interface Keyless is Merged",
+                        "bad-policy: Confused overrides Merged.close, which is not a request and never reaches the object");
     }
 
     interface Box<T> {
@@ -136,16 +137,24 @@ class InterfacesTest {
         @Override
         public void wire(Wiring wiring) {
             Job friend = wiring.create("friend", Job.class, new Counter(List.of()));
-            wiring.create("parent", Job.class, new BadParent(friend, Job.class));
+            wiring.create("parent", Job.class, new BadParent(friend, Job.class)).start();
         }
     }
 
     @Test
     void childrenAreJudgedWhereTheyAreSpawned() {
         List<Refusal> refusals = refusals(BadChildren.class);
-        assertThat(refusals).extracting(Refusal::code).containsExactly(
-                RefusalCode.LEAKED_REFERENCE, RefusalCode.LEAKED_REFERENCE, RefusalCode.BAD_INTERFACE, RefusalCode.BAD_POLICY);
-        assertThat(refusals).extracting(Refusal::location).doesNotHaveDuplicates().allMatch(at -> at.startsWith("InterfacesTest.java:"));
+        assertThat(refusals)
+                .extracting(Refusal::code)
+                .containsExactly(
+                        RefusalCode.LEAKED_REFERENCE,
+                        RefusalCode.LEAKED_REFERENCE,
+                        RefusalCode.BAD_INTERFACE,
+                        RefusalCode.BAD_POLICY);
+        assertThat(refusals)
+                .extracting(Refusal::location)
+                .doesNotHaveDuplicates()
+                .allMatch(at -> at.startsWith("InterfacesTest.java:"));
     }
 
     record GoodParent(boolean eager) implements Job {
@@ -161,7 +170,7 @@ class InterfacesTest {
     public static final class GoodChildren implements Program {
         @Override
         public void wire(Wiring wiring) {
-            wiring.create("parent", Job.class, new GoodParent(true));
+            wiring.create("parent", Job.class, new GoodParent(true)).start();
         }
     }
 

@@ -26,12 +26,15 @@ class PublishersTest {
 
     @Test
     void onePublishersPatternsMayOverlap() {
-        assertThat(Publishers.conflicts(List.of(holder("a*", "*b", "ab", "ab")))).isEmpty();
+        assertThat(Publishers.conflicts(List.of(holder("a*", "*b", "ab", "ab"))))
+                .isEmpty();
     }
 
     @Test
     void oneConflictIsFoundAmongManyPublishers() {
-        List<Node> nodes = new ArrayList<>(IntStream.range(0, 50_000).mapToObj(i -> holder("cell" + i + "-*.csv")).toList());
+        List<Node> nodes = new ArrayList<>(IntStream.range(0, 50_000)
+                .mapToObj(i -> holder("cell" + i + "-*.csv"))
+                .toList());
         nodes.add(holder("cell777-1.csv"));
         assertThat(Publishers.conflicts(nodes))
                 .singleElement()
@@ -43,7 +46,8 @@ class PublishersTest {
     }
 
     private static Node holder(String... patterns) {
-        return new Node(patterns[0], Runnable.class, "", "", new int[0], List.of(new WiredPublisher(List.of(patterns))));
+        return new Node(
+                patterns[0], Runnable.class, "", "", new int[0], List.of(new WiredPublisher(List.of(patterns))));
     }
 
     /** Every word over a and b, up to a length. */

@@ -1,9 +1,10 @@
 package idem.verifier.graph;
 
 import static idem.verifier.Verdicts.accepted;
-import static idem.verifier.Verdicts.refusals;
 import static idem.verifier.Verdicts.problems;
+import static idem.verifier.Verdicts.refusals;
 import static org.assertj.core.api.Assertions.assertThat;
+
 import idem.api.Merged;
 import idem.api.Program;
 import idem.api.Publisher;
@@ -16,8 +17,6 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-
-import java.time.Duration;
 import org.junit.jupiter.api.Test;
 
 class SendersTest {
@@ -61,9 +60,10 @@ class SendersTest {
             assertThat(refusal.code()).isEqualTo(RefusalCode.RACING_SENDERS);
             assertThat(refusal.problem()).isEqualTo("c serves in arrival order, but both b and a can send to it");
             int line = Integer.parseInt(refusal.location().replace("SendersTest.java:", ""));
-            assertThat(refusal.chain()).containsExactly(
-                    "b is given a reference to c at SendersTest.java:" + (line + 1),
-                    "a is given a reference to c at SendersTest.java:" + (line + 2));
+            assertThat(refusal.chain())
+                    .containsExactly(
+                            "b is given a reference to c at SendersTest.java:" + (line + 1),
+                            "a is given a reference to c at SendersTest.java:" + (line + 2));
         });
     }
 
@@ -120,14 +120,32 @@ class SendersTest {
 
     @Test
     void everyMistakeIsReportedInOnePass() {
-        assertThat(problems(ManyMistakes.class)).containsExactly(
-                "bad-wiring: twice is defined twice",
-                "bad-wiring: two objects are named a",
-                "leaked-reference: keeper keeps the wiring in its state",
-                "leaked-reference: reader keeps the input in its state",
-                "bad-wiring: \"../up\" is not a pattern of result names",
-                "bad-wiring: never is declared but never defined",
-                "racing-senders: twice serves in arrival order, but both a and a can send to it",
-                "shared-result: both a and a could publish the same result");
+        assertThat(problems(ManyMistakes.class))
+                .containsExactly(
+                        "bad-wiring: twice is defined twice",
+                        "bad-wiring: two objects are named a",
+                        "leaked-reference: keeper keeps the wiring in its state",
+                        "leaked-reference: reader keeps the input in its state",
+                        "bad-wiring: \"../up\" is not a pattern of result names",
+                        "bad-wiring: never is declared but never defined",
+                        "racing-senders: twice serves in arrival order, but both a and a can send to it",
+                        "shared-result: both a and a could publish the same result");
+    }
+
+    public static final class RacesAndReadsTheClock implements Program {
+        @Override
+        public void wire(Wiring wiring) {
+            Sink target = wiring.create("target", Sink.class, new Store());
+            wiring.create("a", Sink.class, _ -> target.put(System.nanoTime())).put(0);
+            wiring.create("b", Sink.class, target::put);
+        }
+    }
+
+    @Test
+    void theGraphIsCheckedEvenIfTheCodeIsRefused() {
+        assertThat(problems(RacesAndReadsTheClock.class))
+                .satisfiesExactly(
+                        first -> assertThat(first).contains("nanoTime"),
+                        second -> assertThat(second).startsWith("racing-senders"));
     }
 }

@@ -1,9 +1,11 @@
 package idem.verifier.graph;
 
 import static org.assertj.core.api.Assertions.assertThat;
+
 import idem.api.Future;
 import idem.api.Publisher;
 import idem.api.Sender;
+import java.lang.reflect.Method;
 import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.util.Collection;
@@ -12,10 +14,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
-
-import java.time.Duration;
 import org.junit.jupiter.api.Test;
-import java.lang.reflect.Method;
 
 class ValueTypesTest {
     enum Side {
@@ -98,12 +97,14 @@ class ValueTypesTest {
 
     @Test
     void closedTypesAreValues() {
-        assertThat(Values.class.getMethods()).allSatisfy(method -> assertThat(flawOf(method)).isEmpty());
+        assertThat(Values.class.getMethods())
+                .allSatisfy(method -> assertThat(flawOf(method)).isEmpty());
     }
 
     @Test
     void typesThatCouldHoldAnythingElseAreNot() {
-        assertThat(NotValues.class.getMethods()).allSatisfy(method -> assertThat(flawOf(method)).isPresent());
+        assertThat(NotValues.class.getMethods())
+                .allSatisfy(method -> assertThat(flawOf(method)).isPresent());
     }
 
     @Test

@@ -2,8 +2,10 @@ package idem.verifier.wiring;
 
 import static idem.verifier.Verdicts.accepted;
 import static org.assertj.core.api.Assertions.assertThat;
+
 import idem.api.Program;
 import idem.api.Wiring;
+import idem.verifier.heap.StaticObjects;
 import java.util.Collections;
 import java.util.EnumMap;
 import java.util.HashSet;
@@ -16,13 +18,11 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.IntSupplier;
-
-import java.time.Duration;
 import org.junit.jupiter.api.Test;
-import idem.verifier.heap.StaticObjects;
 
 class DeepCopyTest {
-    private static final StaticObjects JDK_ONLY = StaticObjects.of(new TreeMap<>(), DeepCopyTest.class.getClassLoader());
+    private static final StaticObjects JDK_ONLY =
+            StaticObjects.of(new TreeMap<>(), DeepCopyTest.class.getClassLoader());
 
     @SuppressWarnings("unchecked")
     private static <T> T copy(T original) {
@@ -33,7 +33,8 @@ class DeepCopyTest {
 
     @Test
     void primitivesOfEveryWidthSurvive() {
-        Primitives original = new Primitives(true, (byte) -2, '\uffee', (short) -3, -4, Long.MIN_VALUE + 5, -0f, 1e-310);
+        Primitives original =
+                new Primitives(true, (byte) -2, '\uffee', (short) -3, -4, Long.MIN_VALUE + 5, -0f, 1e-310);
         assertThat(copy(original)).isEqualTo(original).isNotSameAs(original);
     }
 
@@ -62,7 +63,9 @@ class DeepCopyTest {
         Integer second = copy.iterator().next();
         copy.iterator().remove();
         assertThat(second).isEqualTo(original.iterator().next());
-        assertThat(copy.set()).containsExactlyElementsOf(set.stream().filter(n -> !n.equals(second)).toList());
+        assertThat(copy.set())
+                .containsExactlyElementsOf(
+                        set.stream().filter(n -> !n.equals(second)).toList());
     }
 
     @Test
@@ -84,7 +87,8 @@ class DeepCopyTest {
 
     @Test
     void whatBelongsToTheJvmIsReportedRatherThanCopied() {
-        assertThat(new DeepCopy(List.of(Thread.currentThread()), JDK_ONLY).uncopyable()).isSameAs(Thread.currentThread());
+        assertThat(new DeepCopy(List.of(Thread.currentThread()), JDK_ONLY).uncopyable())
+                .isSameAs(Thread.currentThread());
     }
 
     enum Colour {

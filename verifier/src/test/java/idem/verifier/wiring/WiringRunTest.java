@@ -1,10 +1,11 @@
 package idem.verifier.wiring;
 
 import static idem.verifier.Verdicts.accepted;
-import static idem.verifier.Verdicts.refusals;
 import static idem.verifier.Verdicts.problems;
+import static idem.verifier.Verdicts.refusals;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalStateException;
+
 import idem.api.Future;
 import idem.api.Input;
 import idem.api.Merged;
@@ -12,6 +13,7 @@ import idem.api.Program;
 import idem.api.Wiring;
 import idem.verifier.MemoryInput;
 import idem.verifier.ProgramSource;
+import idem.verifier.heap.StaticObjects;
 import idem.verifier.refusal.Refusal;
 import idem.verifier.refusal.RefusalCode;
 import java.util.ArrayList;
@@ -19,9 +21,6 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
-
-import idem.verifier.heap.StaticObjects;
-import java.time.Duration;
 import org.junit.jupiter.api.Test;
 
 class WiringRunTest {
@@ -74,7 +73,8 @@ class WiringRunTest {
 
     @Test
     void anUncheckedCastSmugglesNothing() {
-        assertThat(refusals(Smuggles.class)).extracting(Refusal::code)
+        assertThat(refusals(Smuggles.class))
+                .extracting(Refusal::code)
                 .containsExactly(RefusalCode.LEAKED_REFERENCE, RefusalCode.LEAKED_REFERENCE, RefusalCode.NOT_A_VALUE);
     }
 
@@ -91,9 +91,10 @@ class WiringRunTest {
 
     @Test
     void theWiringNeitherWaitsNorPublishes() {
-        assertThat(problems(Waits.class)).containsExactly(
-                "bad-wiring: the wiring waits for a future, but nothing is served until it returns",
-                "bad-wiring: the wiring publishes early.txt");
+        assertThat(problems(Waits.class))
+                .containsExactly(
+                        "bad-wiring: the wiring waits for a future, but nothing is served until it returns",
+                        "bad-wiring: the wiring publishes early.txt");
     }
 
     @Test
@@ -104,7 +105,11 @@ class WiringRunTest {
             kept[0] = wiring;
             input[0] = wiring.input();
         };
-        WiringRun.of(() -> keeper, MemoryInput.EMPTY, StaticObjects.of(new TreeMap<>(), getClass().getClassLoader()), false);
+        WiringRun.of(
+                () -> keeper,
+                MemoryInput.EMPTY,
+                StaticObjects.of(new TreeMap<>(), getClass().getClassLoader()),
+                false);
         assertThatIllegalStateException().isThrownBy(() -> kept[0].declare("late", Ledger.class));
         assertThatIllegalStateException().isThrownBy(input[0]::files);
     }
@@ -118,7 +123,8 @@ class WiringRunTest {
     void aReferenceLeftInAStaticFieldIsFound() {
         String name = Noticeboard.class.getName();
         StaticObjects statics = StaticObjects.of(
-                new TreeMap<>(Map.of(name, ProgramSource.ofClass(Sends.class).classFile(name))), getClass().getClassLoader());
+                new TreeMap<>(Map.of(name, ProgramSource.ofClass(Sends.class).classFile(name))),
+                getClass().getClassLoader());
         Program poster = wiring -> Noticeboard.NOTICES.add(wiring.create("job", Runnable.class, () -> {}));
         assertThat(WiringRun.of(() -> poster, MemoryInput.EMPTY, statics, false).refusals())
                 .singleElement()
