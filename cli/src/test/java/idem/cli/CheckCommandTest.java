@@ -26,7 +26,9 @@ class CheckCommandTest {
     @ValueSource(strings = {"hello", "fanout", "tally", "stencil", "tree", "firehose"})
     void examplesAreAccepted(String example) {
         assertThat(idem("check", example, "--json")).as(err.toString()).isZero();
-        assertThat(out.toString()).startsWith("{\"accepted\":true,\"refusals\":[],\"objects\":").hasLineCount(1);
+        assertThat(out.toString())
+                .startsWith("{\"accepted\":true,\"refusals\":[],\"objects\":")
+                .hasLineCount(1);
     }
 
     @Test
@@ -37,7 +39,15 @@ class CheckCommandTest {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"check", "chekc hello", "check nothing", "check hello --input nowhere", "check catloss", "check hello --fast"})
+    @ValueSource(
+            strings = {
+                "check",
+                "chekc hello",
+                "check nothing",
+                "check hello --input nowhere",
+                "check catloss --input src",
+                "check hello --fast"
+            })
     void aMistakeGetsOneLine(String commandLine) {
         assertThat(idem(commandLine.split(" "))).isEqualTo(2);
         assertThat(err.toString()).startsWith("idem: ").hasLineCount(1);
@@ -46,7 +56,10 @@ class CheckCommandTest {
 
     @Test
     void aFileThatIsNoJarGetsOneLine(@TempDir Path folder) throws IOException {
-        assertThat(idem("check", Files.writeString(folder.resolve("a.jar"), "text").toString())).isEqualTo(2);
+        assertThat(idem(
+                        "check",
+                        Files.writeString(folder.resolve("a.jar"), "text").toString()))
+                .isEqualTo(2);
         assertThat(err.toString()).contains("a.jar is not a usable jar").hasLineCount(1);
     }
 

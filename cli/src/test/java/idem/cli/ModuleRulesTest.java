@@ -34,22 +34,33 @@ class ModuleRulesTest {
     @Test
     void examplesSeeOnlyWhatAnyProgramSees() {
         seesOnly("examples", "api");
-        noClasses().that().resideInAPackage("idem.examples..")
-                .should().dependOnClassesThat().resideInAPackage("idem.api.spi..")
+        noClasses()
+                .that()
+                .resideInAPackage("idem.examples..")
+                .should()
+                .dependOnClassesThat()
+                .resideInAPackage("idem.api.spi..")
                 .check(IDEM);
     }
 
     @Test
     void nothingUsesJavaSerialization() {
-        noClasses().should().dependOnClassesThat().belongToAnyOf(ObjectInputStream.class, ObjectOutputStream.class).check(IDEM);
+        noClasses()
+                .should()
+                .dependOnClassesThat()
+                .belongToAnyOf(ObjectInputStream.class, ObjectOutputStream.class)
+                .check(IDEM);
     }
 
     private static void seesOnly(String module, String... others) {
         String[] visible = Stream.concat(Stream.of(module), Stream.of(others))
                 .map(name -> "idem." + name + "..")
                 .toArray(String[]::new);
-        noClasses().that().resideInAPackage(visible[0])
-                .should().dependOnClassesThat(resideInAPackage("idem..").and(resideOutsideOfPackages(visible)))
+        noClasses()
+                .that()
+                .resideInAPackage(visible[0])
+                .should()
+                .dependOnClassesThat(resideInAPackage("idem..").and(resideOutsideOfPackages(visible)))
                 .check(IDEM);
     }
 }

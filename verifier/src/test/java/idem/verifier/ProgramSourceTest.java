@@ -133,7 +133,7 @@ class ProgramSourceTest {
     }
 
     @Test
-    void whatTheFuzzerFoundEndsInAVerdict() throws IOException, URISyntaxException {
+    void eachKindOfDamageThatTheFuzzerReachedIsTurnedAway() throws IOException, URISyntaxException {
         try (Stream<Path> corpus =
                 Files.list(Path.of(getClass().getResource("fuzz-corpus").toURI()))) {
             assertThat(corpus.toList())

@@ -178,4 +178,28 @@ class InterfacesTest {
     void ordinarySpawnsAreAccepted() {
         assertThat(accepted(GoodChildren.class).objects()).hasSize(1);
     }
+
+    sealed interface Shape {
+        record Dot() implements Shape {}
+
+        record NeverMade(List<NeverNamed> parts) implements Shape {}
+    }
+
+    record NeverNamed(int size) {}
+
+    interface Canvas {
+        void draw(List<Shape> shapes);
+    }
+
+    public static final class UnusedTypes implements Program {
+        @Override
+        public void wire(Wiring wiring) {
+            wiring.create("canvas", Canvas.class, _ -> {}).draw(List.of());
+        }
+    }
+
+    @Test
+    void aTypeThatOnlyASignatureNamesIsStillJudged() {
+        assertThat(accepted(UnusedTypes.class).classes()).containsKey(NeverNamed.class.getName());
+    }
 }
