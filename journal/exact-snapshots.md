@@ -13,6 +13,8 @@ stays as lost as it was.
 uncompressed references. A heap `ByteBuffer` passed between loaders, but read 0 there instead of 3: its `address` field
 counts the array's header. It is now written relative to that header. Two more were found by reading, and then added to
 the test: static objects were numbered through the buckets of enum-keyed maps, and `MathContext` hashes an enum.
+`CheckedStateTest` then failed on the side that was never written: the wiring's own copy of an object lost a key that
+hashed by identity. Both now share one repair, `HashTables`.
 
 **Measured** on a shared 32-core VM under a load of about 10, one thread, SerialGC, single runs:
 

@@ -1,5 +1,6 @@
 package idem.engine.snapshot;
 
+import idem.verifier.heap.HashTables;
 import idem.verifier.heap.RawFields;
 import idem.verifier.heap.StaticObjects;
 import java.lang.invoke.MethodHandles.Lookup;
@@ -52,8 +53,8 @@ final class GraphReader {
                 }
             }
         }
-        if (!hashTables.isEmpty()) {
-            root = HashTables.repair(hashTables, met, bodies, root);
+        if (root != null && !hashTables.isEmpty()) {
+            root = HashTables.repair(hashTables, met, root);
         }
         met.clear();
         bodies.clear();

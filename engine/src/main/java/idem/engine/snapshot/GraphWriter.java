@@ -1,5 +1,6 @@
 package idem.engine.snapshot;
 
+import idem.verifier.heap.HashTables;
 import idem.verifier.heap.RawFields;
 import idem.verifier.heap.StaticObjects;
 import java.lang.reflect.Array;

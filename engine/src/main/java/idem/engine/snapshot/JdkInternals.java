@@ -1,6 +1,5 @@
 package idem.engine.snapshot;
 
-import idem.verifier.heap.Layout;
 import idem.verifier.heap.RawFields;
 import java.lang.invoke.MethodHandle;
 import java.lang.invoke.MethodHandles.Lookup;
@@ -8,31 +7,18 @@ import java.lang.invoke.MethodType;
 import java.lang.reflect.Executable;
 import java.lang.reflect.Member;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 
 /** Private parts of JDK 25, found by name. */
 final class JdkInternals {
     private JdkInternals() {}
 
-    static Class<?> type(String name) {
+    private static Class<?> type(String name) {
         try {
             return Class.forName(name);
         } catch (ClassNotFoundException e) {
             throw failed(name, e);
         }
-    }
-
-    static long offset(Class<?> owner, String field) {
-        Layout layout = Layout.of(owner);
-        for (Layout.Slot[] slots : Arrays.asList(layout.primitives(), layout.references())) {
-            for (Layout.Slot slot : slots) {
-                if (slot.field().getName().equals(field)) {
-                    return slot.offset();
-                }
-            }
-        }
-        throw failed(owner.getName(), new NoSuchFieldException(field));
     }
 
     static Lookup lookupIn(Class<?> owner) {

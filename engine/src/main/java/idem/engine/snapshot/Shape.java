@@ -1,5 +1,6 @@
 package idem.engine.snapshot;
 
+import idem.verifier.heap.HashTables;
 import idem.verifier.heap.Layout;
 import idem.verifier.heap.Layout.Slot;
 import idem.verifier.heap.RawFields;

@@ -44,6 +44,18 @@ public record Layout(Slot[] primitives, Slot[] references) {
         return LAYOUTS.get(type);
     }
 
+    /** Returns the offset of the first field of that name. */
+    public long offsetOf(String name) {
+        for (Slot[] slots : Arrays.asList(primitives, references)) {
+            for (Slot slot : slots) {
+                if (slot.field.getName().equals(name)) {
+                    return slot.offset;
+                }
+            }
+        }
+        throw new IllegalArgumentException("there is no field " + name + "; Idem needs JDK 25");
+    }
+
     /** Copies the fields of primitive type between two instances of the class. */
     public void copyPrimitives(Object from, Object to) {
         for (Slot slot : primitives) {

@@ -2,6 +2,7 @@ package idem.verifier.wiring;
 
 import idem.api.Input;
 import idem.api.Wiring;
+import idem.verifier.heap.HashTables;
 import idem.verifier.heap.Layout;
 import idem.verifier.heap.Nature;
 import idem.verifier.heap.RawFields;
@@ -28,6 +29,9 @@ final class DeepCopy {
     /** Pairs of an original and its copy, whose references are still to be filled in. */
     private final Deque<Object> unfilled = new ArrayDeque<>();
 
+    /** A copied key that hashes by identity belongs in another bucket than its original. */
+    private final List<Object> hashTables = new ArrayList<>();
+
     private final List<WiredReference> references = new ArrayList<>();
     private final List<WiredPublisher> publishers = new ArrayList<>();
     private @Nullable Object uncopyable;
@@ -39,10 +43,11 @@ final class DeepCopy {
         if (statics.numberOf(root) >= 0 && !(root instanceof Enum) && Nature.of(root.getClass()) == Nature.PLAIN) {
             copies.put(root, allocate(root));
         }
-        result = copyOf(root);
+        Object copy = copyOf(root);
         while (!unfilled.isEmpty()) {
             fill(unfilled.remove(), unfilled.remove());
         }
+        result = hashTables.isEmpty() ? copy : HashTables.repair(hashTables, copies.values(), copy);
     }
 
     Object result() {
@@ -108,6 +113,9 @@ final class DeepCopy {
             copy = RawFields.allocate(type);
             layout.copyPrimitives(original, copy);
             hasReferences = layout.references().length > 0;
+            if (HashTables.includes(type)) {
+                hashTables.add(copy);
+            }
         }
         if (hasReferences) {
             unfilled.add(original);

@@ -1,8 +1,8 @@
-package idem.engine.snapshot;
+package idem.verifier.heap;
 
-import idem.verifier.heap.RawFields;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.IdentityHashMap;
 import java.util.LinkedHashMap;
@@ -12,41 +12,42 @@ import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Moves the keys of restored hash tables to the buckets where this JVM will look for them. Sizes, modification counts,
+ * Moves the keys of copied or restored hash tables to the buckets where this JVM will look for them. Sizes, modification counts,
  * linked order and live iterators over that order stay as they were, and a table whose hashes hold is not touched.
  */
-final class HashTables {
-    private static final Class<?> SET_N = JdkInternals.type("java.util.ImmutableCollections$SetN");
-    private static final Class<?> MAP_N = JdkInternals.type("java.util.ImmutableCollections$MapN");
-    private static final Class<?> NODE = JdkInternals.type("java.util.HashMap$Node");
-    private static final Class<?> LINKED_NODE = JdkInternals.type("java.util.LinkedHashMap$Entry");
-    private static final Class<?> TREE_NODE = JdkInternals.type("java.util.HashMap$TreeNode");
-    private static final long BUCKETS = JdkInternals.offset(HashMap.class, "table");
-    private static final long HASH = JdkInternals.offset(NODE, "hash");
-    private static final long NEXT = JdkInternals.offset(NODE, "next");
-    private static final long HEAD = JdkInternals.offset(LinkedHashMap.class, "head");
-    private static final long AFTER = JdkInternals.offset(LINKED_NODE, "after");
+public final class HashTables {
+    private static final Class<?> SET_N = nested("ImmutableCollections$SetN");
+    private static final Class<?> MAP_N = nested("ImmutableCollections$MapN");
+    private static final Class<?> NODE = nested("HashMap$Node");
+    private static final Class<?> LINKED_NODE = nested("LinkedHashMap$Entry");
+    private static final Class<?> TREE_NODE = nested("HashMap$TreeNode");
+    private static final long BUCKETS = Layout.of(HashMap.class).offsetOf("table");
+    private static final long HASH = Layout.of(NODE).offsetOf("hash");
+    private static final long NEXT = Layout.of(NODE).offsetOf("next");
+    private static final long HEAD = Layout.of(LinkedHashMap.class).offsetOf("head");
+    private static final long AFTER = Layout.of(LINKED_NODE).offsetOf("after");
 
     /** The plain node that takes each tree node's place, since a bucket that starts with one is taken for a tree. */
     private final IdentityHashMap<Object, Object> flattened = new IdentityHashMap<>();
 
     private HashTables() {}
 
-    static boolean includes(Class<?> type) {
+    public static boolean includes(Class<?> type) {
         return HashMap.class.isAssignableFrom(type) || type == SET_N || type == MAP_N;
     }
 
-    static @Nullable Object first(Object linkedMap) {
+    /** Returns the eldest node of a {@link LinkedHashMap}, bypassing whatever a subclass overrides. */
+    public static @Nullable Object first(Object linkedMap) {
         return RawFields.getReference(linkedMap, HEAD);
     }
 
-    static @Nullable Object after(Object linkedNode) {
+    /** Returns the next node in linked order. */
+    public static @Nullable Object after(Object linkedNode) {
         return RawFields.getReference(linkedNode, AFTER);
     }
 
-    /** Repairs the {@code tables} among a graph's {@code objects}, and returns its root. */
-    static @Nullable Object repair(
-            List<Object> tables, List<Object> objects, List<@Nullable Shape> shapes, @Nullable Object root) {
+    /** Repairs the {@code tables} among the {@code objects} of a finished copy, and returns the copy's root. */
+    public static Object repair(List<Object> tables, Collection<Object> objects, Object root) {
         HashTables repairs = new HashTables();
         for (Object table : tables) {
             if (table instanceof HashMap) {
@@ -58,15 +59,8 @@ final class HashTables {
         if (repairs.flattened.isEmpty()) {
             return root;
         }
-        for (int i = 0; i < objects.size(); i++) {
-            Shape shape = shapes.get(i);
-            if (shape != null) {
-                repairs.redirect(objects.get(i), shape);
-            }
-        }
-        for (Object node : repairs.flattened.values()) {
-            repairs.redirect(node, Shape.of(LINKED_NODE));
-        }
+        objects.forEach(repairs::redirect);
+        repairs.flattened.values().forEach(repairs::redirect);
         return repairs.flattened.getOrDefault(root, root);
     }
 
@@ -119,31 +113,39 @@ final class HashTables {
     private Object flatten(Object treeNode) {
         Object node = RawFields.allocate(LINKED_NODE);
         RawFields.putInt(node, HASH, RawFields.getInt(treeNode, HASH));
-        for (long offset : Shape.of(LINKED_NODE).referenceOffsets) {
-            RawFields.putReference(node, offset, RawFields.getReference(treeNode, offset));
+        for (Layout.Slot slot : Layout.of(LINKED_NODE).references()) {
+            RawFields.putReference(node, slot.offset(), RawFields.getReference(treeNode, slot.offset()));
         }
         flattened.put(treeNode, node);
         return node;
     }
 
-    private void redirect(Object holder, Shape shape) {
+    private void redirect(Object holder) {
         if (holder instanceof Object[] elements) {
             for (int i = 0; i < elements.length; i++) {
-                elements[i] = flattened.getOrDefault(elements[i], elements[i]);
+                if (flattened.containsKey(elements[i])) {
+                    elements[i] = flattened.get(elements[i]);
+                }
             }
-        } else {
-            for (long offset : shape.referenceOffsets) {
-                Object target = RawFields.getReference(holder, offset);
-                RawFields.putReference(holder, offset, flattened.getOrDefault(target, target));
+        } else if (!holder.getClass().isArray() && Nature.of(holder.getClass()) == Nature.PLAIN) {
+            for (Layout.Slot slot : Layout.of(holder.getClass()).references()) {
+                Object plain = flattened.get(RawFields.getReference(holder, slot.offset()));
+                if (plain != null) {
+                    RawFields.putReference(holder, slot.offset(), plain);
+                }
             }
         }
+    }
+
+    private static Class<?> nested(String name) {
+        return Objects.requireNonNull(Class.forName(Map.class.getModule(), "java.util." + name), name);
     }
 
     /** Lays out a {@code Set.of} or {@code Map.of} anew. They probe linearly, and a map's values follow its keys. */
     private static void reprobe(Object table) {
         boolean isSet = table.getClass() == SET_N;
         int stride = isSet ? 1 : 2;
-        long offset = JdkInternals.offset(table.getClass(), isSet ? "elements" : "table");
+        long offset = Layout.of(table.getClass()).offsetOf(isSet ? "elements" : "table");
         @Nullable Object[] old = (Object[]) Objects.requireNonNull(RawFields.getReference(table, offset));
         boolean moves = false;
         for (int i = 0; i < old.length && !moves; i += stride) {

@@ -1,6 +1,5 @@
-package idem.engine.snapshot;
+package idem.verifier.heap;
 
-import idem.verifier.heap.RawFields;
 import idem.verifier.runtime.Identified;
 import java.math.MathContext;
 import java.util.ArrayDeque;
@@ -13,7 +12,7 @@ import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Tells which keys hash differently after a restore. The others must keep the hash that their table stored: asking
+ * Tells which keys hash differently after a copy or a restore. The others must keep the hash that their table stored: asking
  * again would run the program's code, and would bring back a key that was changed after it was put in.
  */
 final class KeyHashes {
@@ -90,10 +89,10 @@ final class KeyHashes {
     }
 
     private static @Nullable Object[] componentsOf(Record record) {
-        long[] offsets = Shape.of(record.getClass()).referenceOffsets;
-        @Nullable Object[] components = new Object[offsets.length];
-        for (int i = 0; i < offsets.length; i++) {
-            components[i] = RawFields.getReference(record, offsets[i]);
+        Layout.Slot[] slots = Layout.of(record.getClass()).references();
+        @Nullable Object[] components = new Object[slots.length];
+        for (int i = 0; i < slots.length; i++) {
+            components[i] = RawFields.getReference(record, slots[i].offset());
         }
         return components;
     }
