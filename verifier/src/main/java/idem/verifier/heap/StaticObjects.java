@@ -114,9 +114,11 @@ public final class StaticObjects {
             while (!pending.isEmpty()) {
                 Object object = pending.remove();
                 visitor.accept(field, object);
-                if (object instanceof LinkedHashMap<?, ?> map) {
+                if (object instanceof LinkedHashMap) {
                     // Before its buckets, whose order differs between JVMs if the keys are enums.
-                    map.entrySet().forEach(entry -> offer(entry, seen, pending));
+                    for (Object node = HashTables.first(object); node != null; node = HashTables.after(node)) {
+                        offer(node, seen, pending);
+                    }
                 }
                 if (object instanceof Object[] elements) {
                     for (Object element : elements) {
