@@ -24,7 +24,7 @@ heap, a wiring that fills a list got its one line in 3.9 s, and one that creates
 API class is ignored rather than refused, because jars that bundle the API are common, and the copy is never loaded.
 
 **Fuzzing.** `scripts/fuzz` ran Jazzer for 241 s: 82,428 inputs, with no crash, hang or sanitizer finding. Mutating whole
-jars mostly tests the checksum, so an input that starts like a class file is put into a sound jar instead. Of the 510
-inputs in its corpus part-way through, 32 were accepted, 395 refused and 83 rejected as unreadable or unverifiable. The
+jars mostly tests the checksum, so an input that starts like a class file is put into a sound jar instead. Of the 511
+inputs in its corpus part-way through, 32 were accepted, 395 refused and 84 rejected as unreadable or unverifiable. The
 smallest of each of the 15 kinds of failure is replayed by `ProgramSourceTest`. The oracle is weak by construction, since
 the check turns any exception into an error: fuzzing shows that it ends, not that what it accepts is deterministic.
