@@ -2,9 +2,7 @@ package idem.engine.calls;
 
 import idem.api.Merged;
 import java.lang.reflect.Method;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** The numbered requests of one interface, and both ends of a call through it. {@link Stubs} generates the subclass. */
@@ -13,7 +11,6 @@ public abstract class Protocol {
     private final Class<?> type;
     private final boolean merged;
     private final List<Method> requests;
-    private final Map<String, Integer> numbers = new HashMap<>();
     private final boolean[] returnsFuture;
     private final boolean[] longKey;
 
@@ -26,7 +23,6 @@ public abstract class Protocol {
         longKey = new boolean[requests.size()];
         for (int method = 0; method < requests.size(); method++) {
             Method request = requests.get(method);
-            numbers.put(Requests.signature(request), method);
             returnsFuture[method] = request.getReturnType() != void.class;
             longKey[method] = request.getParameterCount() > 0 && request.getParameterTypes()[0] == long.class;
         }
@@ -59,14 +55,6 @@ public abstract class Protocol {
         return returnsFuture[method];
     }
 
-    public final int numberOf(Method request) {
-        Integer number = numbers.get(Requests.signature(request));
-        if (number == null) {
-            throw new IllegalArgumentException(request + " is not a request of " + type.getName());
-        }
-        return number;
-    }
-
     public final boolean merged() {
         return merged;
     }
@@ -74,18 +62,5 @@ public abstract class Protocol {
     /** {@return whether a merged request's key is its first two words, rather than its first one} */
     public final boolean longKey(int method) {
         return longKey[method];
-    }
-
-    /** Puts the words that a stub would put for these arguments, of which the primitive ones are boxed. */
-    public final void encode(int method, @Nullable Object[] arguments, WordWriter out) {
-        Class<?>[] parameters = requests.get(method).getParameterTypes();
-        for (int i = 0; i < parameters.length; i++) {
-            Object argument = arguments[i];
-            if (argument != null && parameters[i].isPrimitive()) {
-                Primitives.write(Primitives.tagOf(parameters[i]), argument, out);
-            } else {
-                values.write(argument, out);
-            }
-        }
     }
 }

@@ -8,11 +8,19 @@ import java.util.List;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 
 /** Which methods of an interface are requests, and in what order they are numbered. */
-final class Requests {
+public final class Requests {
     private static final Set<String> OF_OBJECT =
             Set.of("equals(Ljava/lang/Object;)Z", "hashCode()I", "toString()Ljava/lang/String;");
+
+    private static final ClassValue<List<String>> NUMBERED = new ClassValue<>() {
+        @Override
+        protected List<String> computeValue(Class<?> type) {
+            return of(type).stream().map(Requests::signature).toList();
+        }
+    };
 
     private Requests() {}
 
@@ -25,6 +33,23 @@ final class Requests {
         }
         bySignature.keySet().removeAll(OF_OBJECT);
         return List.copyOf(bySignature.values());
+    }
+
+    public static int numberOf(Class<?> type, Method request) {
+        return NUMBERED.get(type).indexOf(signature(request));
+    }
+
+    /** Puts the words that a stub would put for these arguments, of which the primitive ones are boxed. */
+    public static void encode(Method request, @Nullable Object[] arguments, Values values, WordWriter out) {
+        Class<?>[] parameters = request.getParameterTypes();
+        for (int i = 0; i < parameters.length; i++) {
+            Object argument = arguments[i];
+            if (argument != null && parameters[i].isPrimitive()) {
+                Primitives.write(Primitives.tagOf(parameters[i]), argument, out);
+            } else {
+                values.write(argument, out);
+            }
+        }
     }
 
     /** {@return whether an active object could stand behind {@code type}} */

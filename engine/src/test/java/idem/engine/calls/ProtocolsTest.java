@@ -83,7 +83,7 @@ class ProtocolsTest {
         assertThat(desk.methods()).isEqualTo(3);
         assertThat(List.of(desk.methodName(0), desk.methodName(1))).containsExactly("all", "ask");
         assertThat(List.of(desk.returnsFuture(0), desk.returnsFuture(1))).containsExactly(false, true);
-        assertThat(desk.numberOf(Desk.class.getMethod("fail"))).isEqualTo(2);
+        assertThat(Requests.numberOf(Desk.class, Desk.class.getMethod("fail"))).isEqualTo(2);
         Protocol ledger = protocols.of(Ledger.class);
         assertThat(List.of(desk.merged(), ledger.merged())).containsExactly(false, true);
         assertThat(List.of(ledger.longKey(0), ledger.longKey(1))).containsExactly(false, true);
@@ -102,7 +102,7 @@ class ProtocolsTest {
         assertThat(clerk.seen).containsExactly(arguments);
 
         Tape reflective = new Tape(7);
-        desk.encode(0, arguments, reflective);
+        Requests.encode(Requests.of(Desk.class).getFirst(), arguments, desk.values, reflective);
         assertThat(reflective.written()).isEqualTo(tape.written());
     }
 

@@ -1,0 +1,30 @@
+package idem.engine.calls;
+
+import idem.api.spi.NamedFuture;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+
+/** Encoded values that are not on their way to anyone yet. */
+public final class WordList extends WordWriter {
+    private final List<NamedFuture<?>> futures = new ArrayList<>(0);
+
+    public int size() {
+        return end;
+    }
+
+    /** Lists the futures in the values, in order, with repeats. */
+    public List<NamedFuture<?>> futures() {
+        return futures;
+    }
+
+    @Override
+    protected void makeRoom(int more) {
+        words = Arrays.copyOf(words, Math.max(Math.addExact(end, more), 2 * end + 16));
+    }
+
+    @Override
+    protected void attach(NamedFuture<?> future) {
+        futures.add(future);
+    }
+}

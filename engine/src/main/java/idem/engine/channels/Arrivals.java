@@ -1,0 +1,72 @@
+package idem.engine.channels;
+
+import idem.engine.futures.Cell;
+import idem.engine.futures.FutureName;
+import idem.engine.futures.Subscriptions;
+import idem.engine.links.Header;
+import idem.engine.links.Links;
+import idem.engine.wire.MalformedException;
+import idem.engine.wire.WordCursor;
+import java.util.ArrayList;
+import java.util.List;
+
+/** Applies the batches that other shards' {@link Dispatch} made. */
+public final class Arrivals {
+    private final Post post;
+    private final Dispatch dispatch;
+    private final Subscriptions subscriptions;
+    private final Links links;
+    private final List<Cell> mentioned = new ArrayList<>();
+    private long segments;
+
+    public Arrivals(Post post, Dispatch dispatch, Subscriptions subscriptions, Links links) {
+        this.post = post;
+        this.dispatch = dispatch;
+        this.subscriptions = subscriptions;
+        this.links = links;
+    }
+
+    /** Counts the segments that held anything new. */
+    public long segments() {
+        return segments;
+    }
+
+    public void apply(byte[] batch) {
+        var in = new WordCursor(batch);
+        int itemsEnd = in.seek(Header.WORDS).getInt();
+        Cell[] cells = post.futures().absorb(in.seek(itemsEnd));
+        in.seek(Header.WORDS + 1);
+        while (in.position() < itemsEnd) {
+            switch (in.getInt()) {
+                case Dispatch.SEGMENT -> segment(in, cells);
+                case Dispatch.CREDIT -> post.credited(Channel.read(in), in.getLong());
+                case Dispatch.FORGET -> post.forgetInbox(Channel.read(in));
+                case Dispatch.PIN -> pin(Header.fromShard(batch), in);
+                default -> throw new MalformedException("a batch holds an unknown item");
+            }
+        }
+    }
+
+    private void segment(WordCursor in, Cell[] cells) {
+        Inbox inbox = post.receiving(Channel.read(in));
+        long start = in.getLong();
+        long startHash = in.getLong();
+        long endHash = in.getLong();
+        for (int left = in.getInt(); left > 0; left--) {
+            mentioned.add(cells[in.getInt()]);
+        }
+        if (inbox.take(start, startHash, endHash, in, mentioned)) {
+            segments++;
+        }
+        mentioned.clear();
+    }
+
+    private void pin(int fromShard, WordCursor in) {
+        FutureName name = FutureName.read(in);
+        subscriptions.pin(name, in.getInt());
+        Cell overdue = in.getInt() == 0 ? null : subscriptions.remind(links.nodeOf(fromShard), name, post.futures());
+        if (overdue != null) {
+            dispatch.give(fromShard, overdue);
+        }
+    }
+}

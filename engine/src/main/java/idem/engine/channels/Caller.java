@@ -1,0 +1,12 @@
+package idem.engine.channels;
+
+import idem.engine.futures.Cell;
+
+/** The object that sends through an outbox. */
+public interface Caller {
+    /** Makes the future of the request that it is sending. */
+    Cell newFuture(String callee, String method);
+
+    /** Asks it to stop soon, and not go on until {@code full} has room. */
+    void holdBack(Outbox full);
+}

@@ -1,0 +1,142 @@
+package idem.engine.channels;
+
+import idem.engine.futures.Cell;
+import idem.engine.futures.CellWriter;
+import idem.engine.futures.FutureName;
+import idem.engine.links.Batch;
+import idem.engine.links.Header;
+import idem.engine.links.Links;
+import idem.engine.wire.WordBuffer;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * Gathers what a shard has for other shards into batches. {@link Arrivals} applies them.
+ *
+ * <pre>
+ * link header | where the futures start | items ... | futures, as CellWriter writes them
+ *   SEGMENT  channel, start, hash at start, hash at end, count, indexes of its futures, count, words
+ *   CREDIT   channel, limit
+ *   FORGET   channel
+ *   PIN      future, epoch, whether the shard still lacks its value
+ * </pre>
+ *
+ * Applying any item twice is harmless.
+ */
+public final class Dispatch {
+    static final int SEGMENT = 0;
+    static final int CREDIT = 1;
+    static final int FORGET = 2;
+    static final int PIN = 3;
+
+    private static final int BATCH_WORDS = 32 << 10;
+    private static final int KEPT_SCRATCH_WORDS = 1 << 20;
+    private static final ThreadLocal<WordBuffer> SCRATCH = ThreadLocal.withInitial(WordBuffer::new);
+
+    private final Links links;
+    private final Map<Integer, Bundle> bundles = new LinkedHashMap<>();
+
+    private static final class Bundle {
+        final List<Outbox> segments = new ArrayList<>();
+        final List<Cell> gifts = new ArrayList<>(0);
+        final List<Note> notes = new ArrayList<>(0);
+    }
+
+    private interface Note {
+        void write(WordBuffer out);
+    }
+
+    public Dispatch(Links links) {
+        this.links = links;
+    }
+
+    public void pin(int home, FutureName name, int epoch, boolean lacking) {
+        to(home).notes.add(out -> {
+            name.write(out.putInt(PIN));
+            out.putInt(epoch).putInt(lacking ? 1 : 0);
+        });
+    }
+
+    /** Sends all that has been gathered. No entry may be open. */
+    public void flush() {
+        if (bundles.isEmpty()) {
+            return;
+        }
+        WordBuffer out = SCRATCH.get();
+        Buffers buffers = Buffers.ofThisThread();
+        bundles.forEach((receiver, bundle) -> send(receiver, bundle, out, buffers));
+        bundles.clear();
+        if (out.array().length > KEPT_SCRATCH_WORDS) {
+            SCRATCH.remove();
+        }
+    }
+
+    void segment(Outbox outbox) {
+        to(outbox.receiverShard).segments.add(outbox);
+    }
+
+    void credit(int senderShard, Channel channel, long limit) {
+        to(senderShard).notes.add(out -> {
+            channel.write(out.putInt(CREDIT));
+            out.putLong(limit);
+        });
+    }
+
+    void forget(int receiverShard, Channel channel) {
+        to(receiverShard).notes.add(out -> channel.write(out.putInt(FORGET)));
+    }
+
+    /** Sends a future's value with no request around it. */
+    void give(int receiverShard, Cell cell) {
+        to(receiverShard).gifts.add(cell);
+    }
+
+    private Bundle to(int shard) {
+        return bundles.computeIfAbsent(shard, _ -> new Bundle());
+    }
+
+    private void send(int receiver, Bundle bundle, WordBuffer out, Buffers buffers) {
+        CellWriter cells = begin(out);
+        bundle.gifts.forEach(cells::add);
+        bundle.notes.forEach(note -> note.write(out));
+        for (Outbox outbox : bundle.segments) {
+            if (out.size() > BATCH_WORDS) {
+                end(receiver, out, cells);
+                cells = begin(out);
+            }
+            if (outbox.size() > 0) {
+                writeSegment(outbox, cells, out);
+                outbox.lastBatch = links.nextBatch(receiver);
+            }
+            buffers.give(outbox.detach());
+        }
+        end(receiver, out, cells);
+    }
+
+    private static CellWriter begin(WordBuffer out) {
+        out.clear();
+        for (int i = 0; i <= Header.WORDS; i++) {
+            out.putInt(0);
+        }
+        return new CellWriter();
+    }
+
+    private static void writeSegment(Outbox outbox, CellWriter cells, WordBuffer out) {
+        outbox.channel.write(out.putInt(SEGMENT));
+        out.putLong(outbox.position).putLong(outbox.hash);
+        outbox.hash += Channel.hash(outbox.array(), 0, outbox.size(), outbox.position);
+        out.putLong(outbox.hash).putInt(outbox.attached.size());
+        for (int i = 0; i < outbox.attached.size(); i++) {
+            out.putInt(cells.add(outbox.attached.get(i)));
+        }
+        out.putWords(outbox.array(), 0, outbox.size());
+    }
+
+    private void end(int receiver, WordBuffer out, CellWriter cells) {
+        out.set(Header.WORDS, out.size());
+        List<FutureName> unsettled = cells.writeTo(out);
+        links.send(receiver, new Batch(out.toBytes(), unsettled));
+    }
+}

@@ -1,0 +1,279 @@
+package idem.engine.channels;
+
+import static java.util.Objects.requireNonNull;
+
+import idem.api.Future;
+import idem.api.spi.Misuse;
+import idem.api.spi.NamedFuture;
+import idem.engine.calls.Outlet;
+import idem.engine.calls.Protocol;
+import idem.engine.calls.Stub;
+import idem.engine.calls.WordList;
+import idem.engine.futures.Cell;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** The sending end of a channel. */
+public final class Outbox extends Outlet {
+    private static final int NO_ENTRY = -1;
+
+    final Channel channel;
+    final int receiverShard;
+    private final Post post;
+
+    /** How many words have left, and, if they left the shard, their hash. */
+    long position;
+
+    long hash;
+
+    /** The position up to which the receiver has invited words. */
+    long credit = Post.LEAST_WINDOW_WORDS;
+
+    long lastKey = Long.MIN_VALUE;
+    boolean closed;
+
+    /** The number of the last batch that carried a segment. */
+    long lastBatch = -1;
+
+    /** Whether the checkpoint being taken has found a reference that writes here. */
+    boolean referenced;
+
+    /** The futures in the words that have not left, with no two neighbours the same. */
+    final List<Cell> attached = new ArrayList<>(0);
+
+    @Nullable
+    Inbox localInbox;
+
+    private @Nullable Caller caller;
+    private @Nullable Protocol protocol;
+    private @Nullable Stub stub;
+    private String receiverName = "";
+    private boolean keyed;
+    private long entryKey;
+    private int entryStart = NO_ENTRY;
+    private int fullAt;
+    private int expectedWords;
+    private @Nullable NamedFuture<?> lastAttached;
+    private @Nullable Runnable waiter;
+
+    Outbox(Post post, Channel channel, int receiverShard) {
+        this.post = post;
+        this.channel = channel;
+        this.receiverShard = receiverShard;
+    }
+
+    /** Returns the reference through which {@code sender} writes here. */
+    public Stub reference(Caller sender, Protocol receiverProtocol, String name) {
+        if (stub == null) {
+            caller = sender;
+            protocol = receiverProtocol;
+            receiverName = name;
+            keyed = receiverProtocol.merged() && channel.sender() != channel.receiver();
+            stub = receiverProtocol.newStub(this);
+        }
+        return stub;
+    }
+
+    public Protocol protocol() {
+        return requireNonNull(protocol);
+    }
+
+    public void markReferenced() {
+        referenced = true;
+    }
+
+    @Override
+    public long receiver() {
+        return channel.receiver();
+    }
+
+    @Override
+    public String receiverName() {
+        return receiverName;
+    }
+
+    @Override
+    public void checkKey(long key) {
+        entryKey = key;
+    }
+
+    @Override
+    public void begin(int method) {
+        if (entryStart != NO_ENTRY) {
+            // Only a collection that is the program's own code can send while it is being encoded.
+            throw Misuse.notAValue();
+        }
+        int at = claim(1);
+        words[at] = method;
+        entryStart = at;
+    }
+
+    @Override
+    public void send() {
+        admit();
+        finish();
+    }
+
+    @Override
+    public Future<?> call() {
+        admit();
+        Cell future = requireNonNull(caller).newFuture(receiverName, protocol().methodName(words[entryStart]));
+        putLong(future.number());
+        finish();
+        return future;
+    }
+
+    @Override
+    public void abandon() {
+        end = entryStart;
+        entryStart = NO_ENTRY;
+    }
+
+    @Override
+    public void mark(long key) {
+        if (keyed) {
+            entryKey = key;
+            begin(Entry.MARK);
+            putLong(key);
+            send();
+        }
+    }
+
+    @Override
+    public void close() {
+        if (keyed) {
+            entryKey = lastKey;
+            begin(Entry.CLOSE);
+            send();
+            closed = true;
+        }
+    }
+
+    /** Sends the entry that creates the receiver, which is a child. */
+    public void spawn(String constructor, WordList argument) {
+        begin(Entry.SPAWN);
+        putString(protocol().type().getName());
+        putString(constructor);
+        putString(receiverName);
+        put(argument);
+        finish();
+    }
+
+    public void reply(long number, WordList value) {
+        begin(Entry.REPLY);
+        putLong(number);
+        put(value);
+        for (NamedFuture<?> nested : value.futures()) {
+            putLong(nested.caller());
+            putLong(nested.number());
+        }
+        putInt(value.futures().size());
+        finish();
+    }
+
+    /** Says whether the sender is past its credit. Replies and calls to itself never are. */
+    public boolean isFull() {
+        return caller != null && channel.sender() != channel.receiver() && room() < end;
+    }
+
+    /** Runs {@code action} once, when there is more credit. */
+    public void whenCredited(Runnable action) {
+        waiter = action;
+    }
+
+    void credit(long limit) {
+        credit = Math.max(credit, limit);
+        if (waiter != null) {
+            waiter.run();
+            waiter = null;
+        }
+    }
+
+    int size() {
+        return end;
+    }
+
+    /** Gives up the array, whose words have now left. */
+    int[] detach() {
+        int[] array = words;
+        position += end;
+        expectedWords = Math.min(end, Post.LEAST_WINDOW_WORDS);
+        words = Buffers.NONE;
+        end = 0;
+        attached.clear();
+        lastAttached = null;
+        return array;
+    }
+
+    @Override
+    protected void makeRoom(int more) {
+        if (words.length == 0) {
+            words = post.buffers().take(Math.max(more, expectedWords));
+            fullAt = room();
+            post.written(this);
+        } else {
+            words = post.buffers().exchange(words, 0, end, Math.addExact(end, more));
+        }
+    }
+
+    @Override
+    @SuppressWarnings("ReferenceEquality") // This only skips work, and must cost next to nothing.
+    protected void attach(NamedFuture<?> future) {
+        if (future != lastAttached) {
+            lastAttached = future;
+            attached.add((Cell) future);
+            post.futures().escape((Cell) future);
+        }
+    }
+
+    private void put(WordList values) {
+        int at = claim(values.size());
+        System.arraycopy(values.array(), 0, words, at, values.size());
+        values.futures().forEach(this::attach);
+    }
+
+    private void admit() {
+        if (keyed) {
+            if (entryKey < lastKey || closed) {
+                throw refuse();
+            }
+            lastKey = entryKey;
+        }
+    }
+
+    private RuntimeException refuse() {
+        abandon();
+        return closed ? Misuse.alreadyClosed(receiverName) : Misuse.keyDecreased(receiverName, lastKey, entryKey);
+    }
+
+    private void finish() {
+        int start = entryStart;
+        int length = end - start - 1;
+        entryStart = NO_ENTRY;
+        if (length >= Entry.LONG) {
+            insertLength(start, length);
+            length = Entry.LONG;
+        }
+        words[start] |= length << 16;
+        if (end > fullAt) {
+            checkCredit();
+        }
+    }
+
+    private void insertLength(int start, int length) {
+        var _ = claim(1);
+        System.arraycopy(words, start + 1, words, start + 2, length);
+        words[start + 1] = length;
+    }
+
+    private void checkCredit() {
+        if (isFull()) {
+            requireNonNull(caller).holdBack(this);
+        }
+    }
+
+    private int room() {
+        return Math.clamp(credit + post.slackWords() - position, -1, Integer.MAX_VALUE);
+    }
+}

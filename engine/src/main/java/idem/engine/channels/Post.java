@@ -1,0 +1,210 @@
+package idem.engine.channels;
+
+import idem.engine.futures.FutureTable;
+import idem.verifier.program.ObjectIds;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.LongToIntFunction;
+import org.jspecify.annotations.Nullable;
+
+/** The ends of channels that one shard holds. */
+public final class Post {
+    /** Every channel starts with this much credit, so that its sender need not ask. */
+    static final int LEAST_WINDOW_WORDS = 8 << 10;
+
+    private static final int MOST_WINDOW_WORDS = 256 << 10;
+
+    private final int shard;
+    private final LongToIntFunction shardOf;
+    private final FutureTable futures;
+    private final Dispatch dispatch;
+    private final long queueBudgetWords;
+
+    final Map<Channel, Outbox> outboxes = new HashMap<>();
+    final Map<Channel, Inbox> inboxes = new HashMap<>();
+    private final List<Outbox> writtenLocally = new ArrayList<>();
+    private Buffers buffers = Buffers.ofThisThread();
+    private long slackWords;
+
+    /** The share of {@link #imbalance} that belongs to channels which have been forgotten. */
+    long forgottenImbalance;
+
+    private @Nullable Nursery nursery;
+
+    /** Hears when a parent starts and stops using a child of this shard. */
+    public interface Nursery {
+        void conceive(long child, Inbox fromParent);
+
+        void release(long child);
+    }
+
+    /** Makes a post whose receivers invite about {@code queueBudgetBytes} between them. */
+    public Post(int shard, LongToIntFunction shardOf, FutureTable futures, Dispatch dispatch, long queueBudgetBytes) {
+        this.shard = shard;
+        this.shardOf = shardOf;
+        this.futures = futures;
+        this.dispatch = dispatch;
+        queueBudgetWords = queueBudgetBytes / Integer.BYTES;
+    }
+
+    public void tell(Nursery listener) {
+        nursery = listener;
+    }
+
+    /** Must be called whenever the shard may have moved to another thread. */
+    public void enterThread() {
+        buffers = Buffers.ofThisThread();
+    }
+
+    public Outbox outbox(Channel channel) {
+        Outbox outbox = outboxes.get(channel);
+        if (outbox == null) {
+            outbox = new Outbox(this, channel, shardOf.applyAsInt(channel.receiver()));
+            outboxes.put(channel, outbox);
+        }
+        return outbox;
+    }
+
+    public Inbox inbox(Channel channel) {
+        Inbox inbox = inboxes.get(channel);
+        if (inbox == null) {
+            inbox = new Inbox(this, channel);
+            inboxes.put(channel, inbox);
+        }
+        return inbox;
+    }
+
+    public @Nullable Inbox existingInbox(Channel channel) {
+        return inboxes.get(channel);
+    }
+
+    /** Moves what was written to receivers of this shard. No entry may be open, at either end. */
+    public void deliverLocally() {
+        for (int i = 0; i < writtenLocally.size(); i++) {
+            Outbox outbox = writtenLocally.get(i);
+            if (outbox.localInbox == null) {
+                outbox.localInbox = receiving(outbox.channel);
+            }
+            outbox.localInbox.takeFrom(outbox);
+        }
+        writtenLocally.clear();
+    }
+
+    /** Lets every sender overrun its credit by {@code words}, because the run has stalled with less. */
+    public void allowSlack(long words) {
+        if (words > slackWords) {
+            slackWords = words;
+            outboxes.values().forEach(outbox -> outbox.credit(0));
+        }
+    }
+
+    /** Returns this shard's part of {@link idem.engine.run.Census#imbalance}. */
+    public long imbalance() {
+        long sum = forgottenImbalance;
+        for (Outbox outbox : outboxes.values()) {
+            sum += outbox.channel.digest(outbox.position, outbox.hash);
+        }
+        for (Inbox inbox : inboxes.values()) {
+            sum -= inbox.channel.digest(inbox.received, inbox.hash);
+        }
+        return sum;
+    }
+
+    /** Returns the inbox for words that have come, and makes the receiver if it is a new child. */
+    Inbox receiving(Channel channel) {
+        Inbox inbox = inboxes.get(channel);
+        if (inbox == null) {
+            inbox = inbox(channel);
+            if (isFromParent(channel) && nursery != null) {
+                nursery.conceive(channel.receiver(), inbox);
+            }
+        }
+        return inbox;
+    }
+
+    /** Drops an outbox that will never be written to or replayed again, and has its inbox dropped too. */
+    void forget(Outbox outbox) {
+        outboxes.remove(outbox.channel);
+        forgottenImbalance += outbox.channel.digest(outbox.position, outbox.hash);
+        if (outbox.receiverShard == shard) {
+            forgetInbox(outbox.channel);
+        } else {
+            dispatch.forget(outbox.receiverShard, outbox.channel);
+        }
+    }
+
+    void forgetInbox(Channel channel) {
+        Inbox inbox = inboxes.get(channel);
+        if (inbox == null) {
+            return;
+        }
+        if (isFromParent(channel) && nursery != null) {
+            // The child may still have requests to serve, so it drops the inbox itself.
+            nursery.release(channel.receiver());
+        } else {
+            drop(inbox);
+        }
+    }
+
+    /** Drops an inbox whose sender has forgotten it. */
+    public void drop(Inbox inbox) {
+        inboxes.remove(inbox.channel);
+        forgottenImbalance -= inbox.channel.digest(inbox.received, inbox.hash);
+    }
+
+    void credited(Channel channel, long limit) {
+        Outbox outbox = outboxes.get(channel);
+        if (outbox != null) {
+            outbox.credit(limit);
+        }
+    }
+
+    /** Invites a window of words past {@code consumed}, and returns its size. */
+    long credit(Inbox inbox, long consumed) {
+        long window = Math.clamp(queueBudgetWords / (inboxes.size() + 1), LEAST_WINDOW_WORDS, MOST_WINDOW_WORDS);
+        if (!inbox.channel.replies()) {
+            int senderShard = shardOf.applyAsInt(inbox.sender());
+            if (senderShard == shard) {
+                credited(inbox.channel, consumed + window);
+            } else {
+                dispatch.credit(senderShard, inbox.channel, consumed + window);
+            }
+        }
+        return window;
+    }
+
+    void written(Outbox outbox) {
+        if (outbox.receiverShard == shard) {
+            writtenLocally.add(outbox);
+        } else {
+            dispatch.segment(outbox);
+        }
+    }
+
+    boolean isLocal(Outbox outbox) {
+        return outbox.receiverShard == shard;
+    }
+
+    Collection<Outbox> outboxes() {
+        return outboxes.values();
+    }
+
+    Buffers buffers() {
+        return buffers;
+    }
+
+    FutureTable futures() {
+        return futures;
+    }
+
+    long slackWords() {
+        return slackWords;
+    }
+
+    static boolean isFromParent(Channel channel) {
+        return !channel.replies() && ObjectIds.isChild(channel.receiver()) && channel.sender() != channel.receiver();
+    }
+}

@@ -1,0 +1,78 @@
+package idem.engine.channels;
+
+import idem.engine.futures.Cell;
+import idem.engine.futures.CellWriter;
+import idem.engine.futures.FutureName;
+import idem.engine.links.Links;
+import idem.engine.snapshot.ImageReader;
+import idem.engine.snapshot.ImageWriter;
+
+/** A shard's channels in its checkpoint. Outboxes are flushed first, so only inboxes have words. */
+public final class PostImage {
+    private PostImage() {}
+
+    public static void write(Post post, CellWriter held, ImageWriter out) {
+        out.writeLong(post.forgottenImbalance);
+        out.writeInt(post.outboxes.size());
+        for (Outbox outbox : post.outboxes.values()) {
+            write(outbox.channel, out);
+            out.writeLong(outbox.position);
+            out.writeLong(outbox.hash);
+            out.writeLong(outbox.credit);
+            out.writeLong(outbox.lastKey);
+            out.writeBoolean(outbox.closed);
+        }
+        out.writeInt(post.inboxes.size());
+        for (Inbox inbox : post.inboxes.values()) {
+            write(inbox.channel, out);
+            out.writeLong(inbox.received);
+            out.writeLong(inbox.hash);
+            out.writeLong(inbox.creditAt);
+            out.writeLong(inbox.lastKey);
+            out.writeBoolean(inbox.closed);
+            out.writeInts(inbox.array(), inbox.queueStart(), inbox.queueEnd());
+            out.writeInt(inbox.attached.size());
+            for (Cell cell : inbox.attached) {
+                held.add(cell);
+                out.writeLong(cell.caller());
+                out.writeLong(cell.number());
+            }
+        }
+    }
+
+    /** Reads into an empty post, once {@code links} has the checkpoint's batches in flight. */
+    public static void read(Post post, Links links, ImageReader in) {
+        post.forgottenImbalance = in.readLong();
+        for (int left = in.readInt(); left > 0; left--) {
+            Outbox outbox = post.outbox(readChannel(in));
+            outbox.position = in.readLong();
+            outbox.hash = in.readLong();
+            outbox.credit = in.readLong();
+            outbox.lastKey = in.readLong();
+            outbox.closed = in.readBoolean();
+            outbox.lastBatch = post.isLocal(outbox) ? -1 : links.nextBatch(outbox.receiverShard) - 1;
+        }
+        for (int left = in.readInt(); left > 0; left--) {
+            Inbox inbox = post.inbox(readChannel(in));
+            inbox.received = in.readLong();
+            inbox.hash = in.readLong();
+            inbox.creditAt = in.readLong();
+            inbox.lastKey = in.readLong();
+            inbox.closed = in.readBoolean();
+            inbox.restore(in.readInts());
+            for (int cells = in.readInt(); cells > 0; cells--) {
+                inbox.attached.add(post.futures().named(new FutureName(in.readLong(), in.readLong())));
+            }
+        }
+    }
+
+    private static void write(Channel channel, ImageWriter out) {
+        out.writeLong(channel.sender());
+        out.writeLong(channel.receiver());
+        out.writeBoolean(channel.replies());
+    }
+
+    private static Channel readChannel(ImageReader in) {
+        return new Channel(in.readLong(), in.readLong(), in.readBoolean());
+    }
+}

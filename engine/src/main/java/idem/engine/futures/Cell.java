@@ -1,0 +1,134 @@
+package idem.engine.futures;
+
+import idem.api.Future;
+import idem.api.spi.NamedFuture;
+import idem.engine.calls.Values;
+import idem.engine.calls.WordReader;
+import idem.verifier.outcome.Wait;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A future as the objects of one shard hold it. It is <em>settled</em> once it has the words of a reply, or is
+ * forwarded to the other future that the request returned.
+ */
+public final class Cell extends NamedFuture<Object> {
+    static final Cell[] NONE = {};
+
+    private final FutureTable table;
+
+    String callee = "";
+    String method = "";
+
+    int @Nullable [] words;
+    Cell[] nested = NONE;
+
+    /** A cell that is forwarded to itself is in a cycle, and will never have a value. */
+    @Nullable
+    Cell forward;
+
+    /** The value, if it is one whose copies can't be told apart. */
+    private @Nullable Object shared;
+
+    private @Nullable List<Runnable> waiters;
+
+    /** At its home: calls made less replies received. In a replay the reply can come first. */
+    int unanswered;
+
+    /** Whether it has been put in a message, so that other shards may ask for it. */
+    boolean escaped;
+
+    long settledNs;
+
+    Cell(FutureTable table, FutureName name) {
+        super(name.caller(), name.number());
+        this.table = table;
+    }
+
+    @Override
+    @SuppressWarnings("NullAway") // A result may be null, whatever its type.
+    public Object get() {
+        Object known = shared;
+        return known != null ? known : decodeOrWait();
+    }
+
+    public FutureName name() {
+        return new FutureName(caller(), number());
+    }
+
+    /** Describes the request that this is the future of, for a deadlock report. */
+    public String origin() {
+        return Wait.replyOf(callee, method);
+    }
+
+    public boolean hasValue() {
+        return end().words != null;
+    }
+
+    /** Runs {@code waiter} once, when it is worth looking again whether this has a value. */
+    public void whenChanged(Runnable waiter) {
+        Cell end = end();
+        if (end.waiters == null) {
+            end.waiters = new ArrayList<>(2);
+        }
+        end.waiters.add(waiter);
+    }
+
+    boolean isSettled() {
+        return words != null || forward != null;
+    }
+
+    /** Follows the forwarding as far as it is known, shortening it on the way. */
+    @SuppressWarnings("ReferenceEquality") // Two cells may have one name.
+    Cell end() {
+        Cell end = this;
+        while (end.forward != null && end.forward != end) {
+            end = end.forward;
+        }
+        if (forward != null) {
+            forward = end;
+        }
+        return end;
+    }
+
+    void wakeWaiters() {
+        if (waiters != null) {
+            waiters.forEach(Runnable::run);
+            waiters = null;
+        }
+    }
+
+    private @Nullable Object decodeOrWait() {
+        Cell end = end();
+        int[] reply = end.words;
+        if (reply == null) {
+            table.suspendFor(this);
+            return null;
+        }
+        var in = new ReplyReader(reply, end.nested);
+        if (in.peek() == Values.FAILURE) {
+            throw table.values().readFailure(in);
+        }
+        Object value = table.values().read(in) instanceof Future<?> ready ? ready.get() : null;
+        if (Values.isShareable(value)) {
+            shared = value;
+        }
+        return value;
+    }
+
+    private static final class ReplyReader extends WordReader {
+        private final Cell[] nested;
+        private int next;
+
+        ReplyReader(int[] reply, Cell[] nested) {
+            words = reply;
+            this.nested = nested;
+        }
+
+        @Override
+        protected Future<?> future(long caller, long number) {
+            return nested[next++];
+        }
+    }
+}

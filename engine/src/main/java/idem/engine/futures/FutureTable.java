@@ -1,0 +1,239 @@
+package idem.engine.futures;
+
+import idem.engine.calls.Values;
+import idem.engine.snapshot.ImageReader;
+import idem.engine.snapshot.ImageWriter;
+import idem.engine.wire.WordBuffer;
+import idem.engine.wire.WordCursor;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import java.util.function.LongPredicate;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The futures of one shard that must be found by name: those that are unsettled, and those of its own that others may
+ * still ask for. Any other cell lives only as long as an object or a queue holds it.
+ */
+public final class FutureTable {
+    private final Values values;
+    private final LongPredicate isHome;
+    private final Listener listener;
+    private final Consumer<Cell> suspension;
+    private final Map<FutureName, Cell> cells = new HashMap<>();
+
+    /** Hears of changes that other shards may care about. */
+    public interface Listener {
+        /** A future of another shard's was seen unsettled. */
+        void wanted(FutureName name);
+
+        void noLongerWanted(FutureName name);
+
+        /** A future of this shard's was settled, or has escaped after it was. */
+        void available(Cell cell);
+    }
+
+    /**
+     * Makes an empty table.
+     *
+     * @param isHome says whether a caller's id belongs to this shard
+     * @param suspension suspends the running object until a cell has a value
+     */
+    public FutureTable(Values values, LongPredicate isHome, Listener listener, Consumer<Cell> suspension) {
+        this.values = values;
+        this.isHome = isHome;
+        this.listener = listener;
+        this.suspension = suspension;
+    }
+
+    /** Returns the future of a request that an object of this shard is sending. */
+    public Cell call(FutureName name, String callee, String method) {
+        Cell cell = mention(name, callee, method);
+        cell.unanswered++;
+        releaseIfDone(name, cell);
+        return cell;
+    }
+
+    /** Takes the reply to a request, which a replay may not have sent again yet. */
+    public void reply(FutureName name, int[] words, Cell[] nested) {
+        Cell cell = named(name);
+        cell.unanswered--;
+        if (words[0] == Values.NAMED_FUTURE) {
+            settle(cell, null, Cell.NONE, nested[0]);
+        } else {
+            settle(cell, words, nested, null);
+        }
+        releaseIfDone(name, cell);
+    }
+
+    /** Notes that a future is being put in a message. A replay does so at the same point, however early it is filled. */
+    public void escape(Cell cell) {
+        if (cell.escaped) {
+            return;
+        }
+        cell.escaped = true;
+        if (isHome.test(cell.caller()) && cell.isSettled()) {
+            Cell earlier = cells.putIfAbsent(cell.name(), cell);
+            if (earlier != null) {
+                earlier.escaped = true;
+                settle(earlier, cell.words, cell.nested, cell.forward);
+            }
+            listener.available(cell);
+        }
+    }
+
+    /** Returns the cell for a future that is known only by name and origin. */
+    public Cell mention(FutureName name, String callee, String method) {
+        Cell cell = named(name);
+        cell.callee = callee;
+        cell.method = method;
+        return cell;
+    }
+
+    /** Returns the cell of that name, adding an unsettled one if there is none. */
+    public Cell named(FutureName name) {
+        Cell cell = cells.get(name);
+        if (cell == null) {
+            cell = new Cell(this, name);
+            cells.put(name, cell);
+            if (!isHome.test(name.caller())) {
+                listener.wanted(name);
+            }
+        }
+        return cell;
+    }
+
+    /** Reads what a {@link CellWriter} wrote, learning any values from it, and returns the cells by index. */
+    public Cell[] absorb(WordCursor in) {
+        Cell[] read = new Cell[in.getInt()];
+        int[] kinds = new int[read.length];
+        for (int i = 0; i < read.length; i++) {
+            FutureName name = FutureName.read(in);
+            kinds[i] = in.getInt();
+            read[i] = kinds[i] == CellWriter.UNSETTLED ? named(name) : cells.getOrDefault(name, new Cell(this, name));
+            read[i].escaped = true;
+        }
+        for (int i = 0; i < read.length; i++) {
+            if (kinds[i] == CellWriter.VALUE) {
+                int[] words = in.getWords();
+                Cell[] nested = new Cell[in.getInt()];
+                for (int n = 0; n < nested.length; n++) {
+                    nested[n] = read[in.getInt()];
+                }
+                settle(read[i], words, nested, null);
+            } else {
+                read[i].callee = in.getString();
+                read[i].method = in.getString();
+                if (kinds[i] == CellWriter.FORWARD) {
+                    settle(read[i], null, Cell.NONE, read[in.getInt()]);
+                }
+            }
+        }
+        return read;
+    }
+
+    public boolean isWanted(FutureName name) {
+        return !isHome.test(name.caller()) && cells.containsKey(name);
+    }
+
+    /** Lists the futures of other shards that this one has seen unsettled and still lacks. */
+    public List<FutureName> wanted() {
+        return cells.keySet().stream()
+                .filter(name -> !isHome.test(name.caller()))
+                .toList();
+    }
+
+    /** Writes the table together with {@code held}, the cells that the rest of the image has named. */
+    public void save(ImageWriter out, CellWriter held) {
+        var flags = new WordBuffer();
+        cells.forEach((name, cell) -> {
+            if (isHome.test(name.caller())) {
+                flags.putInt(held.add(cell)).putInt(cell.unanswered).putInt(cell.escaped ? 1 : 0);
+            } else {
+                held.add(cell);
+            }
+        });
+        var contents = new WordBuffer();
+        held.writeTo(contents);
+        out.writeInts(contents.array(), 0, contents.size());
+        out.writeInts(flags.array(), 0, flags.size());
+    }
+
+    /** Reads what {@link #save} wrote, once the rest of the image has got its cells from {@link #named}. */
+    public void restore(ImageReader in) {
+        Cell[] read = absorb(new WordCursor(in.readInts()));
+        for (Cell cell : read) {
+            cell.escaped = !isHome.test(cell.caller());
+        }
+        for (var flags = new WordCursor(in.readInts()); flags.hasMore(); ) {
+            Cell cell = read[flags.getInt()];
+            cell.unanswered = flags.getInt();
+            cell.escaped = flags.getInt() != 0;
+            cells.put(cell.name(), cell);
+        }
+        cells.values().removeIf(FutureTable::isDone);
+    }
+
+    /** Returns this shard's own future of that name, if it is settled and still kept. */
+    @Nullable
+    Cell settled(FutureName name) {
+        Cell cell = cells.get(name);
+        return cell != null && cell.isSettled() ? cell : null;
+    }
+
+    boolean has(FutureName name) {
+        return cells.containsKey(name);
+    }
+
+    /** Lists the futures that are kept only in case another shard asks. */
+    List<FutureName> keptForOthers() {
+        List<FutureName> names = new ArrayList<>();
+        cells.forEach((name, cell) -> {
+            if (cell.isSettled() && cell.unanswered == 0) {
+                names.add(name);
+            }
+        });
+        return names;
+    }
+
+    void forget(FutureName name) {
+        cells.computeIfPresent(name, (_, cell) -> cell.unanswered == 0 ? null : cell);
+    }
+
+    Values values() {
+        return values;
+    }
+
+    void suspendFor(Cell cell) {
+        suspension.accept(cell);
+    }
+
+    @SuppressWarnings("ReferenceEquality") // Two cells may have one name.
+    private void settle(Cell cell, int @Nullable [] words, Cell[] nested, @Nullable Cell forward) {
+        if (cell.isSettled()) {
+            return;
+        }
+        cell.forward = forward == null ? null : forward.end();
+        cell.words = words;
+        cell.nested = nested;
+        cell.wakeWaiters();
+        if (isHome.test(cell.caller())) {
+            listener.available(cell);
+        } else if (cells.get(cell.name()) == cell) {
+            cells.remove(cell.name());
+            listener.noLongerWanted(cell.name());
+        }
+    }
+
+    private void releaseIfDone(FutureName name, Cell cell) {
+        if (isDone(cell)) {
+            cells.remove(name);
+        }
+    }
+
+    private static boolean isDone(Cell cell) {
+        return cell.isSettled() && cell.unanswered == 0 && !cell.escaped;
+    }
+}

@@ -1,0 +1,135 @@
+package idem.engine.host;
+
+import idem.engine.plan.Pack;
+import idem.engine.ports.BlobGoneException;
+import idem.engine.ports.BlobRef;
+import idem.engine.ports.Blobs;
+import idem.engine.run.Layer;
+import idem.engine.run.Report;
+import idem.engine.shard.Outlook;
+import idem.engine.shard.Shard;
+import idem.engine.shard.Surroundings;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.function.LongSupplier;
+
+/** Fetches the state that a node's new shards start from. The host calls it under its own lock. */
+final class Launcher {
+    /** A checkpoint can be recomputed, so one that stays out of reach for this long is given up for lost. */
+    private static final long PATIENCE_NS = 30_000_000_000L;
+
+    private static final long PATIENCE_NS_PER_BYTE = 200;
+
+    private final CompletableFuture<Surroundings> world;
+    private final Blobs blobs;
+    private final LongSupplier nanoClock;
+    private final Map<Integer, Fetch> fetches = new HashMap<>();
+    private final Map<BlobRef, CompletableFuture<byte[]>> packFetches = new HashMap<>();
+
+    private record Fetch(int incarnation, long deadlineNs, List<CompletableFuture<byte[]>> layers) {
+        boolean isLost(long nowNs) {
+            return nowNs - deadlineNs > 0 || layers.stream().anyMatch(CompletableFuture::isCompletedExceptionally);
+        }
+
+        boolean isFetched() {
+            return layers.stream().allMatch(layer -> layer.isDone() && !layer.isCompletedExceptionally());
+        }
+    }
+
+    Launcher(CompletableFuture<Surroundings> world, Blobs blobs, LongSupplier nanoClock) {
+        this.world = world;
+        this.blobs = blobs;
+        this.nanoClock = nanoClock;
+    }
+
+    void restore(int index, ShardRunner runner, Outlook outlook, List<Layer> checkpoint) {
+        List<CompletableFuture<byte[]>> layers =
+                checkpoint.stream().map(layer -> blobs.get(layer.blob())).toList();
+        long bytes = checkpoint.stream().mapToLong(layer -> layer.blob().size()).sum();
+        long deadlineNs = nanoClock.getAsLong() + PATIENCE_NS + PATIENCE_NS_PER_BYTE * bytes;
+        fetches.put(index, new Fetch(runner.incarnation(), deadlineNs, layers));
+        var _ = world.thenAcceptBoth(
+                CompletableFuture.allOf(layers.toArray(CompletableFuture<?>[]::new)),
+                (surroundings, _) -> runner.launch(() -> {
+                    var shard = new Shard(index, outlook, surroundings, runner);
+                    shard.restore(
+                            checkpoint,
+                            layers.stream().map(CompletableFuture::join).toList());
+                    return shard;
+                }));
+    }
+
+    void start(int index, ShardRunner runner, Outlook outlook, List<BlobRef> packs) {
+        var _ = world.thenAccept(surroundings -> {
+            var _ = pack(packs.get(surroundings.program().packOf(index))).whenComplete((pack, failure) -> {
+                if (pack == null) {
+                    runner.fail(lost("the state that the wiring made from its input", failure));
+                    return;
+                }
+                runner.launch(() -> {
+                    var shard = new Shard(index, outlook, surroundings, runner);
+                    shard.start(Objects.requireNonNull(
+                            Pack.CODEC.decode(pack).images().get(index)));
+                    return shard;
+                });
+            });
+        });
+    }
+
+    void cancel(int index) {
+        Fetch fetch = fetches.remove(index);
+        if (fetch != null) {
+            fetch.layers().forEach(layer -> layer.cancel(false));
+        }
+    }
+
+    void cancelAll() {
+        List.copyOf(fetches.keySet()).forEach(this::cancel);
+        List<CompletableFuture<byte[]>> pending;
+        synchronized (packFetches) {
+            pending = List.copyOf(packFetches.values());
+        }
+        pending.forEach(pack -> pack.cancel(false));
+    }
+
+    /** Lists the shards whose checkpoints can't be had. */
+    List<Report> losses() {
+        long nowNs = nanoClock.getAsLong();
+        fetches.values().removeIf(Fetch::isFetched);
+        List<Report> losses = new ArrayList<>();
+        fetches.forEach((index, fetch) -> {
+            if (fetch.isLost(nowNs)) {
+                losses.add(new Report.CheckpointLost(index, fetch.incarnation()));
+            }
+        });
+        return losses;
+    }
+
+    /** Words the loss of something that can't be recomputed. */
+    static String lost(String what, Throwable failure) {
+        Throwable cause =
+                failure instanceof CompletionException && failure.getCause() != null ? failure.getCause() : failure;
+        return cause instanceof BlobGoneException
+                ? "every copy of " + what + " is lost (" + cause.getMessage() + "); submit the run again"
+                : what + " could not be loaded: " + cause;
+    }
+
+    /** Shards that are in one pack share the fetch, but only while it lasts, so that the pack is not kept. */
+    private CompletableFuture<byte[]> pack(BlobRef blob) {
+        CompletableFuture<byte[]> fetch;
+        synchronized (packFetches) {
+            fetch = packFetches.computeIfAbsent(blob, blobs::get);
+        }
+        var _ = fetch.whenComplete((_, _) -> {
+            synchronized (packFetches) {
+                packFetches.remove(blob);
+            }
+        });
+        return fetch;
+    }
+}

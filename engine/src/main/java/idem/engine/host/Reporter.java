@@ -1,0 +1,95 @@
+package idem.engine.host;
+
+import idem.engine.ports.Network;
+import idem.engine.run.Direction;
+import idem.engine.run.Progress;
+import idem.engine.run.Report;
+import java.util.Collection;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.LongSupplier;
+
+/** Decides when a host tells the coordinator how its shards stand. The host calls it under its own lock. */
+final class Reporter {
+    private static final long ROUTINE_NS = 500_000_000;
+
+    /** A run whose objects wait on the network is not idle, so a node must have been quiet for a while to say so. */
+    private static final long QUIET_NS = 40_000_000;
+
+    private final Network network;
+    private final LongSupplier nanoClock;
+    private final Map<Integer, Report.Checkpoint> checkpoints = new TreeMap<>();
+    private Direction.Standing standing = Direction.Standing.UNKNOWN;
+    private long reportedNs;
+    private boolean reportedIdle;
+    private boolean reportedCrowded;
+    private long activity;
+    private long activeNs;
+
+    Reporter(Network network, LongSupplier nanoClock) {
+        this.network = network;
+        this.nanoClock = nanoClock;
+        activeNs = nanoClock.getAsLong();
+        reportedNs = activeNs;
+    }
+
+    void see(Direction.Standing next) {
+        if (next.epoch() != standing.epoch()) {
+            checkpoints.clear();
+            reportedIdle = false;
+            reportedCrowded = false;
+        }
+        standing = next;
+    }
+
+    /** Notes a stored checkpoint, and says whether it is the last of {@code shards} that the open epoch needs. */
+    boolean checkpointed(int epoch, Report.Checkpoint checkpoint, int shards) {
+        if (epoch != standing.epoch()) {
+            return false;
+        }
+        checkpoints.put(checkpoint.shard(), checkpoint);
+        return checkpoints.size() == shards;
+    }
+
+    /** Says whether there is news for the coordinator, or it has heard nothing for too long. */
+    boolean isDue(Collection<ShardRunner> runners, boolean crowded) {
+        long sinceNs = nanoClock.getAsLong() - reportedNs;
+        boolean news = isIdle(runners) != reportedIdle || standing.epoch() == 0;
+        return (crowded && !reportedCrowded)
+                || sinceNs >= (news ? standing.reportGapNs() : Math.max(ROUTINE_NS, standing.reportGapNs()));
+    }
+
+    void report(Collection<ShardRunner> runners, boolean crowded) {
+        reportedNs = nanoClock.getAsLong();
+        reportedIdle = isIdle(runners);
+        reportedCrowded = crowded;
+        var progress = new Progress(
+                runners.stream()
+                        .mapToLong(runner -> runner.progress().objects())
+                        .sum(),
+                runners.stream()
+                        .mapToLong(runner -> runner.progress().requests())
+                        .sum());
+        List<Report.Checkpoint> stored =
+                checkpoints.size() == runners.size() ? List.copyOf(checkpoints.values()) : List.of();
+        network.toCoordinator(new Report.Status(
+                        standing.epoch(), standing.checkpointWanted(), reportedIdle, crowded, progress, stored)
+                .toPacket());
+    }
+
+    private boolean isIdle(Collection<ShardRunner> runners) {
+        long nowNs = nanoClock.getAsLong();
+        long total = 0;
+        boolean idle = true;
+        for (ShardRunner runner : runners) {
+            total += runner.activity();
+            idle &= runner.isIdle();
+        }
+        if (total != activity || !idle) {
+            activity = total;
+            activeNs = nowNs;
+        }
+        return nowNs - activeNs >= QUIET_NS;
+    }
+}

@@ -1,0 +1,333 @@
+package idem.engine.host;
+
+import idem.engine.futures.FutureName;
+import idem.engine.futures.Parcel;
+import idem.engine.futures.Relay;
+import idem.engine.links.Header;
+import idem.engine.plan.LoadedProgram;
+import idem.engine.ports.BlobRef;
+import idem.engine.ports.Blobs;
+import idem.engine.ports.Network;
+import idem.engine.run.Direction;
+import idem.engine.run.Owner;
+import idem.engine.run.Report;
+import idem.engine.shard.Outlook;
+import idem.engine.shard.Surroundings;
+import idem.engine.wire.PacketKind;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
+
+/** One node's part in one run. It is thread-safe and never blocks. */
+public final class RunHost implements AutoCloseable {
+    private static final int MOST_EARLY_PACKETS = 16_384;
+
+    private final int node;
+    private final Network network;
+    private final Blobs blobs;
+    private final Executor workers;
+    private final HostSettings settings;
+    private final CompletableFuture<byte[]> planFetch;
+    private final CompletableFuture<Surroundings> world;
+    private final Relay relay;
+    private final Launcher launcher;
+    private final Reporter reporter;
+    private final Oversight oversight = new Oversight();
+
+    private final Map<Integer, ShardRunner> runners = new ConcurrentHashMap<>();
+    private final AtomicLong backlogBytes = new AtomicLong();
+    private volatile Outlook outlook = Outlook.UNKNOWN;
+
+    /** Packets from nodes that heard of a change of owners before this one did. */
+    private final List<Early> early = new ArrayList<>();
+
+    private @Nullable String failure;
+    private boolean closed;
+    private long shardsStarted;
+    private long shardsRestored;
+
+    private record Early(int fromNode, byte[] packet) {}
+
+    public RunHost(
+            int node,
+            BlobRef plan,
+            Network network,
+            Blobs blobs,
+            Executor workers,
+            LongSupplier nanoClock,
+            HostSettings settings) {
+        this.node = node;
+        this.network = network;
+        this.blobs = blobs;
+        this.workers = workers;
+        this.settings = settings;
+        relay = new Relay(network, new RelaySurroundings());
+        reporter = new Reporter(network, nanoClock);
+        planFetch = blobs.get(plan);
+        world = planFetch.thenApplyAsync(
+                bytes ->
+                        new Surroundings(new LoadedProgram(bytes), network, blobs, relay, nanoClock, settings.tuning()),
+                workers);
+        launcher = new Launcher(world, blobs, nanoClock);
+    }
+
+    public void receive(int fromNode, byte[] packet) {
+        switch (PacketKind.of(packet)) {
+            case DIRECTION -> obey(Direction.CODEC.decode(PacketKind.body(packet)));
+            case VALUES -> relay.receive(packet);
+            case SUBSCRIPTION, BATCH, PROBE, ACK -> {
+                if (!route(fromNode, packet)) {
+                    keep(fromNode, packet);
+                }
+            }
+        }
+    }
+
+    /** Runs the timers. Call it every 20 ms. */
+    public synchronized void tick() {
+        if (closed) {
+            return;
+        }
+        if (failure == null && !runners.isEmpty() && world.isCompletedExceptionally()) {
+            fail(Launcher.lost("the program", world.exceptionNow()));
+        }
+        boolean full = oversight.isBacklogFull();
+        for (ShardRunner runner : runners.values()) {
+            runner.tick();
+            if (!full) {
+                runner.resumeIfPaused();
+            }
+        }
+        if (reporter.isDue(runners.values(), isCrowded())) {
+            report();
+        }
+    }
+
+    /** Hears that packets to or from {@code peer} may have been lost. */
+    public void connectionReset(int peer) {
+        runners.values().forEach(runner -> runner.send(shard -> shard.connectionReset(peer)));
+        relay.resubscribe(home -> home == peer);
+    }
+
+    /** Stops running the program here, and has the run failed. */
+    public synchronized void fail(String why) {
+        if (failure == null && !closed) {
+            failure = why;
+            dismissAll();
+            report();
+        }
+    }
+
+    @Override
+    public synchronized void close() {
+        closed = true;
+        planFetch.cancel(false);
+        dismissAll();
+    }
+
+    public synchronized Map<String, Long> counters() {
+        return new TreeMap<>(Map.of(
+                "shards",
+                (long) runners.size(),
+                "shards_started",
+                shardsStarted,
+                "shards_restored",
+                shardsRestored,
+                "backlog_bytes",
+                backlogBytes.get(),
+                "future_values_received",
+                relay.valuesReceived()));
+    }
+
+    /** Hands a packet to its shard, or drops it if it is stale. Returns false if this node's outlook is too old to tell. */
+    private boolean route(int fromNode, byte[] packet) {
+        List<Owner> owners = outlook.owners();
+        if (owners.isEmpty()) {
+            return false;
+        }
+        int to = Header.toShard(packet);
+        if (PacketKind.of(packet) == PacketKind.SUBSCRIPTION) {
+            if (owners.get(to).node() != node) {
+                return false;
+            }
+        } else if (Header.toIncarnation(packet) > owners.get(to).incarnation()
+                || Header.fromIncarnation(packet)
+                        > owners.get(Header.fromShard(packet)).incarnation()) {
+            return false;
+        }
+        ShardRunner runner = runners.get(to);
+        if (runner != null) {
+            runner.send(shard -> shard.receive(fromNode, packet));
+        }
+        return true;
+    }
+
+    private synchronized void keep(int fromNode, byte[] packet) {
+        if (!route(fromNode, packet) && early.size() < MOST_EARLY_PACKETS && !closed) {
+            early.add(new Early(fromNode, packet));
+        }
+    }
+
+    private synchronized void obey(Direction direction) {
+        if (closed || failure != null) {
+            return;
+        }
+        switch (direction) {
+            case Direction.View view -> {
+                if (view.since() > outlook.standing().epoch()) {
+                    report();
+                } else if (view.standing().isAfter(outlook.standing())) {
+                    adopt(view);
+                }
+            }
+            case Direction.Saved saved -> {
+                ShardRunner runner = runners.get(saved.shard());
+                if (runner != null && runner.incarnation() == saved.incarnation()) {
+                    runner.send(shard -> shard.saved(saved.last()));
+                }
+            }
+        }
+    }
+
+    private void adopt(Direction.View view) {
+        int known = outlook.standing().epoch();
+        List<Direction.Change> changes = view.changes().stream()
+                .filter(change -> change.owner().incarnation() > known)
+                .toList();
+        var next = new Outlook(view.standing(), changes.isEmpty() ? outlook.owners() : ownersAfter(changes));
+        changes.forEach(change -> dismiss(change.shard()));
+        // Shards must see the outlook before any packet that is let through because of it.
+        runners.values().forEach(runner -> runner.send(shard -> shard.see(next)));
+        List<Direction.Change> mine =
+                changes.stream().filter(change -> change.owner().node() == node).toList();
+        mine.forEach(change ->
+                runners.put(change.shard(), new ShardRunner(change.owner().incarnation(), workers, oversight)));
+        outlook = next;
+        reporter.see(view.standing());
+        mine.forEach(change -> launch(change, next, view.packs()));
+        if (!changes.isEmpty()) {
+            relay.resubscribe(_ -> true);
+            List<Early> waiting = List.copyOf(early);
+            early.clear();
+            waiting.forEach(packet -> route(packet.fromNode(), packet.packet()));
+        }
+        if (view.standing().epoch() > known) {
+            blobs.dropCheckpointsBefore(view.standing().oldestLayer());
+        }
+        if (view.standing().ended()) {
+            report();
+        }
+    }
+
+    private List<Owner> ownersAfter(List<Direction.Change> changes) {
+        List<Owner> owners = new ArrayList<>(outlook.owners());
+        for (Direction.Change change : changes) {
+            // The first view names every shard, in order.
+            if (change.shard() == owners.size()) {
+                owners.add(change.owner());
+            } else {
+                owners.set(change.shard(), change.owner());
+            }
+        }
+        return owners;
+    }
+
+    private void launch(Direction.Change change, Outlook next, List<BlobRef> packs) {
+        ShardRunner runner = Objects.requireNonNull(runners.get(change.shard()));
+        if (change.checkpoint().isEmpty()) {
+            shardsStarted++;
+            launcher.start(change.shard(), runner, next, packs);
+        } else {
+            shardsRestored++;
+            launcher.restore(change.shard(), runner, next, change.checkpoint());
+        }
+    }
+
+    private void dismiss(int shard) {
+        ShardRunner runner = runners.remove(shard);
+        if (runner != null) {
+            runner.dismiss();
+            launcher.cancel(shard);
+            relay.dismiss(shard);
+        }
+    }
+
+    private void dismissAll() {
+        List.copyOf(runners.keySet()).forEach(this::dismiss);
+        launcher.cancelAll();
+        early.clear();
+    }
+
+    private void report() {
+        reporter.report(runners.values(), isCrowded());
+        launcher.losses().forEach(loss -> network.toCoordinator(loss.toPacket()));
+        if (failure != null) {
+            network.toCoordinator(new Report.Failed(failure).toPacket());
+        } else if (outlook.standing().ended()) {
+            runners.values()
+                    .forEach(runner -> runner.send(shard -> {
+                        if (!shard.isRunnable()) {
+                            network.toCoordinator(shard.findings().toPacket());
+                        }
+                    }));
+        }
+    }
+
+    private boolean isCrowded() {
+        return backlogBytes.get() > settings.backlogBytes() / 2;
+    }
+
+    private final class Oversight implements ShardRunner.Overseer {
+        @Override
+        public void backlogChanged(long bytes) {
+            backlogBytes.addAndGet(bytes);
+        }
+
+        @Override
+        public boolean isBacklogFull() {
+            return backlogBytes.get() > settings.backlogBytes();
+        }
+
+        @Override
+        public void checkpointed(int epoch, Report.Checkpoint checkpoint) {
+            synchronized (RunHost.this) {
+                if (!closed && reporter.checkpointed(epoch, checkpoint, runners.size())) {
+                    report();
+                }
+            }
+        }
+
+        @Override
+        public void fail(String why) {
+            RunHost.this.fail(why);
+        }
+    }
+
+    private final class RelaySurroundings implements Relay.Surroundings {
+        @Override
+        public int homeShard(FutureName name) {
+            return world.resultNow().program().shardOf(name.caller());
+        }
+
+        @Override
+        public int nodeOf(int shard) {
+            return outlook.owners().get(shard).node();
+        }
+
+        @Override
+        public void deliver(int shard, Parcel parcel) {
+            ShardRunner runner = runners.get(shard);
+            if (runner != null) {
+                runner.send(running -> running.receive(parcel));
+            }
+        }
+    }
+}

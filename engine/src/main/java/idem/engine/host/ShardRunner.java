@@ -1,0 +1,211 @@
+package idem.engine.host;
+
+import idem.engine.run.Progress;
+import idem.engine.run.Report;
+import idem.engine.shard.Dismissal;
+import idem.engine.shard.Driver;
+import idem.engine.shard.Shard;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Runs one incarnation of a shard on the node's workers, one slice at a time, and keeps its events until then. Events
+ * that come while its state is being fetched wait too.
+ */
+final class ShardRunner implements Driver {
+    /** A shard whose senders never stop must still get to run its objects. */
+    private static final int EVENTS_PER_SLICE = 4096;
+
+    private static final int TICKS_BETWEEN_TIMERS = 5;
+    private static final int SLICES_BETWEEN_COUNTS = 8;
+
+    private final int incarnation;
+    private final Executor workers;
+    private final Overseer overseer;
+    private final Queue<Consumer<Shard>> events = new ConcurrentLinkedQueue<>();
+
+    /** Set from the start, so that nothing runs before {@link #launch}. */
+    private final AtomicBoolean scheduled = new AtomicBoolean(true);
+
+    private final Runnable slice = this::slice;
+    private @Nullable Shard shard;
+    private long backlogBytes;
+    private int slices;
+    private int ticks;
+
+    private volatile boolean dismissed;
+    private volatile boolean wantsTick;
+    private volatile boolean paused;
+    private volatile boolean idle;
+    private volatile long activity;
+    private volatile Progress progress = new Progress(0, 0);
+
+    /** The host, as its runners see it. They call it from any thread. */
+    interface Overseer {
+        void backlogChanged(long bytes);
+
+        boolean isBacklogFull();
+
+        void checkpointed(int epoch, Report.Checkpoint checkpoint);
+
+        void fail(String why);
+    }
+
+    ShardRunner(int incarnation, Executor workers, Overseer overseer) {
+        this.incarnation = incarnation;
+        this.workers = workers;
+        this.overseer = overseer;
+    }
+
+    int incarnation() {
+        return incarnation;
+    }
+
+    /** Has a worker build the shard, and then run it. */
+    void launch(Supplier<Shard> builder) {
+        workers.execute(() -> {
+            guarded(() -> shard = dismissed ? null : builder.get());
+            slice();
+        });
+    }
+
+    void send(Consumer<Shard> event) {
+        if (!dismissed) {
+            events.add(event);
+            schedule();
+        }
+    }
+
+    void tick() {
+        if (wantsTick && ++ticks % TICKS_BETWEEN_TIMERS == 0) {
+            wantsTick = false;
+            send(Shard::tick);
+        }
+    }
+
+    void resumeIfPaused() {
+        if (paused) {
+            schedule();
+        }
+    }
+
+    void dismiss() {
+        dismissed = true;
+        events.clear();
+        schedule();
+    }
+
+    boolean isIdle() {
+        return idle;
+    }
+
+    long activity() {
+        return activity;
+    }
+
+    Progress progress() {
+        return progress;
+    }
+
+    @Override
+    public void post(Runnable task) {
+        send(_ -> task.run());
+    }
+
+    @Override
+    public boolean isDismissed() {
+        return dismissed;
+    }
+
+    @Override
+    public void checkpointed(int epoch, Report.Checkpoint checkpoint) {
+        overseer.checkpointed(epoch, checkpoint);
+    }
+
+    @Override
+    public void fail(String why) {
+        if (!dismissed) {
+            dismissed = true;
+            overseer.fail(why);
+        }
+    }
+
+    private void schedule() {
+        if (!scheduled.get() && scheduled.compareAndSet(false, true)) {
+            workers.execute(slice);
+        }
+    }
+
+    private void slice() {
+        Shard running = shard;
+        if (running != null && !dismissed) {
+            guarded(() -> advance(running));
+        }
+        if (dismissed || running == null) {
+            // It stays marked as scheduled, and so never runs again.
+            discard();
+            return;
+        }
+        boolean runnable = running.isRunnable() && !paused;
+        scheduled.set(false);
+        if (runnable || dismissed || !events.isEmpty()) {
+            schedule();
+        }
+    }
+
+    private void advance(Shard running) {
+        running.enter();
+        for (int left = EVENTS_PER_SLICE; left > 0; left--) {
+            Consumer<Shard> event = events.poll();
+            if (event == null) {
+                break;
+            }
+            event.accept(running);
+        }
+        account(running.backlogBytes());
+        paused = overseer.isBacklogFull();
+        running.advance(!paused);
+        account(running.backlogBytes());
+        wantsTick = running.hasTimers();
+        idle = running.isIdle();
+        long now = running.activity();
+        if (now != activity && (idle || ++slices % SLICES_BETWEEN_COUNTS == 0)) {
+            progress = running.progress();
+        }
+        activity = now;
+    }
+
+    private void account(long bytes) {
+        if (bytes != backlogBytes) {
+            overseer.backlogChanged(bytes - backlogBytes);
+            backlogBytes = bytes;
+        }
+    }
+
+    private void discard() {
+        if (shard != null) {
+            shard.dismiss();
+        }
+        shard = null;
+        events.clear();
+        account(0);
+    }
+
+    private void guarded(Runnable work) {
+        try {
+            work.run();
+        } catch (Dismissal _) {
+            dismissed = true;
+        } catch (Throwable thrown) {
+            String culprit = shard == null ? "" : shard.lastRunning();
+            // Letting go of the shard first frees the memory that reporting needs.
+            discard();
+            fail(Breakdowns.describe(thrown, culprit));
+        }
+    }
+}

@@ -1,0 +1,80 @@
+package idem.engine.links;
+
+import idem.engine.run.Owner;
+import idem.engine.wire.PacketKind;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
+import java.nio.ByteOrder;
+
+/**
+ * The start of every packet between two shards.
+ *
+ * <pre>
+ * byte  0     4         8               12          16                20      24     32          40
+ *       kind  to shard  to incarnation  from shard  from incarnation  round
+ * BATCH                                                                       number log start   body ...
+ * PROBE                                                                       sent   log start
+ * ACK                                                                         taken  at checkpoint   its epoch, gap
+ * </pre>
+ *
+ * The round counts how often the sender has gone back, so that it goes back only once for each loss.
+ */
+public final class Header {
+    public static final int WORDS = 10;
+
+    static final int ROUND = 20;
+    static final int COUNT = 24;
+    static final int FLOOR = 32;
+    static final int EPOCH = 40;
+    static final int GAP = 44;
+    static final int PROBE_BYTES = 40;
+    static final int ACK_BYTES = 48;
+
+    private static final VarHandle INT = MethodHandles.byteArrayViewVarHandle(int[].class, ByteOrder.LITTLE_ENDIAN);
+    private static final VarHandle LONG = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
+
+    private Header() {}
+
+    public static int toShard(byte[] packet) {
+        return getInt(packet, 4);
+    }
+
+    public static int toIncarnation(byte[] packet) {
+        return getInt(packet, 8);
+    }
+
+    public static int fromShard(byte[] packet) {
+        return getInt(packet, 12);
+    }
+
+    public static int fromIncarnation(byte[] packet) {
+        return getInt(packet, 16);
+    }
+
+    /** The two ends of a link, as seen from one of them. */
+    record Route(int shard, int incarnation, int peer, Owner peerOwner) {
+        byte[] stamp(byte[] packet, PacketKind kind, int round, long count, long floor) {
+            setInt(packet, 0, kind.code());
+            setInt(packet, 4, peer);
+            setInt(packet, 8, peerOwner.incarnation());
+            setInt(packet, 12, shard);
+            setInt(packet, 16, incarnation);
+            setInt(packet, ROUND, round);
+            LONG.set(packet, COUNT, count);
+            LONG.set(packet, FLOOR, floor);
+            return packet;
+        }
+    }
+
+    static int getInt(byte[] packet, int offset) {
+        return (int) INT.get(packet, offset);
+    }
+
+    static void setInt(byte[] packet, int offset, int value) {
+        INT.set(packet, offset, value);
+    }
+
+    static long getLong(byte[] packet, int offset) {
+        return (long) LONG.get(packet, offset);
+    }
+}

@@ -1,0 +1,53 @@
+package idem.engine.links;
+
+import idem.engine.ports.Network;
+import idem.engine.wire.PacketKind;
+
+/** The receiving end of a link, for one incarnation of the sender. */
+final class InLink {
+    private static final int ACK_EVERY_BYTES = OutLink.WINDOW_BYTES / 4;
+
+    private final Network network;
+    private final Header.Route route;
+    private long taken;
+    private long takenAtCheckpoint;
+    private long unackedBytes;
+    private int roundOfLastGap = -1;
+
+    InLink(Network network, Header.Route route) {
+        this.network = network;
+        this.route = route;
+    }
+
+    int senderIncarnation() {
+        return route.peerOwner().incarnation();
+    }
+
+    /** Takes a batch or probe, answers if need be, and says whether it is the next batch in order. */
+    boolean take(byte[] packet, int checkpointed) {
+        // What the sender has trimmed is in the checkpoint that this shard started from.
+        taken = Math.max(taken, Header.getLong(packet, Header.FLOOR));
+        long number = Header.getLong(packet, Header.COUNT);
+        int round = Header.getInt(packet, Header.ROUND);
+        boolean probe = PacketKind.of(packet) == PacketKind.PROBE;
+        boolean gap = number > taken;
+        boolean next = !probe && number == taken;
+        if (next) {
+            taken++;
+        }
+        unackedBytes += packet.length;
+        if (probe || (gap ? round != roundOfLastGap : unackedBytes >= ACK_EVERY_BYTES)) {
+            byte[] ack = route.stamp(new byte[Header.ACK_BYTES], PacketKind.ACK, round, taken, takenAtCheckpoint);
+            Header.setInt(ack, Header.EPOCH, checkpointed);
+            Header.setInt(ack, Header.GAP, gap ? 1 : 0);
+            network.toHost(route.peerOwner().node(), ack);
+            unackedBytes = 0;
+            roundOfLastGap = gap ? round : roundOfLastGap;
+        }
+        return next;
+    }
+
+    void checkpoint() {
+        takenAtCheckpoint = taken;
+    }
+}

@@ -1,0 +1,164 @@
+package idem.engine.links;
+
+import idem.engine.futures.FutureName;
+import idem.engine.ports.Network;
+import idem.engine.run.Owner;
+import idem.engine.wire.PacketKind;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.LongSupplier;
+
+/** All the links of one incarnation of one shard. Each opens when it is first used. */
+public final class Links {
+    private final int shard;
+    private final int incarnation;
+    private final Network network;
+    private final LongSupplier nanoClock;
+    private final Map<Integer, OutLink> outgoing = new HashMap<>();
+    private final Map<Integer, InLink> incoming = new HashMap<>();
+    private List<Owner> owners;
+    private int checkpointed;
+    private long logBytes;
+    private boolean unacked;
+
+    /** Batches that a checkpoint must hold, in order, for one receiver. */
+    public record InFlight(int receiver, List<Batch> batches) {}
+
+    /** Opens no link yet. {@code checkpointed} is the epoch of the checkpoint that the shard starts from. */
+    public Links(int shard, List<Owner> owners, int checkpointed, Network network, LongSupplier nanoClock) {
+        this.shard = shard;
+        this.owners = owners;
+        this.checkpointed = checkpointed;
+        this.network = network;
+        this.nanoClock = nanoClock;
+        incarnation = owners.get(shard).incarnation();
+    }
+
+    /** Returns the epoch of the shard's latest checkpoint, committed or not. */
+    public int checkpointed() {
+        return checkpointed;
+    }
+
+    public int nodeOf(int peer) {
+        return owners.get(peer).node();
+    }
+
+    public void send(int receiver, Batch batch) {
+        to(receiver).send(batch, nanoClock.getAsLong());
+        logBytes += batch.packet().length;
+        unacked = true;
+    }
+
+    /** Returns the number that the next batch to {@code receiver} will get. */
+    public long nextBatch(int receiver) {
+        return to(receiver).end();
+    }
+
+    /** Says whether a batch is in its receiver's committed checkpoint, so that it will never be sent again. */
+    public boolean isDurable(int receiver, long batch) {
+        return batch < to(receiver).logStart();
+    }
+
+    /** Takes a packet from another shard, and says whether it is a batch that must now be applied. */
+    public boolean receive(byte[] packet) {
+        int peer = Header.fromShard(packet);
+        if (Header.toIncarnation(packet) != incarnation
+                || Header.fromIncarnation(packet) != owners.get(peer).incarnation()) {
+            return false;
+        }
+        if (PacketKind.of(packet) == PacketKind.ACK) {
+            to(peer).acknowledge(packet, nanoClock.getAsLong());
+            return false;
+        }
+        return incoming.computeIfAbsent(peer, _ -> new InLink(network, routeTo(peer)))
+                .take(packet, checkpointed);
+    }
+
+    public void follow(List<Owner> newOwners) {
+        owners = newOwners;
+        unacked = true;
+        long nowNs = nanoClock.getAsLong();
+        outgoing.forEach((peer, link) -> link.follow(owners.get(peer), nowNs));
+        incoming.entrySet()
+                .removeIf(link -> link.getValue().senderIncarnation()
+                        != owners.get(link.getKey()).incarnation());
+    }
+
+    /** Asks at once what arrived, since packets to {@code node} may have been lost. */
+    public void connectionReset(int node) {
+        long nowNs = nanoClock.getAsLong();
+        outgoing.values().stream().filter(link -> link.node() == node).forEach(link -> link.probe(nowNs));
+    }
+
+    public void tick() {
+        long nowNs = nanoClock.getAsLong();
+        unacked = false;
+        for (OutLink link : outgoing.values()) {
+            link.tick(nowNs);
+            unacked |= !link.isAcked();
+        }
+    }
+
+    public boolean hasTimers() {
+        return unacked;
+    }
+
+    /** Lists the futures that batches which may end up in the checkpoint of {@code epoch} mention unsettled. */
+    public Set<FutureName> unsettledInFlight(int epoch) {
+        Set<FutureName> names = new LinkedHashSet<>();
+        outgoing.values()
+                .forEach(link -> link.uncovered(epoch, link.end()).forEach(batch -> names.addAll(batch.unsettled())));
+        return names;
+    }
+
+    /** Marks the instant of the shard's checkpoint, and asks receivers what theirs will cover. */
+    public void checkpoint(int epoch) {
+        checkpointed = epoch;
+        long nowNs = nanoClock.getAsLong();
+        incoming.values().forEach(InLink::checkpoint);
+        outgoing.values().forEach(link -> link.checkpoint(nowNs));
+    }
+
+    /** Says whether all that was sent before the checkpoint has arrived. */
+    public boolean canSeal() {
+        return outgoing.values().stream().allMatch(OutLink::canSeal);
+    }
+
+    public List<InFlight> seal() {
+        List<InFlight> inFlight = new ArrayList<>();
+        outgoing.forEach((peer, link) -> {
+            List<Batch> batches = link.seal(checkpointed);
+            if (!batches.isEmpty()) {
+                inFlight.add(new InFlight(peer, List.copyOf(batches)));
+            }
+        });
+        return inFlight;
+    }
+
+    /** Trims the logs, now that the sealed checkpoint has been committed. */
+    public void commit() {
+        outgoing.values().forEach(OutLink::commit);
+        logBytes = outgoing.values().stream().mapToLong(OutLink::logBytes).sum();
+    }
+
+    public long logBytes() {
+        return logBytes;
+    }
+
+    private OutLink to(int peer) {
+        OutLink link = outgoing.get(peer);
+        if (link == null) {
+            link = new OutLink(network, routeTo(peer));
+            outgoing.put(peer, link);
+        }
+        return link;
+    }
+
+    private Header.Route routeTo(int peer) {
+        return new Header.Route(shard, incarnation, peer, owners.get(peer));
+    }
+}

@@ -1,0 +1,175 @@
+package idem.engine.links;
+
+import idem.engine.ports.Network;
+import idem.engine.run.Owner;
+import idem.engine.wire.PacketKind;
+import java.util.ArrayList;
+import java.util.List;
+
+/** The sending end of a link. It never resends on a timer: it asks what arrived, so a slow receiver isn't flooded. */
+final class OutLink {
+    static final int WINDOW_BYTES = 1 << 20;
+
+    /** Receivers ack only in bulk or when asked, so this is also how long the loss of a last batch can go unseen. */
+    private static final long QUIET_PROBE_NS = 1_000_000_000;
+
+    private static final long URGENT_PROBE_NS = 200_000_000;
+
+    private final Network network;
+    private Header.Route route;
+    private final List<Batch> log = new ArrayList<>();
+    private long logStart;
+    private long logBytes;
+
+    private long sent;
+    private long everSent;
+    private long unackedBytes;
+    private int round;
+    private long probedNs;
+
+    private long acked;
+    private long ackedAtCheckpoint;
+    private int ackedCheckpointEpoch;
+
+    private long endAtCheckpoint;
+    private long coveredAtSeal;
+
+    OutLink(Network network, Header.Route route) {
+        this.network = network;
+        this.route = route;
+    }
+
+    int node() {
+        return route.peerOwner().node();
+    }
+
+    /** Returns the number that the next batch will get. */
+    long end() {
+        return logStart + log.size();
+    }
+
+    long logStart() {
+        return logStart;
+    }
+
+    long logBytes() {
+        return logBytes;
+    }
+
+    void send(Batch batch, long nowNs) {
+        if (isAcked()) {
+            probedNs = nowNs;
+        }
+        log.add(batch);
+        logBytes += batch.packet().length;
+        pump();
+    }
+
+    boolean isAcked() {
+        return acked == end();
+    }
+
+    void acknowledge(byte[] ack, long nowNs) {
+        long taken = Header.getLong(ack, Header.COUNT);
+        int epoch = Header.getInt(ack, Header.EPOCH);
+        if (taken < acked || epoch < ackedCheckpointEpoch) {
+            return;
+        }
+        for (; acked < taken; acked++) {
+            unackedBytes -= acked < sent ? at(acked).packet().length : 0;
+            probedNs = nowNs;
+        }
+        sent = Math.max(sent, acked);
+        ackedAtCheckpoint = Header.getLong(ack, Header.FLOOR);
+        ackedCheckpointEpoch = epoch;
+        if (Header.getInt(ack, Header.GAP) != 0 && Header.getInt(ack, Header.ROUND) == round) {
+            goBack();
+        }
+        long before = sent;
+        pump();
+        if (before < endAtCheckpoint && sent >= endAtCheckpoint) {
+            probe(nowNs);
+        }
+    }
+
+    void tick(long nowNs) {
+        boolean urgent = acked < endAtCheckpoint || sent < end();
+        if (nowNs - probedNs >= (urgent ? URGENT_PROBE_NS : QUIET_PROBE_NS)) {
+            probe(nowNs);
+        }
+    }
+
+    void probe(long nowNs) {
+        if (!isAcked()) {
+            probedNs = nowNs;
+            network.toHost(node(), route.stamp(new byte[Header.PROBE_BYTES], PacketKind.PROBE, round, sent, logStart));
+        }
+    }
+
+    /** Starts again from the receiver's committed checkpoint, if it has a new owner. */
+    void follow(Owner owner, long nowNs) {
+        if (!owner.equals(route.peerOwner())) {
+            route = new Header.Route(route.shard(), route.incarnation(), route.peer(), owner);
+            acked = logStart;
+            ackedAtCheckpoint = logStart;
+            ackedCheckpointEpoch = 0;
+            probedNs = nowNs;
+            goBack();
+            pump();
+        }
+    }
+
+    /** Lists the batches not known to be covered by the receiver's checkpoint of {@code epoch}, up to {@code limit}. */
+    List<Batch> uncovered(int epoch, long limit) {
+        return log.subList((int) (Math.min(covered(epoch), limit) - logStart), (int) (limit - logStart));
+    }
+
+    void checkpoint(long nowNs) {
+        endAtCheckpoint = end();
+        probe(nowNs);
+    }
+
+    boolean canSeal() {
+        return acked >= endAtCheckpoint;
+    }
+
+    /** Returns the batches that the sender's checkpoint must hold, because the receiver's doesn't. */
+    List<Batch> seal(int epoch) {
+        coveredAtSeal = covered(epoch);
+        return uncovered(epoch, Math.max(endAtCheckpoint, logStart));
+    }
+
+    void commit() {
+        if (coveredAtSeal > logStart) {
+            List<Batch> covered = log.subList(0, (int) (coveredAtSeal - logStart));
+            covered.forEach(batch -> logBytes -= batch.packet().length);
+            covered.clear();
+            logStart = coveredAtSeal;
+        }
+    }
+
+    /** What a receiver took before it heard the call will be in its checkpoint, or the epoch will not commit. */
+    private long covered(int epoch) {
+        return Math.max(logStart, ackedCheckpointEpoch < epoch ? acked : ackedAtCheckpoint);
+    }
+
+    private void goBack() {
+        round++;
+        sent = acked;
+        unackedBytes = 0;
+    }
+
+    private void pump() {
+        for (; sent < end() && unackedBytes < WINDOW_BYTES; sent++) {
+            // The network may still be reading a packet that was sent before.
+            byte[] packet = sent < everSent ? at(sent).packet().clone() : at(sent).packet();
+            network.toHost(node(), route.stamp(packet, PacketKind.BATCH, round, sent, logStart));
+            unackedBytes += packet.length;
+        }
+        everSent = Math.max(everSent, sent);
+    }
+
+    private Batch at(long number) {
+        return log.get((int) (number - logStart));
+    }
+}

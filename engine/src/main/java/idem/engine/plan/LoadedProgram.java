@@ -1,0 +1,80 @@
+package idem.engine.plan;
+
+import idem.engine.calls.Protocol;
+import idem.engine.calls.Protocols;
+import idem.engine.calls.Values;
+import idem.engine.frames.ResumePoints;
+import idem.verifier.ProgramLoader;
+import idem.verifier.heap.StaticObjects;
+import idem.verifier.program.ObjectIds;
+import java.util.List;
+import java.util.TreeMap;
+
+/** A run's program as one node has loaded it. It is immutable, and all the node's shards share it. */
+public final class LoadedProgram {
+    private final List<String> names;
+    private final int[] shardOf;
+    private final int childShards;
+    private final int[] packOf;
+    private final ClassLoader loader;
+    private final StaticObjects statics;
+    private final Protocols protocols;
+    private final ResumePoints resumePoints;
+
+    public LoadedProgram(byte[] encodedPlan) {
+        Plan plan = Plan.CODEC.decode(encodedPlan);
+        names = plan.names();
+        shardOf = plan.shardOf();
+        childShards = plan.childShards();
+        packOf = plan.packOf();
+        loader =
+                new ProgramLoader(new TreeMap<>(plan.runnable()), List.of("idem.engine.frames.", "idem.engine.calls."));
+        statics = StaticObjects.of(new TreeMap<>(plan.checked()), loader);
+        protocols = new Protocols(loader, plan.checked().keySet());
+        resumePoints = new ResumePoints(loader);
+    }
+
+    /** Returns the shard of an object. The wiring counts as living on the first, which is home to its futures. */
+    public int shardOf(long id) {
+        if (ObjectIds.isChild(id)) {
+            return (int) (id % childShards);
+        }
+        return id == ObjectIds.WIRING ? 0 : shardOf[(int) id];
+    }
+
+    public int packOf(int shard) {
+        return packOf[shard];
+    }
+
+    public boolean isWired(long id) {
+        return id >= 0 && id < names.size();
+    }
+
+    public String nameOf(long wiredId) {
+        return names.get((int) wiredId);
+    }
+
+    public StaticObjects statics() {
+        return statics;
+    }
+
+    public Values values() {
+        return protocols.values();
+    }
+
+    public ResumePoints resumePoints() {
+        return resumePoints;
+    }
+
+    public Protocol protocol(Class<?> type) {
+        return protocols.of(type);
+    }
+
+    public Class<?> classNamed(String name) {
+        try {
+            return Class.forName(name, false, loader);
+        } catch (ClassNotFoundException e) {
+            throw new IllegalStateException("the run's plan lacks the class " + name, e);
+        }
+    }
+}

@@ -1,0 +1,25 @@
+package idem.engine.plan;
+
+import idem.engine.wire.RecordCodec;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * What every node needs to know about a run's program.
+ *
+ * @param checked the classes as the check left them, which fix the numbering of static objects
+ * @param runnable the same classes made suspendable, and the stubs
+ * @param names of the wired objects, by id
+ * @param shardOf by id
+ * @param childShards children are spread over the shards below this
+ * @param packOf by shard: which pack holds its initial state
+ */
+public record Plan(
+        Map<String, byte[]> checked,
+        Map<String, byte[]> runnable,
+        List<String> names,
+        int[] shardOf,
+        int childShards,
+        int[] packOf) {
+    static final RecordCodec<Plan> CODEC = RecordCodec.of(Plan.class);
+}

@@ -1,0 +1,18 @@
+package idem.engine.run;
+
+/**
+ * What a checkpoint shows about whether a shard, or the sum of all shards, can still move.
+ *
+ * @param activity a count that grows whenever anything happens
+ * @param busy how many objects can run, and results are unsaved
+ * @param held how many objects flow control is holding back
+ * @param imbalance a sum over what was sent, less the same sum over what was received. Over all shards it is zero when
+ *     every pair agrees on its count and hash.
+ */
+public record Census(long activity, long busy, long held, long imbalance) {
+    static final Census NOTHING = new Census(0, 0, 0, 0);
+
+    Census plus(Census other) {
+        return new Census(activity + other.activity, busy + other.busy, held + other.held, imbalance + other.imbalance);
+    }
+}

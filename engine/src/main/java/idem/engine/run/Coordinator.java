@@ -1,0 +1,232 @@
+package idem.engine.run;
+
+import idem.engine.ports.Blobs;
+import idem.engine.ports.Member;
+import idem.engine.ports.Network;
+import idem.engine.wire.RecordCodec;
+import idem.verifier.outcome.Outcome;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import java.util.function.LongSupplier;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Steers one run from the control group's leader: places shards, calls for checkpoints, commits them, saves results and
+ * finds the end. It keeps nothing that the next leader can't learn again from the hosts' reports, and it acts only by
+ * proposing commands, so two coordinators at once do no harm. It is thread-safe and never blocks.
+ */
+public final class Coordinator {
+    /** Checkpoints come often enough to keep replays short, unless that would take over a tenth of the time. */
+    private static final long LEAST_INTERVAL_NS = 1_500_000_000;
+
+    private static final long USUAL_MAX_INTERVAL_NS = 2_500_000_000L;
+
+    private final Network network;
+    private final Blobs blobs;
+    private final Function<RunCommand, CompletableFuture<?>> propose;
+    private final LongSupplier nanoClock;
+
+    private final Map<Integer, Report.Status> statuses = new HashMap<>();
+    private final Map<Integer, Integer> coresByNode = new HashMap<>();
+    private final Ending ending = new Ending();
+    private List<Member> live = List.of();
+    private @Nullable Known known;
+    private Stillness stillness = Stillness.UNKNOWN;
+    private boolean checkpointWanted;
+    private boolean placementReviewed = true;
+    private boolean deciding;
+    private long checkpointDueNs;
+
+    /** The latest state, and what is derived from it for as long as its epoch is open. */
+    private record Known(RunState state, OpenEpoch epoch, Views views, Placement placement) {}
+
+    /** Makes a coordinator whose {@code propose} completes once the command is applied here, or is given up on. */
+    public Coordinator(
+            Network network, Blobs blobs, Function<RunCommand, CompletableFuture<?>> propose, LongSupplier nanoClock) {
+        this.network = network;
+        this.blobs = blobs;
+        this.propose = propose;
+        this.nanoClock = nanoClock;
+        checkpointDueNs = nanoClock.getAsLong() + LEAST_INTERVAL_NS;
+    }
+
+    /** Takes the latest state and the live nodes. Call it after every change to either, and every 20 ms. */
+    public synchronized void update(RunState state, List<Member> members) {
+        if (state.phase() != Phase.RUNNING) {
+            known = null;
+            return;
+        }
+        if (!members.equals(live)) {
+            live = List.copyOf(members);
+            coresByNode.clear();
+            live.forEach(member -> coresByNode.put(member.node(), member.cores()));
+            statuses.keySet().retainAll(coresByNode.keySet());
+        }
+        Course course = state.course();
+        if (known == null || course.epoch() > known.epoch.number()) {
+            int previous = known == null ? 0 : known.epoch.number();
+            Placement placement = known == null ? new Placement(course.shards().size()) : known.placement;
+            known = new Known(state, new OpenEpoch(course), new Views(state, live.size()), placement);
+            checkpointWanted = false;
+            announce(known, previous);
+        }
+        decide(known);
+    }
+
+    public synchronized void receive(int node, byte[] packet) {
+        if (known == null) {
+            return;
+        }
+        switch (Report.CODEC.decode(packet)) {
+            case Report.Status status -> hear(known, node, status);
+            case Report.Published published -> save(node, published);
+            case Report.Ended ended -> ending.hear(ended);
+            case Report.CheckpointLost lost -> startAfresh(known, lost);
+            case Report.Failed failed -> attempt(() -> propose.apply(new RunCommand.Fail(failed.why())));
+        }
+    }
+
+    public synchronized Progress progress() {
+        return new Progress(
+                statuses.values().stream()
+                        .mapToLong(s -> s.progress().objects())
+                        .sum(),
+                statuses.values().stream()
+                        .mapToLong(s -> s.progress().requests())
+                        .sum());
+    }
+
+    private void hear(Known now, int node, Report.Status status) {
+        statuses.put(node, status);
+        now.epoch.hear(node, status);
+        int epoch = now.epoch.number();
+        if (status.epoch() == epoch && status.checkpointing() && !checkpointWanted) {
+            // An earlier leader called for them.
+            callForCheckpoints(now);
+        } else if (status.epoch() < epoch || (status.epoch() == epoch && checkpointWanted && !status.checkpointing())) {
+            network.toHost(
+                    node,
+                    now.views.forHost(node, status.epoch(), checkpointWanted).toPacket());
+        }
+        if (now.epoch.isComplete()) {
+            decide(now);
+        }
+    }
+
+    private void decide(Known now) {
+        if (deciding || live.isEmpty()) {
+            return;
+        }
+        Course course = now.state.course();
+        if (!coresByNode.keySet().containsAll(now.epoch.owners())) {
+            List<Integer> lost = IntStream.range(0, course.shards().size())
+                    .filter(shard -> !coresByNode.containsKey(now.state.ownerOf(shard)))
+                    .boxed()
+                    .toList();
+            boolean first = now.epoch.owners().contains(Owner.NOBODY.node());
+            reassign(now, first ? RunCommand.Cause.PLACEMENT : RunCommand.Cause.LOST_NODE, lost);
+        } else if (course.ended()) {
+            if (ending.parts() == course.shards().size()) {
+                attempt(() -> blobs.putLasting(RecordCodec.of(Outcome.class).encode(ending.outcome()))
+                        .handle((blob, failure) -> blob != null
+                                ? new RunCommand.Finish(blob)
+                                : new RunCommand.Fail("the outcome could not be stored: " + failure.getMessage()))
+                        .thenCompose(command -> propose.apply(command)));
+            }
+        } else if (now.epoch.isComplete()) {
+            commit(now);
+        } else if (!checkpointWanted && !placementReviewed) {
+            // Just after a commit, a moved shard has the least to replay.
+            placementReviewed = true;
+            List<RunCommand.Move> moves = now.placement.improve(course, live);
+            if (!moves.isEmpty()) {
+                attempt(() ->
+                        propose.apply(new RunCommand.Reassign(course.epoch(), RunCommand.Cause.PLACEMENT, moves)));
+            }
+        } else if (!checkpointWanted && (now.epoch.isUrgent() || nanoClock.getAsLong() - checkpointDueNs >= 0)) {
+            callForCheckpoints(now);
+        }
+    }
+
+    private void callForCheckpoints(Known now) {
+        checkpointWanted = true;
+        announce(now, now.epoch.number());
+    }
+
+    private void commit(Known now) {
+        int epoch = now.epoch.number();
+        List<Report.Checkpoint> checkpoints = now.epoch.checkpoints();
+        if (stillness.epoch() != epoch) {
+            stillness = stillness.then(epoch, now.epoch.census());
+            checkpoints.forEach(c -> now.placement.measured(c.shard(), c.usage().load()));
+            placementReviewed = false;
+            long costNs = now.epoch.costNs(coresByNode);
+            checkpointDueNs = nanoClock.getAsLong()
+                    + Math.max(2 * costNs, Math.clamp(10 * costNs, LEAST_INTERVAL_NS, USUAL_MAX_INTERVAL_NS));
+        }
+        RunCommand.Verdict verdict = stillness.verdict();
+        RunCommand command = verdict == RunCommand.Verdict.ENDED
+                        && stillness.census().imbalance() != 0
+                ? new RunCommand.Fail("at the end, what objects had sent differed from what was received: a"
+                        + " replay went another way, so the program or a machine is not deterministic")
+                : new RunCommand.Commit(
+                        epoch,
+                        checkpoints.stream().map(Report.Checkpoint::layer).toList(),
+                        verdict);
+        attempt(() -> propose.apply(command));
+    }
+
+    private void startAfresh(Known now, Report.CheckpointLost lost) {
+        List<ShardRecord> shards = now.state.course().shards();
+        if (!live.isEmpty() && shards.get(lost.shard()).owner().incarnation() == lost.incarnation()) {
+            reassign(
+                    now,
+                    RunCommand.Cause.LOST_CHECKPOINT,
+                    IntStream.range(0, shards.size()).boxed().toList());
+        }
+    }
+
+    private void reassign(Known now, RunCommand.Cause cause, List<Integer> shards) {
+        Course course = now.state.course();
+        attempt(() -> propose.apply(
+                new RunCommand.Reassign(course.epoch(), cause, now.placement.place(shards, course, live))));
+    }
+
+    private void save(int node, Report.Published published) {
+        var command = new RunCommand.Save(published.shard(), published.incarnation(), published.results());
+        // If the command had no effect, this copy of the shard is fenced off, and what it believes doesn't matter.
+        var saved = new Direction.Saved(
+                published.shard(),
+                published.incarnation(),
+                published.results().getLast().name());
+        var _ = propose.apply(command).thenRun(() -> network.toHost(node, saved.toPacket()));
+    }
+
+    /** Makes one decision at a time. One that fails is made again from newer facts, or prompted again by a host. */
+    private void attempt(Supplier<CompletableFuture<?>> decision) {
+        if (!deciding) {
+            deciding = true;
+            var _ = decision.get().whenComplete((_, _) -> {
+                synchronized (this) {
+                    deciding = false;
+                }
+            });
+        }
+    }
+
+    /** Tells every host, on the guess that it heard the last announcement. One that didn't will report so. */
+    private void announce(Known now, int lastAnnounced) {
+        for (Member member : live) {
+            network.toHost(
+                    member.node(),
+                    now.views
+                            .forHost(member.node(), lastAnnounced, checkpointWanted)
+                            .toPacket());
+        }
+    }
+}

@@ -1,0 +1,51 @@
+package idem.engine.run;
+
+import idem.engine.ports.BlobRef;
+import idem.engine.wire.PacketKind;
+import idem.engine.wire.RecordCodec;
+import java.util.List;
+
+/** What the coordinator tells a host. Any of it may be lost; the host's next report prompts it again. */
+public sealed interface Direction {
+    RecordCodec<Direction> CODEC = RecordCodec.of(Direction.class);
+
+    default byte[] toPacket() {
+        return PacketKind.DIRECTION.wrap(CODEC.encode(this));
+    }
+
+    /**
+     * Brings a host that knows epoch {@code since} up to date.
+     *
+     * @param changes the shards that have had a new owner since then
+     * @param packs empty, unless the host must start a shard from the wiring's state
+     */
+    record View(int since, Standing standing, List<Change> changes, List<BlobRef> packs) implements Direction {}
+
+    /** The results of a shard are saved, up to and including the one named. */
+    record Saved(int shard, int incarnation, String last) implements Direction {}
+
+    /** A shard's new owner. Only that owner is told the checkpoint. */
+    record Change(int shard, Owner owner, List<Layer> checkpoint) {}
+
+    /**
+     * The state of the run as a whole.
+     *
+     * @param checkpointWanted whether the open epoch's checkpoints are to be taken now
+     * @param oldestLayer checkpoints of earlier epochs can be deleted
+     * @param reportGapNs how often a host may report when it has nothing urgent to say
+     */
+    record Standing(
+            int epoch,
+            int committed,
+            boolean checkpointWanted,
+            long slackWords,
+            boolean ended,
+            int oldestLayer,
+            long reportGapNs) {
+        public static final Standing UNKNOWN = new Standing(0, 0, false, 0, false, 0, 50_000_000);
+
+        public boolean isAfter(Standing other) {
+            return epoch > other.epoch || (epoch == other.epoch && checkpointWanted && !other.checkpointWanted);
+        }
+    }
+}

@@ -1,0 +1,74 @@
+package idem.engine.run;
+
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+
+/** What the coordinator has heard in the open epoch. Losing it costs one round of reports. */
+final class OpenEpoch {
+    private final Course course;
+    private final Set<Integer> owners = new HashSet<>();
+    private final Set<Integer> idle = new HashSet<>();
+    private final Map<Integer, Report.Checkpoint> checkpoints = new TreeMap<>();
+    private boolean crowded;
+
+    OpenEpoch(Course course) {
+        this.course = course;
+        course.shards().forEach(shard -> owners.add(shard.owner().node()));
+    }
+
+    int number() {
+        return course.epoch();
+    }
+
+    Set<Integer> owners() {
+        return owners;
+    }
+
+    void hear(int node, Report.Status status) {
+        if (status.epoch() != number() || !owners.contains(node)) {
+            return;
+        }
+        if (status.idle()) {
+            idle.add(node);
+        } else {
+            idle.remove(node);
+        }
+        crowded |= status.crowded();
+        status.checkpoints().forEach(checkpoint -> checkpoints.put(checkpoint.shard(), checkpoint));
+    }
+
+    /** Says whether waiting for the usual time between checkpoints would only hold the run up. */
+    boolean isUrgent() {
+        return crowded || idle.size() == owners.size();
+    }
+
+    boolean isComplete() {
+        return checkpoints.size() == course.shards().size();
+    }
+
+    List<Report.Checkpoint> checkpoints() {
+        return new ArrayList<>(checkpoints.values());
+    }
+
+    Census census() {
+        return checkpoints.values().stream().map(Report.Checkpoint::census).reduce(Census.NOTHING, Census::plus);
+    }
+
+    /** Returns how long the checkpoints kept the worst-hit node or shard from running. */
+    long costNs(Map<Integer, Integer> coresByNode) {
+        Map<Integer, Long> byNode = new HashMap<>();
+        long worstNs = 0;
+        for (Report.Checkpoint checkpoint : checkpoints.values()) {
+            int node = course.shards().get(checkpoint.shard()).owner().node();
+            long ns = checkpoint.usage().snapshotNs();
+            long nodeNs = byNode.merge(node, ns / coresByNode.getOrDefault(node, 1), Long::sum);
+            worstNs = Math.max(worstNs, Math.max(ns, nodeNs));
+        }
+        return worstNs;
+    }
+}

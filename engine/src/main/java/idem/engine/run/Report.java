@@ -1,0 +1,53 @@
+package idem.engine.run;
+
+import idem.engine.wire.RecordCodec;
+import idem.verifier.outcome.Outcome;
+import java.util.List;
+
+/** What a host tells the coordinator. It repeats a report until it sees the effect. */
+public sealed interface Report {
+    RecordCodec<Report> CODEC = RecordCodec.of(Report.class);
+
+    default byte[] toPacket() {
+        return CODEC.encode(this);
+    }
+
+    /**
+     * Sent regularly.
+     *
+     * @param epoch the latest that the host knows of
+     * @param checkpointing whether it knows that this epoch's checkpoints are wanted
+     * @param idle whether nothing has moved there lately; a hint that it is worth looking for the end
+     * @param crowded whether it needs an epoch to commit soon, to free memory
+     * @param checkpoints of all its shards once all are stored, and otherwise empty
+     */
+    record Status(
+            int epoch,
+            boolean checkpointing,
+            boolean idle,
+            boolean crowded,
+            Progress progress,
+            List<Checkpoint> checkpoints)
+            implements Report {}
+
+    /** Results whose blobs are stored, in the order published. */
+    record Published(int shard, int incarnation, List<SavedResult> results) implements Report {}
+
+    /** A shard's part of the outcome; {@code ids} are those of its histories. */
+    record Ended(int shard, int[] ids, Outcome part) implements Report {}
+
+    record CheckpointLost(int shard, int incarnation) implements Report {}
+
+    record Failed(String why) implements Report {}
+
+    /** One shard's stored checkpoint, and what it shows. */
+    record Checkpoint(int shard, RunCommand.NewLayer layer, Census census, Usage usage) {}
+
+    /**
+     * What a shard spent.
+     *
+     * @param load the share of one core that it used since its last checkpoint
+     * @param snapshotNs how long this checkpoint kept it from running
+     */
+    record Usage(double load, long snapshotNs) {}
+}

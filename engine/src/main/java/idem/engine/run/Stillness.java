@@ -1,0 +1,30 @@
+package idem.engine.run;
+
+/**
+ * Decides from consecutive epochs whether a run has stopped moving.
+ *
+ * <p>A checkpoint is complete only when all that the shard sent before it has arrived. So if two epochs in a row show
+ * the same activity and nobody busy, no message was in flight. A third covers futures: every shard reminds the homes of
+ * those it still lacks during each epoch, and a home that can help counts that as activity, which the next one shows.
+ *
+ * @param streak how many epochs in a row, up to {@code epoch}, had this census and nobody busy
+ */
+record Stillness(int epoch, Census census, int streak) {
+    static final Stillness UNKNOWN = new Stillness(-1, Census.NOTHING, 0);
+
+    /** Adds the next epoch's census. Counts can repeat after a rollback, but that always skips an epoch. */
+    Stillness then(int nextEpoch, Census next) {
+        if (next.busy() > 0) {
+            return new Stillness(nextEpoch, next, 0);
+        }
+        boolean unchanged = nextEpoch == epoch + 1 && next.equals(census);
+        return new Stillness(nextEpoch, next, unchanged ? streak + 1 : 1);
+    }
+
+    RunCommand.Verdict verdict() {
+        if (census.held() > 0) {
+            return streak >= 2 ? RunCommand.Verdict.STALLED : RunCommand.Verdict.MOVING;
+        }
+        return streak >= 3 ? RunCommand.Verdict.ENDED : RunCommand.Verdict.MOVING;
+    }
+}

@@ -1,0 +1,131 @@
+package idem.engine.serving;
+
+import idem.engine.calls.Fold;
+import idem.engine.calls.Protocol;
+import idem.engine.channels.Caller;
+import idem.engine.channels.Inbox;
+import idem.engine.channels.Outbox;
+import idem.engine.frames.Strand;
+import idem.engine.futures.Cell;
+import idem.engine.futures.FutureName;
+import idem.verifier.outcome.Failure;
+import idem.verifier.program.ObjectIds;
+import java.util.Arrays;
+import java.util.Set;
+import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
+
+/** The engine's record of one active object. Running it wakes it: it joins its shard's queue of turns. */
+final class ActiveObject implements Caller, Runnable {
+    static final long NOT_CHOSEN = -2;
+    static final long NOBODY = -3;
+
+    private static final long[] NO_MILESTONES = {};
+
+    final long id;
+    private final Population population;
+
+    /** Those of other objects, in wiring order. A child's only one is its parent's. */
+    final Inbox[] inboxes;
+
+    @Nullable
+    Inbox fromWiring;
+
+    @Nullable
+    Inbox fromSelf;
+
+    String name = "";
+
+    /** Null until a child is born. */
+    @Nullable
+    Protocol protocol;
+
+    /** Null until a child is born, and once any object has halted. */
+    @Nullable
+    Object state;
+
+    /** The innermost request that it is in the middle of. */
+    @Nullable
+    Suspended suspended;
+
+    @Nullable
+    Failure failure;
+
+    /** The sender that a selective object has named and not yet served. */
+    long chosen = NOT_CHOSEN;
+
+    /** Whether a child's parent has let go of it. */
+    boolean released;
+
+    long served;
+    long history;
+    long[] milestones = NO_MILESTONES;
+    long futures;
+    long children;
+    int identities;
+
+    @Nullable
+    Set<String> published;
+
+    // The rest is not checkpointed. A restored object is woken, and finds it out again.
+
+    long[] servedByMethod = NO_MILESTONES;
+
+    @Nullable
+    MergeTree merge;
+
+    @Nullable
+    Cell awaitedFuture;
+
+    @Nullable
+    Outbox heldBy;
+
+    boolean queued;
+
+    ActiveObject(long id, Inbox[] inboxes, Population population) {
+        this.id = id;
+        this.inboxes = inboxes;
+        this.population = population;
+    }
+
+    @Override
+    public void run() {
+        population.wake(this);
+    }
+
+    @Override
+    public Cell newFuture(String callee, String method) {
+        return population.futures().call(new FutureName(id, futures++), callee, method);
+    }
+
+    @Override
+    public void holdBack(Outbox full) {
+        heldBy = full;
+        Strand.current().pollSoon();
+    }
+
+    /** Adds a request, whose arguments are the words from {@code from} up to {@code to}, to its history. */
+    void beginRequest(long sender, int method, int[] words, int from, int to) {
+        history = Fold.words(Fold.of(history, (sender << 16) + method), words, from, to);
+        servedByMethod[method]++;
+        long count = ++served;
+        if ((count & (count - 1)) == 0) {
+            addMilestone();
+        }
+    }
+
+    /** Records a result's name, and says whether it is new. */
+    boolean publishes(String result) {
+        if (published == null) {
+            published = new TreeSet<>();
+        }
+        return published.add(result);
+    }
+
+    private void addMilestone() {
+        if (!ObjectIds.isChild(id)) {
+            milestones = Arrays.copyOf(milestones, milestones.length + 1);
+            milestones[milestones.length - 1] = history;
+        }
+    }
+}

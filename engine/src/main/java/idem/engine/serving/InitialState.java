@@ -1,0 +1,50 @@
+package idem.engine.serving;
+
+import static java.util.Objects.requireNonNull;
+
+import idem.engine.channels.Channel;
+import idem.engine.futures.Cell;
+import idem.engine.futures.CellWriter;
+import idem.engine.futures.FutureName;
+import idem.engine.futures.FutureTable;
+import idem.engine.snapshot.ImageReader;
+import idem.verifier.program.ObjectIds;
+import java.util.Arrays;
+import java.util.List;
+
+/** Reads a shard as the wiring left it, in the layout that {@code idem.engine.plan.InitialImages} gives. */
+public final class InitialState {
+    private InitialState() {}
+
+    /** Reads into an empty population. {@code wiringsHome} says whether replies to the wiring come to this shard. */
+    public static void read(Population population, Services services, boolean wiringsHome, ImageReader in) {
+        var externals = new ShardExternals(population, services, new CellWriter());
+        for (int left = in.readInt(); left > 0; left--) {
+            int id = in.readInt();
+            String type = in.readString();
+            ActiveObject object = population.add(
+                    id, Arrays.stream(in.readInts()).asLongStream().toArray());
+            population.giveType(object, type);
+            services.enter(object);
+            object.state = in.readGraph(externals);
+        }
+        FutureTable futures = population.futures();
+        for (int left = in.readInt(); left > 0; left--) {
+            ActiveObject receiver = requireNonNull(population.find(in.readInt()));
+            int method = in.readInt();
+            long future = in.readLong();
+            int[] arguments = in.readInts();
+            List<Cell> mentioned = Arrays.stream(in.readLongs())
+                    .mapToObj(number -> futures.named(new FutureName(ObjectIds.WIRING, number)))
+                    .toList();
+            receiver.fromWiring = population.post().inbox(Channel.requests(ObjectIds.WIRING, receiver.id));
+            receiver.fromWiring.preload(method, arguments, future, mentioned);
+        }
+        for (int left = in.readInt(); left > 0; left--) {
+            var name = new FutureName(ObjectIds.WIRING, in.readLong());
+            String callee = population.program().nameOf(in.readInt());
+            String method = in.readString();
+            futures.escape(wiringsHome ? futures.call(name, callee, method) : futures.mention(name, callee, method));
+        }
+    }
+}

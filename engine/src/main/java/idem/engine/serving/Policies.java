@@ -1,0 +1,68 @@
+package idem.engine.serving;
+
+import idem.api.Selective;
+import idem.api.Sender;
+import idem.engine.channels.Channel;
+import idem.engine.channels.Inbox;
+import idem.engine.channels.Post;
+import idem.engine.frames.Strand;
+import org.jspecify.annotations.Nullable;
+
+/** Decides whom an object serves next. The answer depends on the object's history alone, never on what has arrived. */
+final class Policies {
+    private Policies() {}
+
+    /**
+     * Returns the inbox that an object between requests must serve or wait for, or null if it will never serve again.
+     * It throws what the program's {@code nextSender} throws.
+     */
+    static @Nullable Inbox next(ActiveObject object, Post post) {
+        if (object.fromWiring != null || object.fromSelf != null) {
+            Inbox own = object.chosen == ActiveObject.NOT_CHOSEN ? wiringOrSelf(object, post) : null;
+            if (own != null) {
+                return own;
+            }
+        }
+        if (object.merge != null) {
+            return object.merge.first();
+        }
+        if (object.state instanceof Selective selective) {
+            if (object.chosen == ActiveObject.NOT_CHOSEN) {
+                object.chosen = ask(selective);
+                post.deliverLocally();
+            }
+            return from(object, object.chosen, post);
+        }
+        return object.inboxes.length == 0 ? null : object.inboxes[0];
+    }
+
+    /** Returns the inbox for a sender that the program has named, or null if that one can never send here. */
+    static @Nullable Inbox from(ActiveObject object, long sender, Post post) {
+        return sender < 0 ? null : post.existingInbox(Channel.requests(sender, object.id));
+    }
+
+    private static @Nullable Inbox wiringOrSelf(ActiveObject object, Post post) {
+        if (object.fromWiring != null) {
+            if (!object.fromWiring.isEmpty()) {
+                return object.fromWiring;
+            }
+            object.fromWiring = null;
+        }
+        if (object.fromSelf == null) {
+            return null;
+        }
+        post.deliverLocally();
+        return object.fromSelf.isEmpty() ? null : object.fromSelf;
+    }
+
+    private static long ask(Selective selective) {
+        Strand strand = Strand.current();
+        strand.pin();
+        try {
+            Sender sender = selective.nextSender();
+            return sender == null || sender.id() < 0 ? ActiveObject.NOBODY : sender.id();
+        } finally {
+            strand.unpin();
+        }
+    }
+}

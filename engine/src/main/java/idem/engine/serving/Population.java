@@ -1,0 +1,182 @@
+package idem.engine.serving;
+
+import idem.engine.calls.Protocol;
+import idem.engine.channels.Channel;
+import idem.engine.channels.Inbox;
+import idem.engine.channels.Post;
+import idem.engine.futures.FutureTable;
+import idem.engine.plan.LoadedProgram;
+import idem.verifier.outcome.Children;
+import idem.verifier.program.ObjectIds;
+import java.util.ArrayDeque;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/** The objects of one shard, and the queue of those that may be able to move. */
+public final class Population implements Post.Nursery {
+    private static final int CHILD_BYTES = 1500;
+
+    private final LoadedProgram program;
+    private final Post post;
+    private final FutureTable futures;
+    private final Map<Long, ActiveObject> objects = new LinkedHashMap<>();
+    private final ArrayDeque<ActiveObject> turns = new ArrayDeque<>();
+    private final Map<Protocol, long[]> servedByProtocol = new LinkedHashMap<>();
+
+    /** Counts from before the checkpoint that this shard started from. */
+    final Map<String, Long> servedEarlier = new HashMap<>();
+
+    Children retired = Children.NONE;
+    private long newChildren;
+
+    public Population(LoadedProgram program, Post post, FutureTable futures) {
+        this.program = program;
+        this.post = post;
+        this.futures = futures;
+    }
+
+    @Override
+    public void conceive(long child, Inbox fromParent) {
+        newChildren++;
+        add(child, new Inbox[] {fromParent});
+    }
+
+    @Override
+    public void release(long child) {
+        ActiveObject object = objects.get(child);
+        if (object != null) {
+            object.released = true;
+            wake(object);
+        }
+    }
+
+    public boolean isAlive(long id) {
+        return objects.containsKey(id);
+    }
+
+    /** Counts the objects that are waiting for a turn. */
+    public int awake() {
+        return turns.size();
+    }
+
+    /** Counts the objects that flow control is holding back. */
+    public long held() {
+        return objects.values().stream().filter(object -> object.heldBy != null).count();
+    }
+
+    public long size() {
+        return objects.size() + retired.count();
+    }
+
+    public long requestsServed() {
+        long count = 0;
+        for (long earlier : servedEarlier.values()) {
+            count += earlier;
+        }
+        for (long[] byMethod : servedByProtocol.values()) {
+            for (long each : byMethod) {
+                count += each;
+            }
+        }
+        return count;
+    }
+
+    /** Estimates the memory taken by children since the last commit, since only commits can collect them. */
+    public long backlogBytes() {
+        return newChildren * CHILD_BYTES;
+    }
+
+    public void commit() {
+        newChildren = 0;
+    }
+
+    Map<String, Long> requestsByMethod() {
+        Map<String, Long> counts = new TreeMap<>(servedEarlier);
+        servedByProtocol.forEach((protocol, byMethod) -> {
+            for (int method = 0; method < byMethod.length; method++) {
+                if (byMethod[method] > 0) {
+                    String name = protocol.type().getSimpleName() + "." + protocol.methodName(method);
+                    counts.merge(name, byMethod[method], Long::sum);
+                }
+            }
+        });
+        return counts;
+    }
+
+    /** Adds an object, awake, with whatever inboxes the post already has for it. */
+    ActiveObject add(long id, long[] senders) {
+        Inbox[] inboxes = new Inbox[senders.length];
+        for (int i = 0; i < senders.length; i++) {
+            inboxes[i] = post.inbox(Channel.requests(senders[i], id));
+        }
+        ActiveObject object = add(id, inboxes);
+        object.name = program.isWired(id) ? program.nameOf(id) : "";
+        object.fromWiring = post.existingInbox(Channel.requests(ObjectIds.WIRING, id));
+        object.fromSelf = post.existingInbox(Channel.requests(id, id));
+        return object;
+    }
+
+    void giveType(ActiveObject object, String type) {
+        Protocol protocol = program.protocol(program.classNamed(type));
+        object.protocol = protocol;
+        object.servedByMethod = servedByProtocol.computeIfAbsent(protocol, _ -> new long[protocol.methods()]);
+        object.merge = protocol.merged() && object.inboxes.length > 0 ? new MergeTree(object.inboxes, protocol) : null;
+    }
+
+    /** Removes a child that is idle and that nobody can call again. */
+    void retire(ActiveObject child) {
+        if (objects.remove(child.id) != null) {
+            retired = retired.plus(Children.of(child.id, child.served, child.history));
+            post.drop(child.inboxes[0]);
+            child.state = null;
+        }
+    }
+
+    void wake(ActiveObject object) {
+        if (!object.queued) {
+            object.queued = true;
+            turns.addLast(object);
+        }
+    }
+
+    @Nullable
+    ActiveObject nextTurn() {
+        ActiveObject object = turns.pollFirst();
+        if (object != null) {
+            object.queued = false;
+        }
+        return object;
+    }
+
+    @Nullable
+    ActiveObject find(long id) {
+        return objects.get(id);
+    }
+
+    Collection<ActiveObject> objects() {
+        return objects.values();
+    }
+
+    LoadedProgram program() {
+        return program;
+    }
+
+    Post post() {
+        return post;
+    }
+
+    FutureTable futures() {
+        return futures;
+    }
+
+    private ActiveObject add(long id, Inbox[] inboxes) {
+        var object = new ActiveObject(id, inboxes, this);
+        objects.put(id, object);
+        wake(object);
+        return object;
+    }
+}

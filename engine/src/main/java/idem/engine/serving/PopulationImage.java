@@ -1,0 +1,131 @@
+package idem.engine.serving;
+
+import static java.util.Objects.requireNonNull;
+
+import idem.engine.channels.Inbox;
+import idem.engine.futures.CellWriter;
+import idem.engine.snapshot.Externals;
+import idem.engine.snapshot.ImageReader;
+import idem.engine.snapshot.ImageWriter;
+import idem.verifier.outcome.Children;
+import idem.verifier.outcome.Failure;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+
+/** A shard's objects in its checkpoint. */
+public final class PopulationImage {
+    private static final Suspended.Reason[] REASONS = Suspended.Reason.values();
+
+    private PopulationImage() {}
+
+    public static void write(Population population, Services services, CellWriter held, ImageWriter out) {
+        out.writeLong(population.retired.count());
+        out.writeLong(population.retired.served());
+        out.writeLong(population.retired.digest());
+        Map<String, Long> counts = population.requestsByMethod();
+        out.writeInt(counts.size());
+        counts.forEach((method, count) -> {
+            out.writeString(method);
+            out.writeLong(count);
+        });
+        var externals = new ShardExternals(population, services, held);
+        out.writeInt(population.objects().size());
+        for (ActiveObject object : population.objects()) {
+            out.writeLong(object.id);
+            out.writeLongs(
+                    Arrays.stream(object.inboxes).mapToLong(Inbox::sender).toArray());
+            writeCounters(object, out);
+            writeHeap(object, externals, out);
+        }
+    }
+
+    /** Reads into an empty population, whose post is already restored. */
+    public static void read(Population population, Services services, ImageReader in) {
+        population.retired = new Children(in.readLong(), in.readLong(), in.readLong());
+        for (int left = in.readInt(); left > 0; left--) {
+            population.servedEarlier.put(in.readString(), in.readLong());
+        }
+        var externals = new ShardExternals(population, services, new CellWriter());
+        for (int left = in.readInt(); left > 0; left--) {
+            ActiveObject object = population.add(in.readLong(), in.readLongs());
+            services.enter(object);
+            readCounters(population, object, in);
+            readHeap(object, externals, in);
+        }
+    }
+
+    private static void writeCounters(ActiveObject object, ImageWriter out) {
+        out.writeString(object.name);
+        out.writeString(object.protocol == null ? "" : object.protocol.type().getName());
+        out.writeLong(object.chosen);
+        out.writeBoolean(object.released);
+        out.writeLong(object.served);
+        out.writeLong(object.history);
+        out.writeLongs(object.milestones);
+        out.writeLong(object.futures);
+        out.writeLong(object.children);
+        out.writeInt(object.identities);
+        Set<String> published = object.published == null ? Set.of() : object.published;
+        out.writeInt(published.size());
+        published.forEach(out::writeString);
+        out.writeBoolean(object.failure != null);
+        if (object.failure != null) {
+            out.writeString(object.failure.during());
+            out.writeString(object.failure.exception());
+            out.writeString(object.failure.location());
+        }
+    }
+
+    private static void readCounters(Population population, ActiveObject object, ImageReader in) {
+        object.name = in.readString();
+        String type = in.readString();
+        if (!type.isEmpty()) {
+            population.giveType(object, type);
+        }
+        object.chosen = in.readLong();
+        object.released = in.readBoolean();
+        object.served = in.readLong();
+        object.history = in.readLong();
+        object.milestones = in.readLongs();
+        object.futures = in.readLong();
+        object.children = in.readLong();
+        object.identities = in.readInt();
+        for (int left = in.readInt(); left > 0; left--) {
+            object.publishes(in.readString());
+        }
+        if (in.readBoolean()) {
+            object.failure = new Failure(object.id, object.name, in.readString(), in.readString(), in.readString());
+            Server.discardRequests(object);
+        }
+    }
+
+    @SuppressWarnings("EnumOrdinal") // An image is only read by the build that wrote it.
+    private static void writeHeap(ActiveObject object, Externals externals, ImageWriter out) {
+        List<Suspended> stack = ObjectHeap.stack(object);
+        out.writeGraph(ObjectHeap.root(object, stack), externals);
+        for (Suspended request : stack) {
+            out.writeInt(request.method());
+            out.writeLong(request.sender());
+            out.writeLong(request.future());
+            out.writeInt(request.reason().ordinal());
+            out.writeLong(request.awaitedSender());
+        }
+    }
+
+    private static void readHeap(ActiveObject object, Externals externals, ImageReader in) {
+        Object[] root = (Object[]) requireNonNull(in.readGraph(externals));
+        object.state = root[0];
+        for (int depth = 0; depth < root.length - 1; depth++) {
+            object.suspended = new Suspended(
+                    ObjectHeap.frames(root, depth),
+                    in.readInt(),
+                    in.readLong(),
+                    in.readLong(),
+                    REASONS[in.readInt()],
+                    in.readLong(),
+                    object.suspended);
+        }
+    }
+}

@@ -1,0 +1,297 @@
+package idem.engine.serving;
+
+import static java.util.Objects.requireNonNull;
+
+import idem.api.RequestFailedException;
+import idem.api.spi.Activity;
+import idem.api.spi.Misuse;
+import idem.engine.calls.Fold;
+import idem.engine.calls.Protocol;
+import idem.engine.calls.WordList;
+import idem.engine.calls.Words;
+import idem.engine.channels.Channel;
+import idem.engine.channels.Inbox;
+import idem.engine.channels.Post;
+import idem.engine.frames.Strand;
+import idem.verifier.heap.RawFields;
+import idem.verifier.outcome.Failure;
+import idem.verifier.runtime.Exceptions;
+import java.util.function.BooleanSupplier;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Gives a shard's objects their turns. In a turn an object serves all that it can, so that its state and its channels
+ * stay in the cache, and what it sends leaves in a few long segments.
+ */
+public final class Server {
+    private static final long REPLY = -2;
+    private static final long BIRTH = -4;
+    private static final int STEPS_BETWEEN_CLOCKS = 32;
+
+    private final Population population;
+    private final Post post;
+    private final Services services;
+    private final BooleanSupplier sliceOver;
+    private final @Nullable RoundTrip roundTrip;
+    private final BooleanSupplier yieldTest = this::shouldYield;
+    private Strand strand = Strand.current();
+    private long steps;
+    private boolean outOfTime;
+
+    /**
+     * Makes a server.
+     *
+     * @param sliceOver says when to give the thread back; it may throw an error to abandon the shard
+     * @param roundTrips whether to replace an object with a snapshot of itself at every suspension, as a test
+     */
+    public Server(Population population, Services services, BooleanSupplier sliceOver, boolean roundTrips) {
+        this.population = population;
+        this.services = services;
+        this.sliceOver = sliceOver;
+        post = population.post();
+        roundTrip = roundTrips ? new RoundTrip(population.program().statics()) : null;
+    }
+
+    /** Counts the times that a request was started or resumed. */
+    public long steps() {
+        return steps;
+    }
+
+    /** Runs objects until none can move or the slice is over. An error is the machine's failure, and ends the shard. */
+    public void runSlice(int pollQuantum) {
+        strand = Strand.current();
+        strand.setYieldTest(yieldTest);
+        strand.setQuantum(pollQuantum);
+        Activity.enter(services);
+        outOfTime = false;
+        try {
+            while (!outOfTime) {
+                ActiveObject object = population.nextTurn();
+                if (object == null) {
+                    break;
+                }
+                services.enter(object);
+                turn(object);
+                post.deliverLocally();
+            }
+        } finally {
+            Activity.enter(null);
+            strand.setYieldTest(() -> false);
+        }
+    }
+
+    private boolean shouldYield() {
+        outOfTime |= sliceOver.getAsBoolean();
+        return outOfTime || services.running().heldBy != null;
+    }
+
+    private void turn(ActiveObject object) {
+        if (object.protocol == null && object.failure == null) {
+            bear(object);
+        }
+        while (object.state != null && (object.heldBy == null || mayGoOn(object))) {
+            if (outOfTime) {
+                population.wake(object);
+                return;
+            }
+            if (!(object.suspended == null ? serveNext(object) : carryOn(object, object.suspended))) {
+                return;
+            }
+            if (++steps % STEPS_BETWEEN_CLOCKS == 0) {
+                outOfTime |= sliceOver.getAsBoolean();
+            }
+        }
+    }
+
+    private static boolean mayGoOn(ActiveObject object) {
+        if (requireNonNull(object.heldBy).isFull()) {
+            object.heldBy.whenCredited(object);
+            return false;
+        }
+        object.heldBy = null;
+        return true;
+    }
+
+    private boolean serveNext(ActiveObject object) {
+        Inbox inbox;
+        try {
+            inbox = Policies.next(object, post);
+        } catch (Throwable thrown) {
+            halt(object, "nextSender", thrown);
+            return false;
+        }
+        if (!isReady(inbox, object)) {
+            if (object.released) {
+                population.retire(object);
+            }
+            return false;
+        }
+        object.chosen = ActiveObject.NOT_CHOSEN;
+        serve(object, requireNonNull(inbox));
+        return true;
+    }
+
+    private static boolean isReady(@Nullable Inbox inbox, ActiveObject waiter) {
+        if (inbox != null && inbox.isEmpty()) {
+            inbox.whenWritten(waiter);
+            return false;
+        }
+        return inbox != null;
+    }
+
+    private void serve(ActiveObject object, Inbox inbox) {
+        Protocol protocol = requireNonNull(object.protocol);
+        int method = inbox.open();
+        int argumentsEnd = inbox.entryEnd();
+        long future = -1;
+        if (protocol.returnsFuture(method)) {
+            argumentsEnd -= 2;
+            future = Words.getLong(inbox.array(), argumentsEnd);
+        }
+        object.beginRequest(inbox.sender(), method, inbox.array(), inbox.cursor(), argumentsEnd);
+        Object result = null;
+        Throwable failure = null;
+        try {
+            result = protocol.dispatch(requireNonNull(object.state), method, inbox);
+        } catch (Throwable thrown) {
+            failure = thrown;
+        }
+        inbox.finish();
+        if (future >= 0 || failure != null || strand.suspending()) {
+            conclude(object, method, inbox.sender(), future, result, failure);
+        }
+    }
+
+    private boolean carryOn(ActiveObject object, Suspended request) {
+        if (request.reason() == Suspended.Reason.SERVE) {
+            post.deliverLocally();
+            Inbox inbox = Policies.from(object, request.awaitedSender(), post);
+            if (!isReady(inbox, object)) {
+                return false;
+            }
+            object.suspended = request.served();
+            serve(object, requireNonNull(inbox));
+            return true;
+        }
+        if (object.awaitedFuture != null && !object.awaitedFuture.hasValue()) {
+            object.awaitedFuture.whenChanged(object);
+            return false;
+        }
+        object.awaitedFuture = null;
+        object.suspended = request.outer();
+        services.reason = request.reason();
+        Object result = null;
+        Throwable failure = null;
+        try {
+            result = strand.resume(request.frames(), population.program().resumePoints());
+        } catch (Throwable thrown) {
+            failure = thrown;
+        }
+        conclude(object, request.method(), request.sender(), request.future(), result, failure);
+        return true;
+    }
+
+    /** Deals with whichever way a request has stopped running. */
+    private void conclude(
+            ActiveObject object,
+            int method,
+            long sender,
+            long future,
+            @Nullable Object result,
+            @Nullable Throwable failure) {
+        if (strand.suspending()) {
+            object.suspended = new Suspended(
+                    strand.takeContinuation(),
+                    method,
+                    sender,
+                    future,
+                    services.reason,
+                    services.awaitedSender,
+                    object.suspended);
+            services.reason = Suspended.Reason.PAUSE;
+            if (failure != null) {
+                throw new InternalError("the machine failed while a request was being suspended", failure);
+            }
+            if (roundTrip != null) {
+                roundTrip.replace(object);
+            }
+        } else if (future >= 0) {
+            WordList reply = failure == null ? encodeResult(result) : encodeFailure(failure);
+            object.history = Fold.words(Fold.of(object.history, REPLY), reply.array(), 0, reply.size());
+            post.outbox(new Channel(object.id, sender, true)).reply(future, reply);
+        } else if (failure != null) {
+            halt(object, requireNonNull(object.protocol).methodName(method), failure);
+        }
+    }
+
+    private WordList encodeResult(@Nullable Object future) {
+        try {
+            return future == null ? encodeFailure(Misuse.nullFuture()) : services.encode(future);
+        } catch (Throwable thrown) {
+            return encodeFailure(thrown);
+        }
+    }
+
+    private WordList encodeFailure(Throwable thrown) {
+        RequestFailedException failure = describe(thrown);
+        var words = new WordList();
+        population.program().values().writeFailure(failure.type(), failure.detail(), words);
+        return words;
+    }
+
+    @SuppressWarnings("unchecked") // The compiler matched the argument to the constructor at the call of spawn.
+    private void bear(ActiveObject child) {
+        Inbox inbox = child.inboxes[0];
+        var _ = inbox.open();
+        population.giveType(child, inbox.getString());
+        Object constructor = RawFields.allocate(population.program().classNamed(inbox.getString()));
+        child.name = inbox.getString();
+        child.history = Fold.words(Fold.of(0, BIRTH), inbox.array(), inbox.cursor(), inbox.entryEnd());
+        Throwable failure = null;
+        strand.pin();
+        try {
+            Object argument = population.program().values().read(inbox);
+            child.state = requireNonNull(((Function<@Nullable Object, ?>) constructor).apply(argument), "");
+        } catch (Throwable thrown) {
+            failure = thrown;
+        } finally {
+            strand.unpin();
+        }
+        inbox.finish();
+        steps++;
+        if (failure != null) {
+            halt(child, "constructor", failure);
+        }
+    }
+
+    private void halt(ActiveObject object, String during, Throwable thrown) {
+        String exception = requireNonNull(describe(thrown).getMessage());
+        object.failure = new Failure(object.id, object.name, during, exception, Exceptions.location(thrown));
+        object.state = null;
+        object.suspended = null;
+        object.heldBy = null;
+        discardRequests(object);
+    }
+
+    static void discardRequests(ActiveObject halted) {
+        for (Inbox inbox : halted.inboxes) {
+            inbox.discard();
+        }
+    }
+
+    private RequestFailedException describe(Throwable thrown) {
+        if (Exceptions.isMachineFailure(thrown)) {
+            throw (Error) thrown;
+        }
+        if (thrown instanceof RequestFailedException passedOn) {
+            return passedOn;
+        }
+        strand.pin();
+        try {
+            return new RequestFailedException(thrown.getClass().getName(), Exceptions.message(thrown));
+        } finally {
+            strand.unpin();
+        }
+    }
+}

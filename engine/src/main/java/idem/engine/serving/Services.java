@@ -1,0 +1,153 @@
+package idem.engine.serving;
+
+import static java.util.Objects.requireNonNull;
+
+import idem.api.Publisher;
+import idem.api.Sender;
+import idem.api.spi.Activity;
+import idem.api.spi.Misuse;
+import idem.engine.calls.Fold;
+import idem.engine.calls.Protocol;
+import idem.engine.calls.Stub;
+import idem.engine.calls.WordList;
+import idem.engine.channels.Channel;
+import idem.engine.channels.Outbox;
+import idem.engine.frames.Strand;
+import idem.engine.futures.Cell;
+import idem.verifier.program.ObjectIds;
+import idem.verifier.program.WiredPublisher;
+import java.util.function.BiConsumer;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/** What program code can ask of the engine, on behalf of whichever of a shard's objects is running. */
+public final class Services extends Activity {
+    private static final long PUBLICATION = -3;
+
+    private final Population population;
+    private final BiConsumer<String, byte[]> results;
+    private @Nullable ActiveObject running;
+
+    /** Why the code that is running has just suspended. */
+    Suspended.Reason reason = Suspended.Reason.PAUSE;
+
+    long awaitedSender;
+
+    /** A publisher as the engine's objects hold it. To a program it looks the same as the wiring's. */
+    record ShardPublisher(WiredPublisher wired, Services services) implements Publisher {
+        @Override
+        public void publish(String name, byte[] content) {
+            wired.requirePublishable(name);
+            services.publish(name, content.clone());
+        }
+
+        @Override
+        public int hashCode() {
+            return wired.hashCode();
+        }
+
+        @Override
+        public boolean equals(Object other) {
+            return other instanceof ShardPublisher that && wired.equals(that.wired);
+        }
+
+        @Override
+        public String toString() {
+            return wired.toString();
+        }
+    }
+
+    public Services(Population population, BiConsumer<String, byte[]> results) {
+        this.population = population;
+        this.results = results;
+    }
+
+    @Override
+    public void serve(Sender sender) {
+        if (reason == Suspended.Reason.SERVED) {
+            reason = Suspended.Reason.PAUSE;
+            return;
+        }
+        if (requireNonNull(running().protocol).merged()) {
+            throw Misuse.serveWhileMerged();
+        }
+        awaitedSender = sender.id();
+        Strand.current().suspend();
+        reason = Suspended.Reason.SERVE;
+    }
+
+    @Override
+    public Object self() {
+        ActiveObject object = running();
+        return reference(object, object.id, requireNonNull(object.protocol), object.name);
+    }
+
+    @Override
+    public Object spawn(Class<?> type, Function<?, ?> constructor, @Nullable Object argument) {
+        ActiveObject parent = running();
+        WordList words = encode(argument);
+        long k = parent.children++;
+        Stub child = reference(
+                parent,
+                ObjectIds.child(parent.id, k),
+                population.program().protocol(type),
+                ObjectIds.childName(parent.name, k));
+        ((Outbox) child.outlet()).spawn(constructor.getClass().getName(), words);
+        return child;
+    }
+
+    @Override
+    public int nextIdentity() {
+        return ++running().identities;
+    }
+
+    /** Suspends the running object until {@code future} has a value. */
+    public void await(Cell future) {
+        Strand.current().suspend();
+        running().awaitedFuture = future;
+    }
+
+    /** Names the object that ran last, if any has. */
+    public String lastRunning() {
+        return running == null ? "" : running.name;
+    }
+
+    void enter(ActiveObject object) {
+        running = object;
+    }
+
+    ActiveObject running() {
+        return requireNonNull(running);
+    }
+
+    Stub reference(ActiveObject holder, long receiver, Protocol protocol, String name) {
+        Channel channel = Channel.requests(holder.id, receiver);
+        if (receiver == holder.id) {
+            holder.fromSelf = population.post().inbox(channel);
+        }
+        return population.post().outbox(channel).reference(holder, protocol, name);
+    }
+
+    WordList encode(@Nullable Object value) {
+        var words = new WordList();
+        Strand strand = Strand.current();
+        strand.pin();
+        try {
+            population.program().values().write(value, words);
+        } finally {
+            strand.unpin();
+        }
+        return words;
+    }
+
+    private void publish(String name, byte[] content) {
+        ActiveObject object = running();
+        if (!object.publishes(name)) {
+            throw Misuse.alreadyPublished(name);
+        }
+        WordList words = encode(name);
+        population.program().values().write(content, words);
+        object.history = Fold.words(Fold.of(object.history, PUBLICATION), words.array(), 0, words.size());
+        results.accept(name, content);
+    }
+}

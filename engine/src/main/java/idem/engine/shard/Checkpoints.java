@@ -1,0 +1,106 @@
+package idem.engine.shard;
+
+import idem.engine.links.Links;
+import idem.engine.ports.BlobRef;
+import idem.engine.run.Census;
+import idem.engine.run.Course;
+import idem.engine.run.Layer;
+import idem.engine.run.Report;
+import idem.engine.run.RunCommand;
+import idem.engine.snapshot.Image;
+import idem.engine.snapshot.ImageChain;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/** Sees a shard's checkpoint through: taken, sealed with the batches in flight, stored, and committed or abandoned. */
+final class Checkpoints {
+    /** Old layers are rewritten so that disks can delete by epoch alone. Shards take turns, to spread the cost. */
+    private static final int LEAST_LAYER_EPOCHS = 12;
+
+    private final int shard;
+    private final Surroundings world;
+    private final Driver driver;
+    private final Links links;
+    private List<Layer> committed = List.of();
+    private ImageChain chain = ImageChain.EMPTY;
+
+    private @Nullable Taken unsealed;
+    private @Nullable CompletableFuture<BlobRef> storing;
+    private @Nullable Stored stored;
+
+    record Taken(int epoch, Image image, Census census, Report.Usage usage) {}
+
+    private record Stored(int epoch, RunCommand.NewLayer layer, ImageChain chain) {}
+
+    Checkpoints(int shard, Surroundings world, Driver driver, Links links) {
+        this.shard = shard;
+        this.world = world;
+        this.driver = driver;
+        this.links = links;
+    }
+
+    void startFrom(List<Layer> layers, ImageChain restored) {
+        committed = layers;
+        chain = restored;
+    }
+
+    /** Returns what the image of {@code epoch} may build on. Leaving out a layer that has lost a copy repairs it. */
+    ImageChain foundation(int epoch) {
+        int usable = 0;
+        for (Layer layer : committed.reversed()) {
+            if (epoch - layer.epoch() > LEAST_LAYER_EPOCHS + shard % 8
+                    || !world.blobs().isFullyHeld(layer.blob())) {
+                break;
+            }
+            usable++;
+        }
+        return chain.newest(usable);
+    }
+
+    void taken(Taken checkpoint) {
+        unsealed = checkpoint;
+    }
+
+    void sealIfReady() {
+        if (unsealed == null || !links.canSeal()) {
+            return;
+        }
+        int epoch = unsealed.epoch();
+        int keeps = unsealed.image().keeps();
+        ImageChain next = unsealed.image().chain();
+        Census census = unsealed.census();
+        Report.Usage usage = unsealed.usage();
+        storing =
+                world.blobs().putCheckpoint(epoch, LayerBlob.of(unsealed.image().blob(), links.seal()));
+        unsealed = null;
+        var _ = storing.whenComplete((blob, failure) -> driver.post(() -> {
+            if (storing == null || links.checkpointed() != epoch) {
+                return;
+            }
+            if (blob == null) {
+                driver.fail("a checkpoint could not be stored: " + failure.getMessage());
+                return;
+            }
+            stored = new Stored(epoch, new RunCommand.NewLayer(blob, keeps), next);
+            driver.checkpointed(epoch, new Report.Checkpoint(shard, stored.layer(), census, usage));
+        }));
+    }
+
+    /** Ends the open epoch, and says whether it did so by committing this shard's checkpoint. */
+    boolean close(int committedEpoch) {
+        Stored last = stored;
+        if (storing != null) {
+            storing.cancel(false);
+        }
+        unsealed = null;
+        storing = null;
+        stored = null;
+        if (last == null || last.epoch() != committedEpoch) {
+            return false;
+        }
+        committed = Course.stack(committed, last.epoch(), last.layer());
+        chain = last.chain();
+        return true;
+    }
+}

@@ -1,0 +1,18 @@
+package idem.engine.shard;
+
+import idem.engine.run.Report;
+
+/** Whoever runs a shard. */
+public interface Driver {
+    /** Runs {@code task} as the shard's thread, later. It may be called from any thread. */
+    void post(Runnable task);
+
+    /** Says whether the shard is no longer wanted, so that even an endless loop must be left. */
+    boolean isDismissed();
+
+    /** The shard's checkpoint of {@code epoch} is stored. */
+    void checkpointed(int epoch, Report.Checkpoint checkpoint);
+
+    /** The run can't go on. */
+    void fail(String why);
+}

@@ -1,0 +1,135 @@
+package idem.engine.shard;
+
+import idem.engine.ports.BlobRef;
+import idem.engine.run.Report;
+import idem.engine.run.SavedResult;
+import idem.engine.snapshot.ImageReader;
+import idem.engine.snapshot.ImageWriter;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The results that a shard has published and that are not yet saved. They are stored side by side, and then recorded in
+ * order. Saving need not wait for a checkpoint: a replay publishes the same bytes, which is checked.
+ */
+final class Results {
+    private static final int MOST_IN_FLIGHT = 64;
+    private static final long RETRY_NS = 300_000_000;
+
+    private final int shard;
+    private final int incarnation;
+    private final Surroundings world;
+    private final Driver driver;
+    private final Deque<Result> unsaved = new ArrayDeque<>();
+    private long bytes;
+    private boolean reported;
+    private long reportedNs;
+
+    private static final class Result {
+        final String name;
+        final byte[] content;
+
+        @Nullable
+        CompletableFuture<BlobRef> storing;
+
+        @Nullable
+        BlobRef blob;
+
+        Result(String name, byte[] content) {
+            this.name = name;
+            this.content = content;
+        }
+    }
+
+    Results(int shard, int incarnation, Surroundings world, Driver driver) {
+        this.shard = shard;
+        this.incarnation = incarnation;
+        this.world = world;
+        this.driver = driver;
+    }
+
+    void add(String name, byte[] content) {
+        unsaved.addLast(new Result(name, content));
+        bytes += content.length;
+    }
+
+    int unsaved() {
+        return unsaved.size();
+    }
+
+    long backlogBytes() {
+        return bytes;
+    }
+
+    void saved(String last) {
+        if (unsaved.stream().limit(MOST_IN_FLIGHT).anyMatch(result -> result.name.equals(last))) {
+            Result result;
+            do {
+                result = unsaved.removeFirst();
+                bytes -= result.content.length;
+            } while (!result.name.equals(last));
+            reported = false;
+        }
+    }
+
+    /** Stores what isn't stored, and reports what is. */
+    void advance() {
+        if (unsaved.isEmpty()) {
+            return;
+        }
+        List<SavedResult> stored = new ArrayList<>();
+        int seen = 0;
+        for (Result result : unsaved) {
+            if (result.storing == null) {
+                store(result);
+            } else if (result.blob != null && stored.size() == seen) {
+                stored.add(new SavedResult(result.name, result.blob));
+            }
+            if (++seen == MOST_IN_FLIGHT) {
+                break;
+            }
+        }
+        long nowNs = world.nanoClock().getAsLong();
+        if (!stored.isEmpty() && (!reported || nowNs - reportedNs >= RETRY_NS)) {
+            reported = true;
+            reportedNs = nowNs;
+            world.network().toCoordinator(new Report.Published(shard, incarnation, stored).toPacket());
+        }
+    }
+
+    void cancel() {
+        for (Result result : unsaved) {
+            if (result.storing != null) {
+                result.storing.cancel(false);
+            }
+        }
+    }
+
+    void write(ImageWriter out) {
+        out.writeInt(unsaved.size());
+        for (Result result : unsaved) {
+            out.writeString(result.name);
+            out.writeBytes(result.content);
+        }
+    }
+
+    void read(ImageReader in) {
+        for (int left = in.readInt(); left > 0; left--) {
+            add(in.readString(), in.readBytes());
+        }
+    }
+
+    private void store(Result result) {
+        result.storing = world.blobs().putLasting(result.content);
+        var _ = result.storing.whenComplete((blob, failure) -> driver.post(() -> {
+            if (blob == null) {
+                driver.fail("the result " + result.name + " could not be stored: " + failure.getMessage());
+            }
+            result.blob = blob;
+        }));
+    }
+}

@@ -1,0 +1,286 @@
+package idem.engine.shard;
+
+import idem.engine.channels.Arrivals;
+import idem.engine.channels.Channel;
+import idem.engine.channels.Dispatch;
+import idem.engine.channels.DivergenceException;
+import idem.engine.channels.Post;
+import idem.engine.channels.PostImage;
+import idem.engine.channels.Sweeper;
+import idem.engine.futures.Cell;
+import idem.engine.futures.CellWriter;
+import idem.engine.futures.FutureName;
+import idem.engine.futures.FutureTable;
+import idem.engine.futures.Parcel;
+import idem.engine.futures.Subscriptions;
+import idem.engine.links.Links;
+import idem.engine.plan.LoadedProgram;
+import idem.engine.run.Census;
+import idem.engine.run.Direction;
+import idem.engine.run.Layer;
+import idem.engine.run.Progress;
+import idem.engine.run.Report;
+import idem.engine.serving.Findings;
+import idem.engine.serving.InitialState;
+import idem.engine.serving.Population;
+import idem.engine.serving.PopulationImage;
+import idem.engine.serving.Server;
+import idem.engine.serving.Services;
+import idem.engine.snapshot.Image;
+import idem.engine.snapshot.ImageReader;
+import idem.engine.snapshot.ImageWriter;
+import idem.engine.wire.PacketKind;
+import idem.engine.wire.WordCursor;
+import java.util.List;
+import java.util.Set;
+
+/**
+ * One incarnation of one shard, as a state machine. Its driver calls {@link #enter}, then any of the methods that take
+ * events, then {@link #advance}, all on one thread.
+ */
+public final class Shard {
+    private final int index;
+    private final Surroundings world;
+    private final Driver driver;
+    private final Links links;
+    private final Subscriptions subscriptions;
+    private final FutureTable futures;
+    private final Dispatch dispatch;
+    private final Post post;
+    private final Arrivals arrivals;
+    private final Sweeper sweeper;
+    private final Population population;
+    private final Results results;
+    private final Services services;
+    private final Server server;
+    private final Checkpoints checkpoints;
+
+    private Direction.Standing standing;
+    private long enteredNs;
+    private long sliceEndNs;
+    private long busyNs;
+    private long busySinceNs;
+
+    /** Makes an empty shard, which must then be given a state by {@link #start} or {@link #restore}. */
+    public Shard(int index, Outlook outlook, Surroundings world, Driver driver) {
+        this.index = index;
+        this.world = world;
+        this.driver = driver;
+        LoadedProgram program = world.program();
+        standing = outlook.standing();
+        links = new Links(index, outlook.owners(), standing.committed(), world.network(), world.nanoClock());
+        subscriptions = new Subscriptions(index, world.relay(), world.nanoClock());
+        futures = new FutureTable(program.values(), id -> program.shardOf(id) == index, subscriptions, this::await);
+        dispatch = new Dispatch(links);
+        post = new Post(
+                index, program::shardOf, futures, dispatch, world.tuning().queueBytes());
+        arrivals = new Arrivals(post, dispatch, subscriptions, links);
+        sweeper = new Sweeper(post, links);
+        population = new Population(program, post, futures);
+        post.tell(population);
+        results = new Results(index, outlook.owners().get(index).incarnation(), world, driver);
+        services = new Services(population, results::add);
+        server = new Server(
+                population, services, this::isSliceOver, world.tuning().roundTrips());
+        checkpoints = new Checkpoints(index, world, driver, links);
+    }
+
+    public void start(byte[] initialImage) {
+        var in = new ImageReader(world.program().statics(), List.of(initialImage));
+        InitialState.read(population, services, index == 0, in);
+        begin();
+    }
+
+    public void restore(List<Layer> layers, List<byte[]> blobs) {
+        var in = new ImageReader(
+                world.program().statics(), blobs.stream().map(LayerBlob::image).toList());
+        LayerBlob.resend(blobs.getLast(), links);
+        PostImage.read(post, links, in);
+        PopulationImage.read(population, services, in);
+        futures.restore(in);
+        results.read(in);
+        checkpoints.startFrom(layers, in.chain());
+        begin();
+    }
+
+    public void enter() {
+        enteredNs = world.nanoClock().getAsLong();
+        post.enterThread();
+    }
+
+    /** Takes a packet from another shard, or a node's subscription. */
+    public void receive(int fromNode, byte[] packet) {
+        if (PacketKind.of(packet) == PacketKind.SUBSCRIPTION) {
+            for (WordCursor in = new WordCursor(packet).seek(2); in.hasMore(); ) {
+                subscriptions.subscribe(fromNode, FutureName.read(in), futures);
+            }
+        } else if (links.receive(packet)) {
+            try {
+                arrivals.apply(packet);
+            } catch (DivergenceException e) {
+                driver.fail(describe(e.channel()) + ": " + e.getMessage()
+                        + "; the program or a machine is not deterministic, and nothing more will be published");
+                throw new Dismissal();
+            }
+        }
+    }
+
+    public void receive(Parcel parcel) {
+        if (links.checkpointed() <= parcel.goodUntil()) {
+            Cell[] _ = futures.absorb(new WordCursor(parcel.contents()));
+        } else {
+            parcel.names().stream().filter(futures::isWanted).forEach(subscriptions::wanted);
+        }
+    }
+
+    public void see(Outlook outlook) {
+        Direction.Standing next = outlook.standing();
+        if (next.epoch() != standing.epoch()) {
+            if (checkpoints.close(next.committed())) {
+                links.commit();
+                subscriptions.commit(next.committed(), futures);
+                sweeper.commit();
+                population.commit();
+            }
+            links.follow(outlook.owners());
+            post.allowSlack(next.slackWords());
+        }
+        standing = next;
+    }
+
+    public void saved(String lastResult) {
+        results.saved(lastResult);
+    }
+
+    public void connectionReset(int node) {
+        links.connectionReset(node);
+    }
+
+    public void tick() {
+        links.tick();
+    }
+
+    /** Says whether there is any point in calling {@link #tick}. */
+    public boolean hasTimers() {
+        return links.hasTimers() || results.unsaved() > 0;
+    }
+
+    /** Takes a checkpoint if one is wanted, runs objects for a slice if it may, and sends what there is to send. */
+    public void advance(boolean mayRun) {
+        if (standing.checkpointWanted() && links.checkpointed() < standing.epoch()) {
+            checkpoint(standing.epoch());
+        }
+        if (mayRun && isRunnable()) {
+            sliceEndNs = world.nanoClock().getAsLong() + world.tuning().sliceNs();
+            server.runSlice(world.tuning().pollQuantum());
+        }
+        dispatch.flush();
+        subscriptions.flush(links.checkpointed());
+        results.advance();
+        checkpoints.sealIfReady();
+        busyNs += world.nanoClock().getAsLong() - enteredNs;
+    }
+
+    /** Gives up whatever is being stored. */
+    public void dismiss() {
+        results.cancel();
+        var _ = checkpoints.close(-1);
+    }
+
+    public boolean isRunnable() {
+        return population.awake() > 0;
+    }
+
+    public boolean isIdle() {
+        return !isRunnable() && results.unsaved() == 0;
+    }
+
+    /** Returns a count that grows whenever anything happens. */
+    public long activity() {
+        return server.steps() + arrivals.segments() + subscriptions.activity();
+    }
+
+    /** Estimates the memory that only a commit, or the saving of results, can free. */
+    public long backlogBytes() {
+        return links.logBytes() + subscriptions.backlogBytes() + population.backlogBytes() + results.backlogBytes();
+    }
+
+    public Progress progress() {
+        return new Progress(population.size(), population.requestsServed());
+    }
+
+    /** Returns this shard's part of the outcome. It must not be runnable. */
+    public Report.Ended findings() {
+        return Findings.of(index, population);
+    }
+
+    /** Names the object that ran last, which is the likely cause if the shard has failed. */
+    public String lastRunning() {
+        return services.lastRunning();
+    }
+
+    private void begin() {
+        post.allowSlack(standing.slackWords());
+        enter();
+        busySinceNs = enteredNs;
+    }
+
+    private void checkpoint(int epoch) {
+        long startNs = world.nanoClock().getAsLong();
+        dispatch.flush();
+        pin(epoch);
+        dispatch.flush();
+        links.checkpoint(epoch);
+        subscriptions.checkpoint(futures);
+
+        var out = new ImageWriter(world.program().statics(), checkpoints.foundation(epoch));
+        var held = new CellWriter();
+        PostImage.write(post, held, out);
+        PopulationImage.write(population, services, held, out);
+        futures.save(out, held);
+        results.write(out);
+        Image image = out.finish();
+        sweeper.checkpoint(population::isAlive);
+
+        var census =
+                new Census(activity(), population.awake() + results.unsaved(), population.held(), post.imbalance());
+        long endNs = world.nanoClock().getAsLong();
+        var usage = new Report.Usage((double) busyNs / Math.max(1, endNs - busySinceNs), endNs - startNs);
+        busyNs = 0;
+        busySinceNs = endNs;
+        checkpoints.taken(new Checkpoints.Taken(epoch, image, census, usage));
+    }
+
+    private void pin(int epoch) {
+        Set<FutureName> names = links.unsettledInFlight(epoch);
+        names.addAll(futures.wanted());
+        for (FutureName name : names) {
+            int home = world.program().shardOf(name.caller());
+            if (home == index) {
+                subscriptions.pin(name, epoch);
+            } else {
+                dispatch.pin(home, name, epoch, futures.isWanted(name));
+            }
+        }
+    }
+
+    private void await(Cell future) {
+        services.await(future);
+    }
+
+    private boolean isSliceOver() {
+        if (driver.isDismissed()) {
+            throw new Dismissal();
+        }
+        return world.nanoClock().getAsLong() - sliceEndNs >= 0;
+    }
+
+    private String describe(Channel channel) {
+        return (channel.replies() ? "the replies of " : "the requests of ") + nameOf(channel.sender()) + " to "
+                + nameOf(channel.receiver());
+    }
+
+    private String nameOf(long id) {
+        return world.program().isWired(id) ? world.program().nameOf(id) : id < 0 ? "the wiring" : "child " + id;
+    }
+}

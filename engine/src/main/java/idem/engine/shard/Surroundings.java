@@ -1,0 +1,11 @@
+package idem.engine.shard;
+
+import idem.engine.futures.Relay;
+import idem.engine.plan.LoadedProgram;
+import idem.engine.ports.Blobs;
+import idem.engine.ports.Network;
+import java.util.function.LongSupplier;
+
+/** All that a shard is handed. It touches nothing else, so a simulator can stand in for the world. */
+public record Surroundings(
+        LoadedProgram program, Network network, Blobs blobs, Relay relay, LongSupplier nanoClock, Tuning tuning) {}

@@ -1,0 +1,11 @@
+package idem.engine.shard;
+
+/**
+ * How shards share threads and memory. Nothing here can change a run's results.
+ *
+ * @param sliceNs how long a shard runs objects before it sends, receives and lets other shards run
+ * @param pollQuantum how many loop iterations pass between looks at the clock
+ * @param queueBytes about how much one shard invites its senders to queue
+ * @param roundTrips whether every object is replaced by a snapshot of itself whenever it is suspended, as a test
+ */
+public record Tuning(long sliceNs, int pollQuantum, long queueBytes, boolean roundTrips) {}

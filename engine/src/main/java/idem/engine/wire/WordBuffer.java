@@ -1,0 +1,71 @@
+package idem.engine.wire;
+
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
+import java.util.Arrays;
+
+/** A packet being put together from 32-bit words. {@link WordCursor} takes it apart. */
+public final class WordBuffer {
+    private int[] words = new int[64];
+    private int size;
+
+    public int size() {
+        return size;
+    }
+
+    /** Returns the array whose first {@link #size} words are in use, until the next put. */
+    public int[] array() {
+        return words;
+    }
+
+    public void clear() {
+        size = 0;
+    }
+
+    public WordBuffer putInt(int value) {
+        reserve(1);
+        words[size++] = value;
+        return this;
+    }
+
+    public WordBuffer putLong(long value) {
+        reserve(2);
+        words[size++] = (int) value;
+        words[size++] = (int) (value >>> 32);
+        return this;
+    }
+
+    /** Puts a count, and then that many words. */
+    public WordBuffer putWords(int[] source, int from, int to) {
+        reserve(1 + to - from);
+        words[size++] = to - from;
+        System.arraycopy(source, from, words, size, to - from);
+        size += to - from;
+        return this;
+    }
+
+    public WordBuffer putString(String text) {
+        putInt(text.length());
+        for (int i = 0; i < text.length(); i += 2) {
+            putInt(text.charAt(i) | (i + 1 < text.length() ? text.charAt(i + 1) << 16 : 0));
+        }
+        return this;
+    }
+
+    /** Overwrites a word that was put earlier as a placeholder. */
+    public void set(int index, int value) {
+        words[index] = value;
+    }
+
+    public byte[] toBytes() {
+        byte[] bytes = new byte[Math.multiplyExact(size, Integer.BYTES)];
+        ByteBuffer.wrap(bytes).order(ByteOrder.LITTLE_ENDIAN).asIntBuffer().put(words, 0, size);
+        return bytes;
+    }
+
+    private void reserve(int more) {
+        if (words.length - size < more) {
+            words = Arrays.copyOf(words, Math.max(Math.addExact(size, more), size + (size >> 1)));
+        }
+    }
+}

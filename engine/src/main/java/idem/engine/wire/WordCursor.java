@@ -1,0 +1,62 @@
+package idem.engine.wire;
+
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
+import java.nio.IntBuffer;
+
+/** Reads what a {@link WordBuffer} wrote. */
+public final class WordCursor {
+    private final IntBuffer words;
+
+    public WordCursor(byte[] packet) {
+        words = ByteBuffer.wrap(packet).order(ByteOrder.LITTLE_ENDIAN).asIntBuffer();
+    }
+
+    public WordCursor(int[] array) {
+        words = IntBuffer.wrap(array);
+    }
+
+    public int position() {
+        return words.position();
+    }
+
+    public WordCursor seek(int position) {
+        words.position(position);
+        return this;
+    }
+
+    public boolean hasMore() {
+        return words.hasRemaining();
+    }
+
+    public int getInt() {
+        return words.get();
+    }
+
+    public long getLong() {
+        return Integer.toUnsignedLong(words.get()) | (long) words.get() << 32;
+    }
+
+    /** Reads a count, and then that many words. */
+    public int[] getWords() {
+        int[] result = new int[words.get()];
+        words.get(result);
+        return result;
+    }
+
+    public void copyTo(int[] target, int at, int count) {
+        words.get(target, at, count);
+    }
+
+    public String getString() {
+        char[] chars = new char[words.get()];
+        for (int i = 0; i < chars.length; i += 2) {
+            int pair = words.get();
+            chars[i] = (char) pair;
+            if (i + 1 < chars.length) {
+                chars[i + 1] = (char) (pair >>> 16);
+            }
+        }
+        return new String(chars);
+    }
+}
