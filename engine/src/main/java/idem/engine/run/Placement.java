@@ -7,6 +7,8 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableSet;
+import java.util.Set;
 import java.util.TreeSet;
 
 /** Chooses owners for shards, from the share of a core that each has been measured to use. */
@@ -41,7 +43,7 @@ final class Placement {
 
     /** Places {@code shards}, the heaviest first, each on the node that then has the least to do. */
     List<RunCommand.Move> place(List<Integer> shards, Course course, List<Member> live) {
-        TreeSet<Host> hosts = hosts(course, live, new TreeSet<>(shards));
+        NavigableSet<Host> hosts = hosts(course, live, new TreeSet<>(shards));
         List<RunCommand.Move> moves = new ArrayList<>();
         for (int shard : shards.stream()
                 .sorted(Comparator.comparingDouble(shard -> -loads[shard]))
@@ -56,7 +58,7 @@ final class Placement {
 
     /** Returns moves that empty the nodes that should run nothing, or else relieve the busiest, or else none. */
     List<RunCommand.Move> improve(Course course, List<Member> live) {
-        TreeSet<Host> hosts = hosts(course, live, new TreeSet<>());
+        NavigableSet<Host> hosts = hosts(course, live, new TreeSet<>());
         TreeSet<Integer> misplaced = new TreeSet<>();
         for (int shard = 0; shard < loads.length; shard++) {
             misplaced.add(shard);
@@ -76,7 +78,7 @@ final class Placement {
         return hosts.last().share(0) < before * (1 - WORTHWHILE) ? moves : List.of();
     }
 
-    private boolean relieve(TreeSet<Host> hosts, Course course, List<RunCommand.Move> moves) {
+    private boolean relieve(NavigableSet<Host> hosts, Course course, List<RunCommand.Move> moves) {
         Host from = hosts.removeLast();
         Host to = hosts.removeFirst();
         int best = -1;
@@ -106,7 +108,7 @@ final class Placement {
                 .sum();
     }
 
-    private TreeSet<Host> hosts(Course course, List<Member> live, TreeSet<Integer> leaving) {
+    private NavigableSet<Host> hosts(Course course, List<Member> live, Set<Integer> leaving) {
         List<Member> willing = live.stream()
                 .filter(member -> !member.draining() && !(member.voter() && live.size() >= SPARE_VOTERS_FROM))
                 .toList();
@@ -118,7 +120,7 @@ final class Placement {
                 host.add(shard);
             }
         }
-        TreeSet<Host> hosts = new TreeSet<>(
+        NavigableSet<Host> hosts = new TreeSet<>(
                 Comparator.<Host>comparingDouble(host -> host.share(0)).thenComparingInt(host -> host.member.node()));
         hosts.addAll(byNode.values());
         return hosts;
