@@ -1,0 +1,66 @@
+package idem.cluster.control;
+
+/**
+ * Decides what a seat may say to its peers. A seat that was made in this process may say anything. One that was found
+ * on disk may have forgotten votes and entries, so it is silent until a survey gives it a floor: a term and a log
+ * position that are at least as high as anything it could have promised.
+ */
+final class Fence {
+    /**
+     * @param term the seat takes no part in this term or an earlier one, since it may have voted in them already
+     * @param log the seat helps to elect nobody whose log ends before this, itself included
+     */
+    record Floor(long term, LogPosition log) {}
+
+    static final Floor NONE = new Floor(-1, LogPosition.EMPTY);
+
+    /** Peers that are surveying too get this long to finish. One that hears of a newer term must sit that term out. */
+    private static final Duration CAMPAIGN_DELAY = Duration.ofMillis(100);
+
+    private volatile @Nullable Floor floor;
+    private volatile long openedAtNs = System.nanoTime();
+
+    private Fence(@Nullable Floor floor) {
+        this.floor = floor;
+    }
+
+    static Fence open() {
+        return new Fence(NONE);
+    }
+
+    static Fence closed() {
+        return new Fence(null);
+    }
+
+    /** Every survey's floor is safe by itself, so the lowest is kept: a higher one may name a log that has since died. */
+    synchronized void lowerTo(Floor surveyed) {
+        Floor old = floor;
+        if (old == null) {
+            openedAtNs = System.nanoTime();
+        }
+        floor = old == null
+                ? surveyed
+                : new Floor(Math.min(old.term(), surveyed.term()), LogPosition.min(old.log(), surveyed.log()));
+    }
+
+    /** A pre-vote promises nothing and carries the term before the election's, so only its log is judged. */
+    boolean admitsCandidate(long term, LogPosition log, boolean preVote) {
+        Floor now = floor;
+        return now != null && (preVote || term > now.term()) && log.compareTo(now.log()) >= 0;
+    }
+
+    boolean mayCampaign() {
+        return System.nanoTime() - openedAtNs > CAMPAIGN_DELAY.toNanos();
+    }
+
+    boolean admitsLeader(long term) {
+        Floor now = floor;
+        return now != null && term > now.term();
+    }
+
+    /** Says whether a seat with this log has forgotten nothing. A leader that the fence admitted has then written to it. */
+    boolean isCurrent(LogPosition log) {
+        Floor now = floor;
+        return now != null && (now.equals(NONE) || log.term() > now.term());
+    }
+}

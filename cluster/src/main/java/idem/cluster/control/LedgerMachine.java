@@ -1,0 +1,92 @@
+package idem.cluster.control;
+
+/** Applies the Raft log to a {@link Ledger}, and keeps snapshots of it so that the log can be trimmed. */
+final class LedgerMachine extends BaseStateMachine {
+    /** An entry counts only in the term it was proposed for, so nothing left over from an earlier leadership does. */
+    record Proposal(long term, Entry entry) {}
+
+    static final RecordCodec<Proposal> PROPOSALS = RecordCodec.of(Proposal.class);
+    static final Message APPLIED = Message.valueOf("applied");
+
+    private static final RecordCodec<Ledger> LEDGERS = RecordCodec.of(Ledger.class);
+
+    private final SimpleStateMachineStorage snapshots = new SimpleStateMachineStorage();
+    private final Runnable onChange;
+    private volatile Ledger ledger = Ledger.EMPTY;
+
+    LedgerMachine(Runnable onChange) {
+        this.onChange = onChange;
+    }
+
+    Ledger ledger() {
+        return ledger;
+    }
+
+    @Override
+    public void initialize(RaftServer server, RaftGroupId group, RaftStorage storage) throws IOException {
+        super.initialize(server, group, storage);
+        snapshots.init(storage);
+        reinitialize();
+    }
+
+    @Override
+    public void pause() {
+        if (getLifeCycleState() == LifeCycle.State.RUNNING) {
+            getLifeCycle().transition(LifeCycle.State.PAUSING);
+            getLifeCycle().transition(LifeCycle.State.PAUSED);
+        }
+    }
+
+    @Override
+    public void reinitialize() throws IOException {
+        SingleFileSnapshotInfo latest = snapshots.loadLatestSnapshot();
+        if (latest != null) {
+            // Ratis does not sync a snapshot that it was sent.
+            SealedFile.sync(latest.getFile().getPath());
+            ledger = LEDGERS.decode(SealedFile.read(latest.getFile().getPath()));
+            setLastAppliedTermIndex(latest.getTermIndex());
+        }
+        getLifeCycle().transition(LifeCycle.State.STARTING);
+        getLifeCycle().transition(LifeCycle.State.RUNNING);
+    }
+
+    @Override
+    public StateMachineStorage getStateMachineStorage() {
+        return snapshots;
+    }
+
+    @Override
+    public CompletableFuture<Message> applyTransaction(TransactionContext transaction) {
+        LogEntryProto logged = transaction.getLogEntry();
+        Proposal proposal =
+                PROPOSALS.decode(logged.getStateMachineLogEntry().getLogData().toByteArray());
+        boolean counts = proposal.term() == logged.getTerm();
+        if (counts) {
+            ledger = ledger.apply(proposal.entry());
+            onChange.run();
+        }
+        updateLastAppliedTermIndex(logged.getTerm(), logged.getIndex());
+        return CompletableFuture.completedFuture(counts ? APPLIED : Message.EMPTY);
+    }
+
+    /** Readers take the ledger itself. They only need to learn from Ratis that it is up to date. */
+    @Override
+    public CompletableFuture<Message> query(Message request) {
+        return CompletableFuture.completedFuture(APPLIED);
+    }
+
+    @Override
+    public long takeSnapshot() throws IOException {
+        TermIndex applied = getLastAppliedTermIndex();
+        File file = snapshots.getSnapshotFile(applied.getTerm(), applied.getIndex());
+        SealedFile.write(file.toPath(), LEDGERS.encode(ledger));
+        MD5Hash digest = MD5FileUtil.computeAndSaveMd5ForFile(file);
+        snapshots.updateLatestSnapshot(new SingleFileSnapshotInfo(new FileInfo(file.toPath(), digest), applied));
+        return applied.getIndex();
+    }
+
+    @Override
+    public void notifyLeaderReady() {
+        onChange.run();
+    }
+}

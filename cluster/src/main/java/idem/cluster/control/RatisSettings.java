@@ -1,0 +1,64 @@
+package idem.cluster.control;
+
+/** How Ratis is tuned for a small log, on machines whose cores are all busy with something else. */
+final class RatisSettings {
+    /** How long a call between seats may take. */
+    static final Duration CALL_TIMEOUT = Duration.ofSeconds(2);
+
+    private static final int ENTRIES_PER_SNAPSHOT = 1024;
+
+    private RatisSettings() {}
+
+    static RaftProperties forSeatIn(Path folder) {
+        RaftProperties properties = new RaftProperties();
+        RaftConfigKeys.Rpc.setType(properties, new CarriedRpc.Type());
+        RaftServerConfigKeys.setStorageDir(properties, List.of(folder.toFile()));
+        elections(properties);
+        requests(properties);
+        log(properties);
+        return properties;
+    }
+
+    /** The timeouts are patient, since they only matter for a leader that is silent. A dead one is replaced at once. */
+    private static void elections(RaftProperties properties) {
+        RaftServerConfigKeys.Rpc.setTimeoutMin(properties, millis(800));
+        RaftServerConfigKeys.Rpc.setTimeoutMax(properties, millis(1300));
+        RaftServerConfigKeys.Rpc.setFirstElectionTimeoutMin(properties, millis(100));
+        RaftServerConfigKeys.Rpc.setFirstElectionTimeoutMax(properties, millis(400));
+        RaftServerConfigKeys.Rpc.setSleepTime(properties, millis(100));
+        RaftServerConfigKeys.LeaderElection.setLeaderStepDownWaitTime(properties, millis(2000));
+        RaftServerConfigKeys.LeaderElection.setMemberMajorityAdd(properties, true);
+        RaftServerConfigKeys.setStagingTimeout(properties, millis(3000));
+        // By default a server shuts itself down after a pause of a minute.
+        properties.setTimeDuration(RaftServerConfigKeys.CLOSE_THRESHOLD_KEY, TimeDuration.valueOf(365, TimeUnit.DAYS));
+    }
+
+    private static void requests(RaftProperties properties) {
+        RaftServerConfigKeys.Read.setOption(properties, RaftServerConfigKeys.Read.Option.LINEARIZABLE);
+        RaftServerConfigKeys.Read.setTimeout(properties, millis(2000));
+        RaftServerConfigKeys.RetryCache.setExpiryTime(properties, millis(5000));
+        // One thread, so that proposals enter the log in the order made.
+        RaftServerConfigKeys.ThreadPool.setClientCached(properties, false);
+        RaftServerConfigKeys.ThreadPool.setClientSize(properties, 1);
+    }
+
+    private static void log(RaftProperties properties) {
+        RaftServerConfigKeys.Log.setSegmentSizeMax(properties, SizeInBytes.valueOf("4MB"));
+        RaftServerConfigKeys.Log.setPreallocatedSize(properties, SizeInBytes.valueOf("256KB"));
+        RaftServerConfigKeys.Log.setWriteBufferSize(properties, SizeInBytes.valueOf("5MB"));
+        RaftServerConfigKeys.Log.setSegmentCacheNumMax(properties, 2);
+        RaftServerConfigKeys.Log.setLogMetadataEnabled(properties, false);
+        RaftServerConfigKeys.Log.setPurgeUptoSnapshotIndex(properties, true);
+        RaftServerConfigKeys.Log.setPurgeGap(properties, ENTRIES_PER_SNAPSHOT / 2);
+        RaftServerConfigKeys.Log.setPurgePreservationLogNum(properties, 64);
+        RaftServerConfigKeys.Snapshot.setAutoTriggerEnabled(properties, true);
+        RaftServerConfigKeys.Snapshot.setAutoTriggerThreshold(properties, ENTRIES_PER_SNAPSHOT);
+        RaftServerConfigKeys.Snapshot.setTriggerWhenStopEnabled(properties, false);
+        RaftServerConfigKeys.Snapshot.setRetentionFileNum(properties, 2);
+        RaftServerConfigKeys.Log.Appender.setSnapshotChunkSizeMax(properties, SizeInBytes.valueOf("1MB"));
+    }
+
+    private static TimeDuration millis(long millis) {
+        return TimeDuration.valueOf(millis, TimeUnit.MILLISECONDS);
+    }
+}

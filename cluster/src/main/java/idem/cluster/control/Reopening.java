@@ -1,0 +1,50 @@
+package idem.cluster.control;
+
+/** Surveys a closed seat's peers, to find a floor for its {@link Fence}. */
+final class Reopening {
+    private static final Duration ANSWER_TIMEOUT = Duration.ofMillis(1500);
+    /** How long a silent seat is waited for when the others' answers would do. */
+    private static final Duration PATIENCE = Duration.ofSeconds(3);
+
+    private static final Logger LOG = LoggerFactory.getLogger(Reopening.class);
+
+    private final Voter voter;
+    private final Calls calls;
+    private final long startedNs = System.nanoTime();
+    private boolean complained;
+
+    Reopening(Voter voter, Calls calls) {
+        this.voter = voter;
+        this.calls = calls;
+    }
+
+    /** Makes one survey, and blocks until it is over. */
+    void attempt() {
+        Survey survey = new Survey(voter.seat().id(), voter.report());
+        Set<Seat> asked = new HashSet<>(Set.of(voter.seat()));
+        while (!asked.containsAll(survey.electorate())) {
+            Map<Seat, CompletableFuture<Reply>> answers = new HashMap<>();
+            for (Seat seat : survey.electorate()) {
+                if (asked.add(seat)) {
+                    answers.put(seat, calls.send(seat.address(), new Request.Survey(seat.id()), ANSWER_TIMEOUT));
+                }
+            }
+            answers.forEach((seat, answer) -> {
+                if (answer.exceptionally(_ -> new Reply.Done()).join() instanceof Reply.Surveyed surveyed) {
+                    survey.add(seat.id(), surveyed.report());
+                }
+            });
+        }
+        boolean waited = System.nanoTime() - startedNs > PATIENCE.toNanos();
+        Optional<Fence.Floor> floor = survey.floor(waited);
+        floor.ifPresent(voter.fence()::lowerTo);
+        if (floor.isEmpty() && waited && !complained) {
+            complained = true;
+            LOG.warn(
+                    "{}: the control group has no leader, and too few of its disks have answered to be sure of what"
+                            + " it saved; start the nodes at {}",
+                    voter.seat().address(),
+                    survey.silent());
+        }
+    }
+}

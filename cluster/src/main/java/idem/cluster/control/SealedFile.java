@@ -1,0 +1,45 @@
+package idem.cluster.control;
+
+/**
+ * A small file that is replaced whole, is synced before anyone hears of it, and shows if it has been damaged.
+ *
+ * <pre>
+ * | CRC-32C of the content (4) | content |
+ * </pre>
+ */
+public final class SealedFile {
+    private SealedFile() {}
+
+    public static void write(Path file, byte[] content) throws IOException {
+        Path draft = file.resolveSibling("draft");
+        ByteBuffer bytes = ByteBuffer.allocate(Integer.BYTES + content.length);
+        Files.write(draft, bytes.putInt(checksum(content)).put(content).array());
+        sync(draft);
+        Files.move(draft, file, StandardCopyOption.ATOMIC_MOVE);
+        sync(draft.resolveSibling("."));
+    }
+
+    public static byte[] read(Path file) throws IOException {
+        byte[] bytes = Files.readAllBytes(file);
+        if (bytes.length >= Integer.BYTES) {
+            byte[] content = Arrays.copyOfRange(bytes, Integer.BYTES, bytes.length);
+            if (ByteBuffer.wrap(bytes).getInt() == checksum(content)) {
+                return content;
+            }
+        }
+        throw new IOException(file + " is damaged: its checksum is wrong");
+    }
+
+    /** Syncs a file's content, or a folder's list of names. */
+    static void sync(Path path) throws IOException {
+        try (FileChannel channel = FileChannel.open(path, StandardOpenOption.READ)) {
+            channel.force(true);
+        }
+    }
+
+    private static int checksum(byte[] content) {
+        CRC32C crc = new CRC32C();
+        crc.update(content);
+        return (int) crc.getValue();
+    }
+}

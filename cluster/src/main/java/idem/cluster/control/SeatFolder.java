@@ -1,0 +1,153 @@
+package idem.cluster.control;
+
+/** One seat on disk, and its server while it has one. */
+final class SeatFolder {
+    /** A seat that failed to load may only have been short of memory or space, so it is tried again. */
+    private static final Duration RELOAD_GAP = Duration.ofSeconds(5);
+
+    private static final Logger LOG = LoggerFactory.getLogger(SeatFolder.class);
+
+    private final Seat seat;
+    private final Path folder;
+    private final List<Seat> founders;
+    private final Calls calls;
+    private final Runnable onChange;
+    private volatile @Nullable Voter voter;
+    private volatile boolean unreadable;
+    private volatile boolean retired;
+    private @Nullable Reopening reopening;
+    private long failedAtNs;
+    private boolean closed;
+
+    SeatFolder(Seat seat, Path folder, List<Seat> founders, Calls calls, Runnable onChange) {
+        this.seat = seat;
+        this.folder = folder;
+        this.founders = founders;
+        this.calls = calls;
+        this.onChange = onChange;
+    }
+
+    static void create(Path folder) throws IOException {
+        Files.createDirectories(folder);
+        SealedFile.sync(folder.resolve(".."));
+        SealedFile.sync(folder.resolve("../.."));
+    }
+
+    String id() {
+        return seat.id();
+    }
+
+    Optional<Voter> voter() {
+        return Optional.ofNullable(voter);
+    }
+
+    boolean isUnreadable() {
+        return unreadable;
+    }
+
+    boolean isRetired() {
+        return retired;
+    }
+
+    void retire() {
+        retired = true;
+    }
+
+    boolean isBlank() {
+        return contents().size() <= 1;
+    }
+
+    /** Starts a seat that has never promised anything, and so needs no fence. */
+    synchronized void openNew() throws IOException {
+        create(folder);
+        start(Fence.open());
+    }
+
+    /** Loads the seat if need be, and surveys its peers unless it is current. */
+    void reopen() {
+        Reopening next = load();
+        if (next != null && voter().filter(open -> !open.report().current()).isPresent()) {
+            next.attempt();
+        }
+    }
+
+    /** A server that has stopped may have lost writes, so it is treated like one that was restarted. */
+    synchronized void closeIfStopped() {
+        if (voter().filter(open -> !open.isAlive()).isPresent()) {
+            stop();
+        }
+    }
+
+    synchronized void close() {
+        closed = true;
+        stop();
+    }
+
+    void delete() {
+        contents().reversed().forEach(path -> path.toFile().delete());
+    }
+
+    private synchronized @Nullable Reopening load() {
+        if (voter == null && !closed && (!unreadable || System.nanoTime() - failedAtNs > RELOAD_GAP.toNanos())) {
+            try {
+                Voter loaded = start(Fence.closed());
+                if (loaded.seating().all().equals(List.of(seat))) {
+                    // A group of one has no peer to ask, and Ratis does not wait to elect it.
+                    loaded.fence().lowerTo(Fence.NONE);
+                }
+                reopening = new Reopening(loaded, calls);
+                unreadable = false;
+            } catch (IOException | RuntimeException e) {
+                if (!unreadable) {
+                    LOG.warn("{}: seat {} can't be read, and counts as lost: {}", seat.address(), id(), e.toString());
+                }
+                unreadable = true;
+                failedAtNs = System.nanoTime();
+            }
+        }
+        return reopening;
+    }
+
+    private Voter start(Fence fence) throws IOException {
+        if (closed) {
+            throw new IOException("the node is stopping");
+        }
+        // Once the log has been trimmed, the first configuration must not stand in for a later one that was lost.
+        boolean trimmed = contents().stream().anyMatch(path -> path.toFile().getName().startsWith("snapshot."));
+        List<Seat> first = founders.contains(seat) && !trimmed ? founders : List.of();
+        Voter started = new Voter(seat, folder, first, fence, calls, onChange);
+        voter = started;
+        // Ratis syncs its files, but not the folders that name them.
+        for (Path path : contents()) {
+            if (Files.isDirectory(path)) {
+                SealedFile.sync(path);
+            }
+        }
+        return started;
+    }
+
+    private void stop() {
+        Voter open = voter;
+        voter = null;
+        reopening = null;
+        if (open != null) {
+            try {
+                open.close();
+            } catch (IOException e) {
+                LOG.warn("{}: seat {} did not close cleanly", seat.address(), id(), e);
+            }
+        }
+    }
+
+    /** Lists the folder and everything in it, parents first. A running server may rename files meanwhile. */
+    private List<Path> contents() {
+        List<Path> paths = new ArrayList<>(List.of(folder));
+        for (int i = 0; i < paths.size(); i++) {
+            File[] children = paths.get(i).toFile().listFiles();
+            if (children != null) {
+                Arrays.stream(children).map(File::toPath).forEach(paths::add);
+            }
+        }
+        return paths;
+    }
+}

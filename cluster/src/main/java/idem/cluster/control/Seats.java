@@ -1,0 +1,187 @@
+package idem.cluster.control;
+
+/**
+ * The seats on one node's disk: usually none, often one, and two while a new one replaces the one that a restart closed.
+ * A seat's folder is deleted only when a leader says that the group has let it go.
+ */
+public final class Seats implements AutoCloseable {
+    /** How long a node looks for a leader before it concludes that its closed seats are needed. */
+    private static final Duration LEADERLESS = Duration.ofSeconds(1);
+
+    private static final Duration ROUND = Duration.ofMillis(40);
+    /** The gap between voters' bids to succeed a dead leader, which keeps them from splitting the vote. */
+    private static final Duration TURN = Duration.ofMillis(100);
+
+    private static final Logger LOG = LoggerFactory.getLogger(Seats.class);
+
+    private final Path folder;
+    private final Address address;
+    private final List<Seat> founders;
+    private final Calls calls;
+    private final Runnable onChange;
+    private final Map<String, SeatFolder> held = new ConcurrentHashMap<>();
+    /** Calls into Ratis block, so each has a thread. */
+    private final ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor();
+
+    private volatile long ledAtNs = System.nanoTime();
+    private volatile boolean everLed;
+    private volatile boolean closed;
+
+    /** @param onChange called, on any thread, when a ledger changes or a seat comes to lead */
+    public Seats(Path folder, ClusterConfig config, Address address, Calls calls, Runnable onChange)
+            throws IOException {
+        this.folder = Files.createDirectories(folder);
+        this.address = address;
+        this.founders = Seat.founding(config);
+        this.calls = calls;
+        this.onChange = onChange;
+        try (Stream<Path> paths = Files.list(folder)) {
+            paths.map(path -> path.getFileName().toString())
+                    .filter(Seat::isId)
+                    .forEach(id -> held.put(id, seatFolder(id)));
+        }
+    }
+
+    /** Gives a founder its empty seat, if it is one of the first voters. */
+    public static void found(Path folder, ClusterConfig config, Address address) throws IOException {
+        for (Seat seat : Seat.founding(config)) {
+            if (seat.address().equals(address)) {
+                SeatFolder.create(folder.resolve(seat.id()));
+            }
+        }
+    }
+
+    public void start() {
+        held.values().forEach(seat -> threads.execute(() -> tend(seat)));
+    }
+
+    public List<String> held() {
+        return List.copyOf(held.keySet());
+    }
+
+    /** Lists the seats that would follow the leader of {@code term}. */
+    public List<String> serving(long term) {
+        return voters().filter(voter -> voter.fence().admitsLeader(term))
+                .map(voter -> voter.seat().id())
+                .toList();
+    }
+
+    public Optional<Voter> leading() {
+        return voters().filter(voter -> voter.leadingTerm() >= 0).findAny();
+    }
+
+    /** Takes note that a leader is at work, and that it no longer needs some of this node's seats. */
+    public void heardFromLeader(List<String> retired) {
+        ledAtNs = System.nanoTime();
+        everLed = true;
+        retired.stream().map(held::get).filter(Objects::nonNull).forEach(SeatFolder::retire);
+    }
+
+    /** Takes note that no process listens at an address. If it led, the voters stand for election in turn. */
+    public void died(Address peer) {
+        voters().forEach(voter -> voter.followed()
+                .filter(leader -> leader.address().equals(peer))
+                .ifPresent(leader -> later(() -> succeed(voter, leader))));
+    }
+
+    public CompletableFuture<Reply> deliver(Request.Raft call) {
+        return later(() -> {
+            Voter voter = Optional.ofNullable(held.get(call.seat()))
+                    .flatMap(SeatFolder::voter)
+                    .orElseThrow(() -> new IOException("seat " + call.seat() + " is not open at " + address));
+            return new Reply.Raft(voter.deliver(call));
+        });
+    }
+
+    public CompletableFuture<Reply> survey(String id) {
+        return later(() -> {
+            SeatFolder seat = held.get(id);
+            if (seat == null || seat.isUnreadable()) {
+                return new Reply.Surveyed(null);
+            }
+            return new Reply.Surveyed(seat.voter()
+                    .orElseThrow(() -> new IOException("seat " + id + " is not open yet"))
+                    .report());
+        });
+    }
+
+    public CompletableFuture<Reply> take(Seat offered) {
+        return later(() -> {
+            SeatFolder seat = seatFolder(offered.id());
+            if (held.putIfAbsent(offered.id(), seat) == null) {
+                try {
+                    seat.openNew();
+                } finally {
+                    threads.execute(() -> tend(seat));
+                }
+            }
+            return new Reply.Done();
+        });
+    }
+
+    @Override
+    public void close() {
+        closed = true;
+        held.values().forEach(SeatFolder::close);
+        threads.shutdown();
+    }
+
+    /** Looks after one seat for as long as the node has it. */
+    private void tend(SeatFolder seat) {
+        boolean founding = seat.isBlank();
+        while (!closed && !seat.isRetired()) {
+            try {
+                Thread.sleep(ROUND);
+                seat.closeIfStopped();
+                if ((founding && !everLed) || System.nanoTime() - ledAtNs > LEADERLESS.toNanos()) {
+                    seat.reopen();
+                }
+            } catch (InterruptedException e) {
+                return;
+            } catch (RuntimeException | OutOfMemoryError e) {
+                LOG.warn("{}: could not look after seat {}, and will try again", address, seat.id(), e);
+            }
+        }
+        seat.close();
+        if (seat.isRetired()) {
+            seat.delete();
+            held.remove(seat.id());
+        }
+    }
+
+    private Reply succeed(Voter voter, Leader dead) throws IOException, InterruptedException {
+        List<Seat> heirs = voter.seating().seats().stream()
+                .filter(seat -> !seat.address().equals(dead.address()))
+                .toList();
+        if (heirs.contains(voter.seat())) {
+            Thread.sleep(TURN.multipliedBy(heirs.indexOf(voter.seat())));
+            voter.succeed(dead);
+        }
+        return new Reply.Done();
+    }
+
+    private Stream<Voter> voters() {
+        return held.values().stream().flatMap(seat -> seat.voter().stream());
+    }
+
+    private SeatFolder seatFolder(String id) {
+        return new SeatFolder(new Seat(id, address), folder.resolve(id), founders, calls, onChange);
+    }
+
+    private CompletableFuture<Reply> later(Callable<Reply> work) {
+        CompletableFuture<Reply> reply = new CompletableFuture<>();
+        Runnable task = () -> {
+            try {
+                reply.complete(work.call());
+            } catch (Exception e) {
+                reply.completeExceptionally(e);
+            }
+        };
+        try {
+            threads.execute(task);
+        } catch (RejectedExecutionException stopping) {
+            reply.completeExceptionally(stopping);
+        }
+        return reply;
+    }
+}

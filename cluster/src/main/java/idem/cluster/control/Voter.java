@@ -1,0 +1,198 @@
+package idem.cluster.control;
+
+import org.apache.ratis.proto.RaftProtos.RaftGroupIdProto;
+/** One seat's running Ratis server. A node that never makes one never loads Ratis. It is thread-safe. */
+public final class Voter implements AutoCloseable {
+    /** Seats are told apart by their names, and clusters by the transport, so every group can have the same id. */
+    private static final RaftGroupId GROUP = RaftGroupId.valueOf(new UUID(0, 1));
+
+    private final Seat seat;
+    private final Fence fence;
+    private final CarriedRpc rpc;
+    private final LedgerMachine machine;
+    private final RaftServer server;
+    private final RaftServer.Division division;
+    private final ClientId client = ClientId.randomId();
+    private final AtomicLong callIds = new AtomicLong();
+
+    /** @param founders the first configuration, if the seat is in it and has all of its log; otherwise empty */
+    Voter(Seat seat, Path folder, List<Seat> founders, Fence fence, Calls calls, Runnable onChange) throws IOException {
+        this.seat = seat;
+        this.fence = fence;
+        this.rpc = new CarriedRpc(seat, calls, fence, this::addressOf);
+        this.machine = new LedgerMachine(onChange);
+        this.server = RaftServer.newBuilder()
+                .setServerId(RaftPeerId.valueOf(seat.id()))
+                .setGroup(RaftGroup.valueOf(GROUP, peers(founders)))
+                .setOption(RaftStorage.StartupOption.RECOVER)
+                .setProperties(RatisSettings.forSeatIn(folder))
+                .setParameters(rpc.asParameters())
+                .setStateMachine(machine)
+                .build();
+        try {
+            this.division = server.getDivision(GROUP);
+            server.start();
+        } catch (IOException | RuntimeException e) {
+            server.close();
+            throw e;
+        }
+    }
+
+    public Seat seat() {
+        return seat;
+    }
+
+    /** Returns what this seat has applied. It is up to date only on a leader, after {@link #confirmLeadership}. */
+    public Ledger ledger() {
+        return machine.ledger();
+    }
+
+    /** Returns the term in which this seat leads, having applied all that earlier leaders committed, or else -1. */
+    public long leadingTerm() {
+        DivisionInfo info = division.getInfo();
+        long term = info.getCurrentTerm();
+        boolean leads = info.isAlive() && info.isLeaderReady() && fence.admitsLeader(term);
+        return leads && term == info.getCurrentTerm() ? term : -1;
+    }
+
+    /** Completes once the entry has been committed in {@code term} and applied here. If it fails, it still may be. */
+    public CompletableFuture<?> propose(long term, Entry entry) {
+        byte[] proposal = LedgerMachine.PROPOSALS.encode(new LedgerMachine.Proposal(term, entry));
+        return submit(RaftClientRequest.writeRequestType(), Message.valueOf(ByteString.copyFrom(proposal)));
+    }
+
+    /** Completes once {@link #ledger} reflects everything that was committed before this call. */
+    public CompletableFuture<?> confirmLeadership() {
+        return submit(RaftClientRequest.readRequestType(), Message.EMPTY);
+    }
+
+    /** Returns the latest configuration in this seat's log. */
+    public Seating seating() {
+        RaftConfiguration configuration = division.getRaftConf();
+        return new Seating(seats(configuration.getCurrentPeers()), seats(configuration.getPreviousPeers()));
+    }
+
+    /** Returns the configuration if it has been committed, and no change is under way. */
+    public Optional<Seating> committedSeating() {
+        RaftConfiguration configuration = division.getRaftConf();
+        return configuration.getPreviousPeers().isEmpty()
+                        && configuration.getLogEntryIndex() <= division.getRaftLog().getLastCommittedIndex()
+                ? Optional.of(new Seating(seats(configuration.getCurrentPeers()), List.of()))
+                : Optional.empty();
+    }
+
+    /** Changes who votes. Ratis first brings any new seat up to date. */
+    public CompletableFuture<?> reseat(long term, List<Seat> seats) {
+        if (leadingTerm() != term) {
+            return CompletableFuture.failedFuture(new IOException("term " + term + " is over"));
+        }
+        try {
+            return server.setConfigurationAsync(new SetConfigurationRequest(
+                            client, server.getId(), GROUP, callIds.incrementAndGet(), peers(seats)))
+                    .thenAccept(Voter::requireSuccess);
+        } catch (IOException e) {
+            return CompletableFuture.failedFuture(e);
+        }
+    }
+
+    Fence fence() {
+        return fence;
+    }
+
+    /** Ratis stops by itself when its disk fails or a thread of its own dies. */
+    boolean isAlive() {
+        return division.getInfo().isAlive();
+    }
+
+    byte[] deliver(Request.Raft call) throws IOException {
+        return rpc.deliver(call, server);
+    }
+
+    SeatReport report() {
+        TermIndex last = lastEntry();
+        LogPosition log = last == null ? LogPosition.EMPTY : new LogPosition(last.getTerm(), last.getIndex());
+        return new SeatReport(division.getInfo().getCurrentTerm(), log, seating(), fence.isCurrent(log));
+    }
+
+    /** Returns the leader that this seat follows, if any. */
+    Optional<Leader> followed() {
+        long term = division.getInfo().getCurrentTerm();
+        return Optional.ofNullable(division.getInfo().getLeaderId())
+                .flatMap(this::addressOf)
+                .map(address -> new Leader(term, address));
+    }
+
+    /** Stands for election now, as if the leader had handed over, instead of waiting for a timeout. */
+    void succeed(Leader dead) throws IOException {
+        RaftPeerId leader = division.getInfo().getLeaderId();
+        TermIndex last = lastEntry();
+        if (leader != null && last != null && followed().equals(Optional.of(dead))) {
+            server.startLeaderElection(StartLeaderElectionRequestProto.newBuilder()
+                    .setServerRequest(RaftRpcRequestProto.newBuilder()
+                            .setRequestorId(leader.toByteString())
+                            .setReplyId(server.getId().toByteString())
+                            .setRaftGroupId(RaftGroupIdProto.newBuilder()
+                                    .setId(GROUP.toByteString())))
+                    .setLeaderLastEntry(last.toProto())
+                    .build());
+        }
+    }
+
+    @Override
+    public void close() throws IOException {
+        server.close();
+    }
+
+    private @Nullable TermIndex lastEntry() {
+        TermIndex logged = division.getRaftLog().getLastEntryTermIndex();
+        SnapshotInfo snapshot = machine.getLatestSnapshot();
+        return logged != null || snapshot == null ? logged : snapshot.getTermIndex();
+    }
+
+    private CompletableFuture<?> submit(RaftClientRequest.Type type, Message message) {
+        RaftClientRequest request = RaftClientRequest.newBuilder()
+                .setClientId(client)
+                .setServerId(server.getId())
+                .setGroupId(GROUP)
+                .setCallId(callIds.incrementAndGet())
+                .setType(type)
+                .setMessage(message)
+                .build();
+        try {
+            return server.submitClientRequestAsync(request).thenAccept(reply -> {
+                requireSuccess(reply);
+                if (!reply.getMessage().getContent().equals(LedgerMachine.APPLIED.getContent())) {
+                    throw new IllegalStateException("the leadership that proposed this has ended");
+                }
+            });
+        } catch (IOException | RejectedExecutionException e) {
+            return CompletableFuture.failedFuture(e);
+        }
+    }
+
+    private Optional<Address> addressOf(RaftPeerId id) {
+        return Optional.ofNullable(division.getRaftConf().getPeer(id)).map(peer -> Address.parse(peer.getAddress()));
+    }
+
+    private static void requireSuccess(RaftClientReply reply) {
+        if (!reply.isSuccess()) {
+            throw new CompletionException(reply.getException());
+        }
+    }
+
+    private static List<RaftPeer> peers(List<Seat> seats) {
+        return seats.stream()
+                .map(seat -> RaftPeer.newBuilder()
+                        .setId(seat.id())
+                        .setAddress(seat.address().toString())
+                        .build())
+                .toList();
+    }
+
+    private static List<Seat> seats(Collection<RaftPeer> peers) {
+        return peers.stream()
+                .map(peer -> new Seat(peer.getId().toString(), Address.parse(peer.getAddress())))
+                .sorted(Comparator.comparing(Seat::id))
+                .toList();
+    }
+}

@@ -1,0 +1,25 @@
+package idem.cluster.leader;
+
+/**
+ * A clock that runs only while its owner does. Time that the leader spent paused or starved says nothing about the
+ * nodes that it did not hear meanwhile.
+ */
+final class AwakeClock {
+    private static final long LONGEST_STEP_NS = TimeUnit.MILLISECONDS.toNanos(100);
+
+    private long lastNs;
+    private long awakeNs;
+
+    AwakeClock(long nowNs) {
+        lastNs = nowNs;
+    }
+
+    void advanceTo(long nowNs) {
+        awakeNs += Math.min(nowNs - lastNs, LONGEST_STEP_NS);
+        lastNs = nowNs;
+    }
+
+    long millis() {
+        return TimeUnit.NANOSECONDS.toMillis(awakeNs);
+    }
+}

@@ -1,0 +1,56 @@
+package idem.cluster.leader;
+
+/** Keeps a coordinator for each running run. */
+final class Coordinators {
+    private static final Logger LOG = LoggerFactory.getLogger(Coordinators.class);
+
+    private final Term term;
+    private final RunPorts ports;
+    private final Map<Long, Coordinator> byRun = new ConcurrentHashMap<>();
+
+    Coordinators(Term term, RunPorts ports) {
+        this.term = term;
+        this.ports = ports;
+    }
+
+    void tick(Ledger ledger, List<Address> voters) {
+        byRun.keySet().removeIf(id -> ledger.run(id).filter(RunRecord::isRunning).isEmpty());
+        List<RunRecord> running = ledger.running();
+        if (running.isEmpty()) {
+            return;
+        }
+        List<Member> live = ledger.roster().disks().stream()
+                .filter(NodeRecord::isLive)
+                .map(node -> new Member(node.node(), node.who().cores(), voters.contains(node.address()), node.draining()))
+                .toList();
+        for (RunRecord run : running) {
+            try {
+                byRun.computeIfAbsent(run.id(), this::create).update(run.state(), live);
+            } catch (RuntimeException e) {
+                LOG.error("the coordinator of run {} broke", run.id(), e);
+                var _ = advance(run.id(), new RunCommand.Fail("its coordinator broke, which is a bug in Idem: " + e));
+            }
+        }
+    }
+
+    /** May be called from any thread. */
+    void receive(long run, int fromNode, byte[] packet) {
+        Coordinator coordinator = byRun.get(run);
+        if (coordinator != null) {
+            coordinator.receive(fromNode, packet);
+        }
+    }
+
+    Progress progress(long run) {
+        Coordinator coordinator = byRun.get(run);
+        return coordinator == null ? new Progress(0, 0) : coordinator.progress();
+    }
+
+    private Coordinator create(long run) {
+        return new Coordinator(ports.network(run), ports.blobs(run), command -> advance(run, command), System::nanoTime);
+    }
+
+    private CompletableFuture<?> advance(long run, RunCommand command) {
+        return term.commit(new Entry.Advance(run, command));
+    }
+}

@@ -1,0 +1,54 @@
+package idem.cluster.leader;
+
+/** Judges who is alive from heartbeats and refused connections. A wrong verdict costs time, and is soon reversed. */
+final class FailureDetector {
+    /** Counted from the last heartbeat, which may have come up to {@link Heartbeats#HOLD_MS} before the silence began. */
+    static final long SILENCE_MS = 2200;
+
+    private static final class Watch {
+        long heardAtMs;
+        boolean alive;
+
+        Watch(long heardAtMs, boolean alive) {
+            this.heardAtMs = heardAtMs;
+            this.alive = alive;
+        }
+    }
+
+    private final AwakeClock clock;
+    private final Map<Integer, Watch> byNode = new HashMap<>();
+
+    FailureDetector(AwakeClock clock) {
+        this.clock = clock;
+    }
+
+    void heard(NodeRecord node) {
+        Watch watch = watch(node);
+        watch.heardAtMs = clock.millis();
+        watch.alive = true;
+    }
+
+    void refused(NodeRecord node) {
+        watch(node).alive = false;
+    }
+
+    /** Lists the entries that would bring the roster into line with what has been heard. */
+    List<Entry> verdicts(Roster roster) {
+        List<Entry> verdicts = new ArrayList<>();
+        for (NodeRecord node : roster.disks()) {
+            Watch watch = watch(node);
+            watch.alive &= clock.millis() - watch.heardAtMs < SILENCE_MS;
+            if (node.isLive() && !watch.alive) {
+                verdicts.add(new Entry.Suspect(node.node()));
+            } else if (node.standing() == Standing.SUSPECTED && watch.alive) {
+                verdicts.add(new Entry.Revive(node.node()));
+            }
+        }
+        return verdicts;
+    }
+
+    /** A node that this leader has not met keeps its recorded standing, and has the usual time to speak. */
+    private Watch watch(NodeRecord node) {
+        return byNode.computeIfAbsent(node.node(), _ -> new Watch(clock.millis(), node.isLive()));
+    }
+}

@@ -1,0 +1,96 @@
+package idem.cluster.leader;
+
+/** One term of one node's leadership. Unless it says otherwise, a method must be called on the control thread. */
+public final class Leadership implements Catalogue {
+    private static final Logger LOG = LoggerFactory.getLogger(Leadership.class);
+
+    private final Term term;
+    private final AwakeClock clock = new AwakeClock(System.nanoTime());
+    private final SeatKeeper seats;
+    private final Membership membership;
+    private final Coordinators coordinators;
+    private final RunDesk runs;
+    private final NodeDesk nodes;
+
+    public Leadership(Leader self, Voter voter, Calls calls, RunPorts ports, Executor thread) {
+        LOG.info("{} leads in term {}", self.address(), self.term());
+        this.term = new Term(self, voter, thread);
+        this.seats = new SeatKeeper(term, calls, clock);
+        this.membership = new Membership(term, calls, clock, seats);
+        this.coordinators = new Coordinators(term, ports);
+        this.runs = new RunDesk(term, clock, coordinators);
+        this.nodes = new NodeDesk(term, seats);
+    }
+
+    /** May be called from any thread. */
+    public Leader leader() {
+        return term.leader();
+    }
+
+    public boolean isOver() {
+        return term.voter().leadingTerm() != term.leader().term();
+    }
+
+    /** Is called every few milliseconds, and whenever the ledger has changed. */
+    public void tick() {
+        clock.advanceTo(System.nanoTime());
+        Ledger ledger = term.ledger();
+        membership.tick(ledger);
+        seats.tick(ledger.roster());
+        coordinators.tick(ledger, seats.addresses());
+        runs.tick(ledger);
+    }
+
+    public CompletableFuture<Reply> answer(Request.ForLeader request) {
+        return switch (request) {
+            case Request.Join join -> membership.join(join);
+            case Request.Heartbeat heartbeat -> membership.heartbeat(heartbeat);
+            case Request.Submit submit -> runs.submit(submit);
+            case Request.Watch watch -> runs.watch(watch);
+            case Request.Cancel cancel -> runs.cancel(cancel.run());
+            case Request.Drain drain -> nodes.drain(drain.node(), drain.draining());
+            case Request.Remove remove -> nodes.remove(remove.node());
+            case Request.Status _ -> term.read().thenApply(this::status);
+            case Request.Locate locate ->
+                term.read().thenApply(ledger -> new Reply.Located(ledger.moved().getOrDefault(locate.sha256(), List.of())));
+        };
+    }
+
+    /** Takes note that no process listens at an address. */
+    public void refused(Address address) {
+        membership.refused(address);
+    }
+
+    /** Hands a packet to a run's coordinator. May be called from any thread. */
+    public void receive(long run, int fromNode, byte[] packet) {
+        coordinators.receive(run, fromNode, packet);
+    }
+
+    @Override
+    public CompletableFuture<Wanted> wanted() {
+        return term.read()
+                .thenApplyAsync(ledger -> new Wanted(
+                        ledger.lastingBlobs(),
+                        ledger.running().stream().map(RunRecord::id).collect(Collectors.toSet())));
+    }
+
+    @Override
+    public CompletableFuture<?> recordHolders(String sha256, List<Integer> holders) {
+        return term.commit(new Entry.Move(sha256, holders));
+    }
+
+    public void close() {
+        LOG.info("{} no longer leads", term.leader().address());
+        membership.close();
+        runs.close();
+    }
+
+    private Reply status(Ledger ledger) {
+        return new Reply.Status(new ClusterStatus(
+                term.leader(),
+                ledger.roster().disks(),
+                seats.addresses(),
+                seats.isSettled(ledger.roster()),
+                ledger.runs().stream().map(run -> runs.status(run, ledger)).toList()));
+    }
+}

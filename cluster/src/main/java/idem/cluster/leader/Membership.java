@@ -1,0 +1,95 @@
+package idem.cluster.leader;
+
+/** Admits nodes, records the failure detector's verdicts, and makes this leader known. */
+final class Membership {
+    /** How often the addresses of suspected nodes are called. One that restarted may know of nobody who is left. */
+    private static final long CALL_GAP_MS = 2000;
+
+    private static final Duration CALL_TIMEOUT = Duration.ofSeconds(2);
+    private static final Logger LOG = LoggerFactory.getLogger(Membership.class);
+
+    private final Term term;
+    private final Calls calls;
+    private final AwakeClock clock;
+    private final FailureDetector detector;
+    private final SeatKeeper seats;
+    private final Heartbeats heartbeats;
+    private final Set<Entry> proposed = new HashSet<>();
+    private long loggedVersion;
+    private long calledAtMs;
+
+    Membership(Term term, Calls calls, AwakeClock clock, SeatKeeper seats) {
+        this.term = term;
+        this.calls = calls;
+        this.clock = clock;
+        this.seats = seats;
+        this.detector = new FailureDetector(clock);
+        this.heartbeats = new Heartbeats(term.leader(), clock, seats);
+        this.loggedVersion = term.ledger().version();
+        Stream.concat(addresses(node -> !node.standing().isRetired()), seats.addresses().stream())
+                .distinct()
+                .forEach(this::announceTo);
+    }
+
+    void tick(Ledger ledger) {
+        for (Entry verdict : detector.verdicts(ledger.roster())) {
+            if (proposed.add(verdict)) {
+                var _ = term.commit(verdict).whenComplete((_, _) -> proposed.remove(verdict));
+            }
+        }
+        heartbeats.tick(ledger);
+        for (NodeRecord node : ledger.roster().changedSince(loggedVersion)) {
+            String standing = node.standing().name().toLowerCase(Locale.ROOT);
+            LOG.info("{} is {}{}", node, standing, node.draining() ? ", and draining" : "");
+        }
+        loggedVersion = ledger.version();
+        if (clock.millis() - calledAtMs >= CALL_GAP_MS) {
+            calledAtMs = clock.millis();
+            addresses(node -> node.standing() == Standing.SUSPECTED).forEach(this::announceTo);
+        }
+    }
+
+    void refused(Address address) {
+        term.ledger().roster().at(address).ifPresent(detector::refused);
+    }
+
+    CompletableFuture<Reply> join(Request.Join join) {
+        if (join.history() != 0 && join.history() != term.ledger().roster().history()) {
+            return term.read()
+                    .thenApply(_ -> new Reply.Refused("its data folder is from before this cluster was founded again;"
+                            + " start the other nodes of that time, or give this one an empty folder"));
+        }
+        return term.commit(new Entry.Join(join.who())).thenApply(ledger -> {
+            NodeRecord node = ledger.roster().withFolder(join.who().folder()).orElseThrow();
+            return node.standing() == Standing.REMOVED
+                    ? new Reply.Refused("it was removed from the cluster; give it an empty data folder to join again")
+                    : new Reply.Joined(node, ledger.roster().history());
+        });
+    }
+
+    CompletableFuture<Reply> heartbeat(Request.Heartbeat heartbeat) {
+        List<NodeRecord> disks = term.ledger().roster().disks();
+        NodeRecord node = heartbeat.disk() < disks.size() ? disks.get(heartbeat.disk()) : null;
+        if (node == null || node.who().life() != heartbeat.life() || node.standing().isRetired()) {
+            return CompletableFuture.completedFuture(new Reply.Stranger());
+        }
+        if (heartbeat.answered()) {
+            detector.heard(node);
+            seats.heard(heartbeat.servingSeats());
+        }
+        return heartbeats.hold(heartbeat);
+    }
+
+    void close() {
+        heartbeats.close();
+    }
+
+    private Stream<Address> addresses(Predicate<NodeRecord> which) {
+        return term.ledger().roster().disks().stream().filter(which).map(NodeRecord::address);
+    }
+
+    /** If nobody listens there, the transport says so, which ends that node's grace. */
+    private void announceTo(Address address) {
+        var _ = calls.send(address, new Request.Announce(term.leader()), CALL_TIMEOUT);
+    }
+}

@@ -1,0 +1,94 @@
+package idem.cluster.leader;
+
+/** Answers clients' requests about runs. Every read is confirmed by a quorum first, so none sees the past. */
+final class RunDesk {
+    private static final int MOST_RESULTS_PER_REPLY = 5000;
+
+    private record Watcher(Request.Watch watch, long untilMs, CompletableFuture<Reply> reply) {}
+
+    private final Term term;
+    private final AwakeClock clock;
+    private final Coordinators coordinators;
+    private final List<Watcher> watchers = new ArrayList<>();
+
+    RunDesk(Term term, AwakeClock clock, Coordinators coordinators) {
+        this.term = term;
+        this.clock = clock;
+        this.coordinators = coordinators;
+    }
+
+    CompletableFuture<Reply> submit(Request.Submit submit) {
+        return term.commit(new Entry.Submit(submit.token(), submit.origin(), submit.state()))
+                .thenApply(ledger -> new Reply.Submitted(
+                        ledger.runWithToken(submit.token()).orElseThrow().id()));
+    }
+
+    CompletableFuture<Reply> cancel(long run) {
+        return term.commit(new Entry.Advance(run, new RunCommand.Cancel()))
+                .thenApply(ledger -> ledger.run(run).isPresent() ? new Reply.Done() : noSuchRun(run));
+    }
+
+    CompletableFuture<Reply> watch(Request.Watch watch) {
+        return term.read().thenCompose(ledger -> {
+            Watcher watcher = new Watcher(watch, clock.millis() + watch.waitMillis(), new CompletableFuture<>());
+            if (!answer(watcher, ledger)) {
+                watchers.add(watcher);
+            }
+            return watcher.reply();
+        });
+    }
+
+    void tick(Ledger ledger) {
+        watchers.removeIf(watcher -> answer(watcher, ledger));
+    }
+
+    RunStatus status(RunRecord run, Ledger ledger) {
+        RunState state = run.state();
+        Origin origin = run.origin();
+        BlobRef outcome = state.outcome();
+        return new RunStatus(
+                run.id(),
+                new Origin(
+                        origin.name(),
+                        ledger.locate(origin.jar()),
+                        origin.inputHashes(),
+                        origin.jdk(),
+                        origin.submittedAtMillis()),
+                state.phase(),
+                state.results().size(),
+                state.recoveries(),
+                state.committedEpoch(),
+                coordinators.progress(run.id()),
+                outcome == null ? null : ledger.locate(outcome),
+                state.error(),
+                IntStream.range(0, state.course().shards().size()).mapToObj(state::ownerOf).toList());
+    }
+
+    void close() {
+        watchers.forEach(watcher -> watcher.reply().complete(new Reply.Redirect(null)));
+    }
+
+    private boolean answer(Watcher watcher, Ledger ledger) {
+        Request.Watch watch = watcher.watch();
+        RunRecord run = ledger.run(watch.run()).orElse(null);
+        if (run == null) {
+            watcher.reply().complete(noSuchRun(watch.run()));
+            return true;
+        }
+        List<SavedResult> results = run.state().results();
+        if (run.isRunning() && results.size() <= watch.knownResults() && clock.millis() < watcher.untilMs()) {
+            return false;
+        }
+        List<SavedResult> news = results.subList(Math.clamp(watch.knownResults(), 0, results.size()), results.size())
+                .stream()
+                .limit(MOST_RESULTS_PER_REPLY)
+                .map(result -> new SavedResult(result.name(), ledger.locate(result.blob())))
+                .toList();
+        watcher.reply().complete(new Reply.Watched(status(run, ledger), news));
+        return true;
+    }
+
+    private static Reply noSuchRun(long run) {
+        return new Reply.Refused("there is no run " + run + "; `idem status` lists the runs");
+    }
+}

@@ -1,0 +1,156 @@
+package idem.cluster.leader;
+
+/**
+ * Keeps the control group at five serving seats on five machines, or as near as the cluster allows, one change at a time.
+ *
+ * <p>A lost seat with no spare to take over stays in the group. A smaller group would commit on fewer disks, and a
+ * paused voter that woke could no longer help it.
+ */
+final class SeatKeeper {
+    /** How long a seat may go unmentioned by its node's heartbeats. */
+    private static final long UNSERVED_MS = 2500;
+
+    private static final long RETRY_MS = 300;
+    private static final Duration TAKE_TIMEOUT = Duration.ofSeconds(10);
+    private static final Logger LOG = LoggerFactory.getLogger(SeatKeeper.class);
+
+    private final Term term;
+    private final Calls calls;
+    private final AwakeClock clock;
+    private final Map<String, Long> servedAtMs = new HashMap<>();
+    private final Set<String> vouchedFor = new HashSet<>();
+    private final Set<Address> leaving = new HashSet<>();
+    private List<Seat> seats;
+    private boolean changing;
+    private @Nullable Seat offered;
+    private long retryAtMs;
+
+    SeatKeeper(Term term, Calls calls, AwakeClock clock) {
+        this.term = term;
+        this.calls = calls;
+        this.clock = clock;
+        this.seats = term.voter().seating().all();
+    }
+
+    List<Address> addresses() {
+        return seats.stream().map(Seat::address).distinct().toList();
+    }
+
+    void heard(List<String> servingSeats) {
+        servingSeats.forEach(id -> servedAtMs.put(id, clock.millis()));
+        vouchedFor.addAll(servingSeats);
+    }
+
+    /** Gives up the seat at an address even if no spare can take it. */
+    void release(Address address) {
+        leaving.add(address);
+    }
+
+    boolean isSettled(Roster roster) {
+        return !changing
+                && term.voter().committedSeating().isPresent()
+                && seats.stream().allMatch(seat -> vouchedFor.contains(seat.id()) && !isLost(seat, roster))
+                && (seats.size() >= Seat.MOST || spare(seats, roster).isEmpty());
+    }
+
+    /**
+     * Picks out the seats that can never vote again. One made in a later term is unknown here, not retired: this leader
+     * may have been deposed without knowing it.
+     */
+    List<String> retired(List<String> held) {
+        if (held.isEmpty()) {
+            return List.of();
+        }
+        return term.voter()
+                .committedSeating()
+                .map(seating -> held.stream()
+                        .filter(id -> Seat.termOf(id) <= term.leader().term())
+                        .filter(id -> offered == null || !offered.id().equals(id))
+                        .filter(id -> seating.seats().stream().noneMatch(seat -> seat.id().equals(id)))
+                        .toList())
+                .orElse(List.of());
+    }
+
+    void tick(Roster roster) {
+        seats = term.voter().seating().all();
+        if (changing || clock.millis() < retryAtMs || term.voter().committedSeating().isEmpty()) {
+            return;
+        }
+        List<Seat> lost = seats.stream().filter(seat -> isLost(seat, roster)).toList();
+        List<Seat> serving = seats.stream().filter(seat -> !lost.contains(seat)).toList();
+        Seat out = Stream.concat(lost.stream(), serving.stream().filter(seat -> isMisplaced(seat, serving, roster)))
+                .findFirst()
+                .orElse(null);
+        Optional<NodeRecord> spare = out != null || seats.size() < Seat.MOST ? spare(serving, roster) : Optional.empty();
+        if (spare.isPresent()) {
+            // A node that has lost its own seat takes the new one in that seat's place, not beside it.
+            Address address = spare.get().address();
+            Seat own = lost.stream().filter(seat -> seat.address().equals(address)).findAny().orElse(out);
+            change(own, Seat.create(term.leader().term(), address));
+        } else if (seats.size() > 1) {
+            seats.stream().filter(seat -> isLeaving(seat, roster)).findAny().ifPresent(seat -> change(seat, null));
+        }
+    }
+
+    private boolean isLost(Seat seat, Roster roster) {
+        long unservedMs = clock.millis() - servedAtMs.computeIfAbsent(seat.id(), _ -> clock.millis());
+        boolean suspected = roster.at(seat.address()).filter(node -> !node.isLive()).isPresent();
+        return !seat.equals(term.voter().seat()) && (suspected || unservedMs > UNSERVED_MS);
+    }
+
+    private boolean isMisplaced(Seat seat, List<Seat> serving, Roster roster) {
+        List<Seat> others = serving.stream().filter(other -> !other.equals(seat)).toList();
+        return roster.at(seat.address())
+                .filter(node -> node.draining() || machines(others, roster).contains(node.who().machine()))
+                .isPresent();
+    }
+
+    private boolean isLeaving(Seat seat, Roster roster) {
+        return leaving.contains(seat.address())
+                && roster.at(seat.address()).map(NodeRecord::draining).orElse(true);
+    }
+
+    /** Draws at random, so that one node that can't take a seat does not hold the group up. */
+    private static Optional<NodeRecord> spare(List<Seat> serving, Roster roster) {
+        Set<String> taken = machines(serving, roster);
+        List<NodeRecord> spares = roster.disks().stream()
+                .filter(node -> node.isLive() && !node.draining() && !taken.contains(node.who().machine()))
+                .toList();
+        return spares.isEmpty()
+                ? Optional.empty()
+                : Optional.of(spares.get(ThreadLocalRandom.current().nextInt(spares.size())));
+    }
+
+    private static Set<String> machines(List<Seat> seats, Roster roster) {
+        return seats.stream()
+                .flatMap(seat -> roster.at(seat.address()).stream())
+                .map(node -> node.who().machine())
+                .collect(Collectors.toSet());
+    }
+
+    private void change(@Nullable Seat out, @Nullable Seat in) {
+        List<Seat> next = new ArrayList<>(seats);
+        next.remove(out);
+        CompletableFuture<?> taken = CompletableFuture.completedFuture(null);
+        if (in != null) {
+            next.add(in);
+            taken = calls.send(in.address(), new Request.TakeSeat(in), TAKE_TIMEOUT);
+        }
+        changing = true;
+        offered = in;
+        var _ = taken.thenComposeAsync(_ -> term.voter().reseat(term.leader().term(), next), term.thread())
+                .whenCompleteAsync((_, failure) -> changed(next, failure), term.thread());
+    }
+
+    private void changed(List<Seat> next, @Nullable Throwable failure) {
+        changing = false;
+        offered = null;
+        List<Address> addresses = next.stream().map(Seat::address).toList();
+        if (failure == null) {
+            LOG.info("the voters are now {}", addresses);
+        } else {
+            retryAtMs = clock.millis() + RETRY_MS;
+            LOG.info("could not make {} the voters: {}", addresses, failure.toString());
+        }
+    }
+}

@@ -1,0 +1,20 @@
+package idem.cluster.ledger;
+
+/** A change to the {@link Ledger}. Each may be committed twice without harm. */
+public sealed interface Entry {
+    record Join(Applicant who) implements Entry {}
+
+    record Suspect(int node) implements Entry {}
+
+    record Revive(int node) implements Entry {}
+
+    record Drain(int disk, boolean draining) implements Entry {}
+
+    record Remove(int disk) implements Entry {}
+
+    record Submit(String token, Origin origin, RunState state) implements Entry {}
+
+    record Advance(long run, RunCommand command) implements Entry {}
+
+    record Move(String sha256, List<Integer> holders) implements Entry {}
+}

@@ -1,0 +1,81 @@
+package idem.cluster.ledger;
+
+/**
+ * The control group's whole state.
+ *
+ * @param version how many entries have been applied
+ * @param moved the holders of each lasting blob that repair has moved, by its hash
+ */
+public record Ledger(long version, Roster roster, List<RunRecord> runs, Map<String, List<Integer>> moved) {
+    public static final Ledger EMPTY = new Ledger(0, Roster.EMPTY, List.of(), Map.of());
+
+    public Ledger apply(Entry entry) {
+        long next = version + 1;
+        return switch (entry) {
+            case Entry.Join join -> with(roster.join(join.who(), next));
+            case Entry.Suspect suspect -> with(roster.move(suspect.node(), Standing.LIVE, Standing.SUSPECTED, next));
+            case Entry.Revive revive -> with(roster.move(revive.node(), Standing.SUSPECTED, Standing.LIVE, next));
+            case Entry.Drain drain -> with(roster.drain(drain.disk(), drain.draining(), next));
+            case Entry.Remove remove -> with(roster.remove(remove.disk(), next));
+            case Entry.Submit submit -> new Ledger(next, roster, submit(submit), moved);
+            case Entry.Advance advance -> new Ledger(next, roster, advance(advance), moved);
+            case Entry.Move move -> new Ledger(next, roster, runs, move(move));
+        };
+    }
+
+    public Optional<RunRecord> run(long id) {
+        return id >= 1 && id <= runs.size() ? Optional.of(runs.get((int) id - 1)) : Optional.empty();
+    }
+
+    public Optional<RunRecord> runWithToken(String token) {
+        return runs.stream().filter(run -> run.token().equals(token)).findAny();
+    }
+
+    public List<RunRecord> running() {
+        return runs.stream().filter(RunRecord::isRunning).toList();
+    }
+
+    /** Returns a blob with the holders that it has now. */
+    public BlobRef locate(BlobRef blob) {
+        List<Integer> holders = moved.get(blob.sha256());
+        return holders == null ? blob : new BlobRef(blob.sha256(), blob.size(), holders);
+    }
+
+    /** Lists the blobs that must be kept, where they are now. What can't be computed again comes first. */
+    public List<BlobRef> lastingBlobs() {
+        Stream<BlobRef> results =
+                runs.stream().flatMap(run -> run.state().results().stream()).map(SavedResult::blob);
+        Stream<BlobRef> others = runs.stream()
+                .flatMap(run -> Stream.concat(
+                        run.state().lastingBlobs().stream(), Stream.of(run.origin().jar())));
+        return Stream.concat(results, others).map(this::locate).distinct().toList();
+    }
+
+    private Ledger with(Roster nextRoster) {
+        return new Ledger(version + 1, nextRoster, runs, moved);
+    }
+
+    private List<RunRecord> submit(Entry.Submit submit) {
+        if (runWithToken(submit.token()).isPresent()) {
+            return runs;
+        }
+        List<RunRecord> next = new ArrayList<>(runs);
+        next.add(new RunRecord(runs.size() + 1L, submit.token(), submit.origin(), submit.state()));
+        return next;
+    }
+
+    private List<RunRecord> advance(Entry.Advance advance) {
+        List<RunRecord> next = new ArrayList<>(runs);
+        run(advance.run())
+                .ifPresent(run -> next.set(
+                        (int) run.id() - 1,
+                        new RunRecord(run.id(), run.token(), run.origin(), run.state().apply(advance.command()))));
+        return next;
+    }
+
+    private Map<String, List<Integer>> move(Entry.Move move) {
+        Map<String, List<Integer>> next = new HashMap<>(moved);
+        next.put(move.sha256(), move.holders());
+        return next;
+    }
+}

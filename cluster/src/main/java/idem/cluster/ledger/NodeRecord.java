@@ -1,0 +1,30 @@
+package idem.cluster.ledger;
+
+/**
+ * A disk, and the latest process to have joined with it.
+ *
+ * @param node the number of that process, which no other ever has
+ * @param changedAt the ledger's version when this record was written, by which nodes are sent only what they lack
+ */
+public record NodeRecord(int disk, int node, Applicant who, Standing standing, boolean draining, long changedAt) {
+    public Address address() {
+        return who.address();
+    }
+
+    public boolean isLive() {
+        return standing == Standing.LIVE;
+    }
+
+    public Disk asDisk() {
+        return new Disk(disk, who.address(), who.machine());
+    }
+
+    NodeRecord with(Standing nextStanding, boolean nextDraining, long version) {
+        return new NodeRecord(disk, node, who, nextStanding, nextDraining, version);
+    }
+
+    @Override
+    public String toString() {
+        return "node " + node + " (" + who.address() + ", disk " + disk + ")";
+    }
+}

@@ -1,0 +1,64 @@
+package idem.cluster.ledger;
+
+/**
+ * Every disk that has ever joined, by its number.
+ *
+ * @param history the life of the first process to join. It tells this cluster from one founded again at its addresses.
+ * @param lives how many processes have joined, which is the next one's number
+ */
+public record Roster(long history, int lives, List<NodeRecord> disks) {
+    static final Roster EMPTY = new Roster(0, 0, List.of());
+
+    public Optional<NodeRecord> withFolder(String folder) {
+        return disks.stream().filter(disk -> disk.who().folder().equals(folder)).findAny();
+    }
+
+    /** Returns the record of whoever joined last at an address, unless it has been retired. */
+    public Optional<NodeRecord> at(Address address) {
+        return disks.stream()
+                .filter(disk -> disk.address().equals(address) && !disk.standing().isRetired())
+                .findAny();
+    }
+
+    public List<NodeRecord> changedSince(long version) {
+        return disks.stream().filter(disk -> disk.changedAt() > version).toList();
+    }
+
+    Roster join(Applicant who, long version) {
+        NodeRecord old = withFolder(who.folder()).orElse(null);
+        if (old != null && (old.standing() == Standing.REMOVED || (old.isLive() && old.who().equals(who)))) {
+            return this;
+        }
+        Roster cleared = change(
+                disk -> disk.address().equals(who.address()) && !disk.standing().isRetired(),
+                disk -> disk.with(Standing.REPLACED, disk.draining(), version));
+        List<NodeRecord> next = new ArrayList<>(cleared.disks);
+        if (old == null) {
+            next.add(new NodeRecord(disks.size(), lives, who, Standing.LIVE, false, version));
+        } else {
+            next.set(old.disk(), new NodeRecord(old.disk(), lives, who, Standing.LIVE, old.draining(), version));
+        }
+        return new Roster(lives == 0 ? who.life() : history, lives + 1, next);
+    }
+
+    Roster move(int node, Standing from, Standing to, long version) {
+        return change(
+                disk -> disk.node() == node && disk.standing() == from,
+                disk -> disk.with(to, disk.draining(), version));
+    }
+
+    Roster drain(int number, boolean draining, long version) {
+        return change(disk -> disk.disk() == number, disk -> disk.with(disk.standing(), draining, version));
+    }
+
+    Roster remove(int number, long version) {
+        return change(disk -> disk.disk() == number, disk -> disk.with(Standing.REMOVED, disk.draining(), version));
+    }
+
+    private Roster change(Predicate<NodeRecord> which, UnaryOperator<NodeRecord> how) {
+        return new Roster(
+                history,
+                lives,
+                disks.stream().map(disk -> which.test(disk) ? how.apply(disk) : disk).toList());
+    }
+}

@@ -1,0 +1,177 @@
+package idem.cluster.membership;
+
+import java.util.concurrent.CancellationException;
+/**
+ * Keeps a node in touch with the leader, on a thread of its own. The leader holds each heartbeat until it has news or
+ * a moment has passed, and the next follows at once, so news is pushed and an idle node costs a few messages a second.
+ */
+public final class Attendance implements AutoCloseable {
+    /** What the node does about the news. Every call is made on the one thread. */
+    public interface Listener {
+        /** The node has a new number, and whatever it did under an old one is void. */
+        void joined(NodeRecord self, long history) throws IOException;
+
+        void viewed(Reply.View view);
+
+        /** The cluster will not have this node. No call follows. */
+        void refused(String why);
+    }
+
+    private static final Duration TIMEOUT = Duration.ofMillis(1500);
+    private static final Duration FIRST_PAUSE = Duration.ofMillis(25);
+    private static final Duration LONGEST_PAUSE = Duration.ofMillis(500);
+    private static final Logger LOG = LoggerFactory.getLogger(Attendance.class);
+
+    private final Applicant who;
+    private final Calls calls;
+    private final Seats seats;
+    private final Listener listener;
+    private final Directory directory = new Directory(this::askLeader);
+    private final LeaderSearch search;
+    private final Thread thread =
+            Thread.ofPlatform().name("attendance").daemon().unstarted(this::run);
+
+    /** A leader that has made itself known since the thread last looked. */
+    private final AtomicReference<@Nullable Leader> announced = new AtomicReference<>();
+
+    private volatile CompletableFuture<?> awaited = new CompletableFuture<>();
+    private volatile @Nullable Leader leader;
+    private volatile boolean answered;
+    private volatile boolean closed;
+    private @Nullable NodeRecord self;
+    private long history;
+    private long version;
+    private Duration pause = FIRST_PAUSE;
+
+    public Attendance(ClusterConfig config, Applicant who, long history, Calls calls, Seats seats, Listener listener) {
+        this.who = who;
+        this.history = history;
+        this.calls = calls;
+        this.seats = seats;
+        this.listener = listener;
+        this.search = new LeaderSearch(config, calls, directory);
+    }
+
+    public void start() {
+        thread.start();
+    }
+
+    public Directory directory() {
+        return directory;
+    }
+
+    /** Returns the node that was last believed to lead. */
+    public @Nullable Leader lastLeader() {
+        return leader;
+    }
+
+    /** Returns the leader only if it answered the last heartbeat, so that nodes don't keep a dead one's name alive. */
+    public @Nullable Leader currentLeader() {
+        return answered ? leader : null;
+    }
+
+    public void announce(Leader claimant) {
+        Leader known = currentLeader();
+        if (known == null || claimant.term() > known.term()) {
+            announced.set(claimant);
+            awaited.cancel(false);
+        }
+    }
+
+    @Override
+    public void close() {
+        closed = true;
+        awaited.cancel(false);
+        if (thread.isAlive()) {
+            try {
+                thread.join();
+            } catch (InterruptedException e) {
+                Thread.currentThread().interrupt();
+            }
+        }
+    }
+
+    private void run() {
+        while (!closed) {
+            try {
+                attend();
+            } catch (IOException | RuntimeException | OutOfMemoryError e) {
+                answered = false;
+                LOG.warn("{}: could not act on the leader's news, and will ask again", who.address(), e);
+                sleep(LONGEST_PAUSE);
+            }
+        }
+    }
+
+    private void attend() throws IOException {
+        Leader target = announced.getAndSet(null);
+        if (target == null) {
+            target = answered ? leader : await(search.find()).flatMap(found -> found).orElse(null);
+        }
+        answered = target != null && exchange(target);
+        if (answered) {
+            search.succeeded();
+            pause = FIRST_PAUSE;
+        } else {
+            sleep(pause);
+            pause = Collections.min(List.of(pause.plus(pause.dividedBy(2)), LONGEST_PAUSE));
+        }
+    }
+
+    /** Joins or sends a heartbeat, and says whether a leader answered. */
+    private boolean exchange(Leader target) throws IOException {
+        Request request = self == null
+                ? new Request.Join(who, history)
+                : new Request.Heartbeat(
+                        self.disk(), who.life(), version, answered, seats.held(), seats.serving(target.term()));
+        switch (await(calls.send(target.address(), request, TIMEOUT)).orElse(null)) {
+            case Reply.Joined joined -> {
+                leader = target;
+                listener.joined(joined.self(), joined.history());
+                self = joined.self();
+                history = joined.history();
+                return true;
+            }
+            case Reply.View view when view.version() >= version -> {
+                leader = view.leader();
+                directory.update(view.changed());
+                search.votersAre(view.voters());
+                seats.heardFromLeader(view.retiredSeats());
+                listener.viewed(view);
+                version = view.version();
+                return true;
+            }
+            case Reply.Stranger _ -> self = null;
+            case Reply.Refused refused -> {
+                closed = true;
+                listener.refused(refused.why());
+            }
+            case null, default -> {}
+        }
+        return false;
+    }
+
+    private CompletableFuture<Reply> askLeader(Request.ForLeader request) {
+        Leader known = leader;
+        return known == null
+                ? CompletableFuture.failedFuture(new IOException("this node has not found the leader yet"))
+                : calls.send(known.address(), request, TIMEOUT.multipliedBy(2));
+    }
+
+    private void sleep(Duration time) {
+        var _ = await(new CompletableFuture<>().orTimeout(time.toNanos(), TimeUnit.NANOSECONDS));
+    }
+
+    /** Waits for a value, but gives up if it fails, if a leader makes itself known, or if the node stops. */
+    private <T> Optional<T> await(CompletableFuture<T> future) {
+        awaited = future;
+        if (closed || announced.get() != null) {
+            return Optional.empty();
+        }
+        try {
+            return Optional.of(future.join());
+        } catch (CompletionException | CancellationException e) {
+            return Optional.empty();
+        }
+    }
+}

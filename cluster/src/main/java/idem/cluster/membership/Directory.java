@@ -1,0 +1,68 @@
+package idem.cluster.membership;
+
+/** The nodes that a node or a client has heard of. It may be out of date. Reading it never blocks. */
+public final class Directory implements DiskDirectory {
+    private record Index(
+            Map<Integer, NodeRecord> byDisk, Map<Integer, Address> byNode, List<Disk> live, List<Disk> known) {}
+
+    private final Function<Request.ForLeader, CompletableFuture<Reply>> askLeader;
+    private volatile Index index = new Index(Map.of(), Map.of(), List.of(), List.of());
+
+    public Directory(Function<Request.ForLeader, CompletableFuture<Reply>> askLeader) {
+        this.askLeader = askLeader;
+    }
+
+    /** Takes in records, keeping whichever is newer for each disk. */
+    public synchronized void update(List<NodeRecord> records) {
+        if (records.isEmpty()) {
+            return;
+        }
+        Map<Integer, NodeRecord> byDisk = new TreeMap<>(index.byDisk());
+        records.forEach(node -> byDisk.merge(node.disk(), node, (a, b) -> a.changedAt() >= b.changedAt() ? a : b));
+        List<NodeRecord> known =
+                byDisk.values().stream().filter(node -> !node.standing().isRetired()).toList();
+        index = new Index(
+                byDisk,
+                known.stream().collect(Collectors.toMap(NodeRecord::node, NodeRecord::address)),
+                known.stream().filter(NodeRecord::isLive).map(NodeRecord::asDisk).toList(),
+                known.stream().map(NodeRecord::asDisk).toList());
+    }
+
+    /** Returns null if the node has not been heard of yet, or has been followed by another. */
+    public @Nullable Address addressOf(int node) {
+        return index.byNode().get(node);
+    }
+
+    public List<Integer> nodesAt(Address address) {
+        return index.byNode().entrySet().stream()
+                .filter(node -> node.getValue().equals(address))
+                .map(Map.Entry::getKey)
+                .toList();
+    }
+
+    @Override
+    public List<Disk> live() {
+        return index.live();
+    }
+
+    @Override
+    public List<Disk> known() {
+        return index.known();
+    }
+
+    @Override
+    public boolean isRetired(int disk) {
+        NodeRecord node = index.byDisk().get(disk);
+        return node != null && node.standing().isRetired();
+    }
+
+    @Override
+    public CompletableFuture<List<Integer>> holdersOf(String sha256) {
+        return askLeader.apply(new Request.Locate(sha256)).thenApply(reply -> {
+            if (reply instanceof Reply.Located located) {
+                return located.holders();
+            }
+            throw new UncheckedIOException(new IOException("no leader said where blob " + sha256 + " is"));
+        });
+    }
+}

@@ -1,0 +1,45 @@
+package idem.cluster.membership;
+
+/**
+ * Finds the leader for a node or a client. Any node that is in touch with the leader can name it, so the search asks the
+ * last known voters, and a few others in turn: a thousand nodes that search at once must not all ask each other.
+ */
+public final class LeaderSearch {
+    private static final int OTHERS_ASKED = 5;
+    private static final Duration TIMEOUT = Duration.ofMillis(500);
+
+    private final Calls calls;
+    private final List<Address> founders;
+    private final Directory directory;
+    private final AtomicInteger turn = new AtomicInteger();
+    private volatile List<Address> voters;
+
+    public LeaderSearch(ClusterConfig config, Calls calls, Directory directory) {
+        this.calls = calls;
+        this.founders = config.founders();
+        this.directory = directory;
+        this.voters = Seat.founding(config).stream().map(Seat::address).toList();
+    }
+
+    public void votersAre(List<Address> addresses) {
+        voters = addresses;
+    }
+
+    public CompletableFuture<Optional<Leader>> find() {
+        Set<Address> asked = new LinkedHashSet<>(voters);
+        // The first few searches go to the voters alone, which is enough unless all of them have been replaced.
+        int first = OTHERS_ASKED * (turn.getAndIncrement() - 3);
+        if (first >= 0) {
+            List<Address> others = Stream.concat(founders.stream(), directory.live().stream().map(Disk::address))
+                    .distinct()
+                    .toList();
+            IntStream.range(first, first + OTHERS_ASKED).forEach(i -> asked.add(others.get(i % others.size())));
+        }
+        return calls.findLeader(asked, TIMEOUT);
+    }
+
+    /** Takes note that a leader has answered, so that the next search starts afresh. */
+    public void succeeded() {
+        turn.set(0);
+    }
+}

@@ -1,0 +1,18 @@
+package idem.cluster.node;
+
+/**
+ * How to start a node.
+ *
+ * @param machine names what it fails together with. Copies of data, and voters, are kept on different machines.
+ * @param data a folder that is this node's alone
+ * @param cores how many threads run programs
+ * @param allowFaults whether it obeys requests to delay or cut its own links, as tests make
+ */
+public record NodeSettings(
+        ClusterConfig config, Address address, String machine, Path data, int cores, boolean allowFaults) {
+    public NodeSettings {
+        if (cores < 1) {
+            throw new IllegalArgumentException("a node needs at least one core, not " + cores);
+        }
+    }
+}

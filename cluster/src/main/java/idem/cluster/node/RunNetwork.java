@@ -1,0 +1,32 @@
+package idem.cluster.node;
+
+/** One run's packets, from one node. They go straight to the transport, with a label beside them. */
+final class RunNetwork implements Network {
+    private final long run;
+    private final int self;
+    private final Transport transport;
+    private final Attendance attendance;
+
+    RunNetwork(long run, int self, Transport transport, Attendance attendance) {
+        this.run = run;
+        this.self = self;
+        this.transport = transport;
+        this.attendance = attendance;
+    }
+
+    @Override
+    public void toHost(int node, byte[] packet) {
+        Address address = attendance.directory().addressOf(node);
+        if (address != null) {
+            transport.send(address, Service.HOST, new Label(run, self, node), packet);
+        }
+    }
+
+    @Override
+    public void toCoordinator(byte[] packet) {
+        Leader leader = attendance.lastLeader();
+        if (leader != null) {
+            transport.send(leader.address(), Service.COORDINATOR, new Label(run, self, 0), packet);
+        }
+    }
+}

@@ -1,0 +1,49 @@
+package idem.cluster.protocol;
+
+/** Sends and serves {@link Request}s over a transport. */
+public final class Calls {
+    private static final RecordCodec<Request> REQUESTS = RecordCodec.of(Request.class);
+    private static final RecordCodec<Reply> REPLIES = RecordCodec.of(Reply.class);
+
+    private final Transport transport;
+
+    public Calls(Transport transport) {
+        this.transport = transport;
+    }
+
+    /** Sends a request once. The future may complete on a network thread. */
+    public CompletableFuture<Reply> send(Address to, Request request, Duration timeout) {
+        return transport
+                .request(to, serviceOf(request), REQUESTS.encode(request), timeout)
+                .thenApply(REPLIES::decode);
+    }
+
+    /** Answers all requests with {@code handler}, which runs on a network thread and must not block. */
+    public void serve(Function<Request, CompletableFuture<Reply>> handler) {
+        for (Service service : List.of(Service.RAFT, Service.MEMBERSHIP)) {
+            transport.onRequest(
+                    service, (_, body) -> handler.apply(REQUESTS.decode(body)).thenApply(REPLIES::encode));
+        }
+    }
+
+    /**
+     * Asks several nodes who leads. It completes at the first to name a leader, since the others may be silent, and
+     * with nothing if none does. The leader named may have fallen since.
+     */
+    public CompletableFuture<Optional<Leader>> findLeader(Collection<Address> nodes, Duration timeout) {
+        CompletableFuture<Optional<Leader>> found = new CompletableFuture<>();
+        CompletableFuture<?>[] answers = nodes.stream()
+                .map(node -> send(node, new Request.WhoLeads(), timeout).thenAccept(reply -> {
+                    if (reply instanceof Reply.Redirect(Leader leader) && leader != null) {
+                        found.complete(Optional.of(leader));
+                    }
+                }))
+                .toArray(CompletableFuture<?>[]::new);
+        var _ = CompletableFuture.allOf(answers).whenComplete((_, _) -> found.complete(Optional.empty()));
+        return found;
+    }
+
+    private static Service serviceOf(Request request) {
+        return request instanceof Request.Raft ? Service.RAFT : Service.MEMBERSHIP;
+    }
+}

@@ -1,0 +1,15 @@
+package idem.cluster.protocol;
+
+/** The end of a Raft log. A later position belongs to a more advanced log. */
+public record LogPosition(long term, long index) implements Comparable<LogPosition> {
+    public static final LogPosition EMPTY = new LogPosition(0, -1);
+
+    public static LogPosition min(LogPosition a, LogPosition b) {
+        return a.compareTo(b) <= 0 ? a : b;
+    }
+
+    @Override
+    public int compareTo(LogPosition other) {
+        return term != other.term ? Long.compare(term, other.term) : Long.compare(index, other.index);
+    }
+}

@@ -1,0 +1,54 @@
+package idem.cluster.protocol;
+
+/** The answer to a {@link Request}. */
+public sealed interface Reply {
+    record Done() implements Reply {}
+
+    /** The request will not succeed if it is sent again. */
+    record Refused(String why) implements Reply {}
+
+    /** The request should be sent again soon. */
+    record NotYet(String why) implements Reply {}
+
+    /** Names the leader, if the node is in touch with one. */
+    record Redirect(@Nullable Leader leader) implements Reply {}
+
+    record Raft(byte[] body) implements Reply {}
+
+    /** @param report null if the node has no readable copy of the seat */
+    record Surveyed(@Nullable SeatReport report) implements Reply {}
+
+    record Counters(Map<String, Long> counters) implements Reply {}
+
+    record Joined(NodeRecord self, long history) implements Reply {}
+
+    /** The sender of a heartbeat is not the process that the ledger has for its disk, and must join again. */
+    record Stranger() implements Reply {}
+
+    /**
+     * What every node must know.
+     *
+     * @param changed the records that are newer than the node's version
+     * @param plans the plan of each running run
+     * @param lastRun the id of the latest run to have been submitted
+     * @param retiredSeats those of the node's seats that have left the group for good
+     */
+    record View(
+            Leader leader,
+            long version,
+            List<NodeRecord> changed,
+            List<Address> voters,
+            Map<Long, BlobRef> plans,
+            long lastRun,
+            List<String> retiredSeats)
+            implements Reply {}
+
+    record Submitted(long run) implements Reply {}
+
+    /** @param results those after the known ones, in the order saved; if there are very many, only the first of them */
+    record Watched(RunStatus status, List<SavedResult> results) implements Reply {}
+
+    record Status(ClusterStatus status) implements Reply {}
+
+    record Located(List<Integer> holders) implements Reply {}
+}

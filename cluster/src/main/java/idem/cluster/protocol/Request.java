@@ -1,0 +1,61 @@
+package idem.cluster.protocol;
+
+/** Everything that can be asked of a node. Each may be sent again if its reply is lost. */
+public sealed interface Request {
+    /** One of Ratis's own calls, as a protocol buffer. */
+    record Raft(String seat, Kind kind, byte[] body) implements Request {
+        public enum Kind {
+            VOTE,
+            APPEND,
+            SNAPSHOT,
+            ELECTION
+        }
+    }
+
+    /** Asks what a seat's disk holds. */
+    record Survey(String seat) implements Request {}
+
+    /** Asks a node to make an empty seat, which the leader will then fill and add to the group. */
+    record TakeSeat(Seat seat) implements Request {}
+
+    record WhoLeads() implements Request {}
+
+    /** A leader makes itself known, and learns whether anyone is there. */
+    record Announce(Leader leader) implements Request {}
+
+    /** Asks a node what its host of a run has counted. */
+    record Counters(long run) implements Request {}
+
+    /** A request that only the leader answers. Any other node replies with a {@link Reply.Redirect}. */
+    sealed interface ForLeader extends Request {}
+
+    /** @param history the {@link idem.cluster.ledger.Roster#history} that the disk has been part of, or 0 if none */
+    record Join(Applicant who, long history) implements ForLeader {}
+
+    /**
+     * Says that a node is alive, and waits for news.
+     *
+     * @param version of the last view that the node has
+     * @param answered whether its last heartbeat was answered. A node that can't hear is as good as dead.
+     * @param heldSeats the seats on its disk
+     * @param servingSeats those of them that accept this leader
+     */
+    record Heartbeat(
+            int disk, long life, long version, boolean answered, List<String> heldSeats, List<String> servingSeats)
+            implements ForLeader {}
+
+    record Submit(String token, Origin origin, RunState state) implements ForLeader {}
+
+    /** Waits until a run has more than {@code knownResults} results, or has stopped, or the time is up. */
+    record Watch(long run, int knownResults, long waitMillis) implements ForLeader {}
+
+    record Cancel(long run) implements ForLeader {}
+
+    record Status() implements ForLeader {}
+
+    record Locate(String sha256) implements ForLeader {}
+
+    record Drain(Address node, boolean draining) implements ForLeader {}
+
+    record Remove(Address node) implements ForLeader {}
+}

@@ -1,0 +1,22 @@
+package idem.cluster.protocol;
+
+/**
+ * Where a run stands.
+ *
+ * @param results how many have been saved
+ * @param progress live counts, which are zero once the run has stopped
+ * @param outcome set once it has finished
+ * @param error why it failed, or empty
+ * @param owners the node that runs each shard, or -1
+ */
+public record RunStatus(
+        long id,
+        Origin origin,
+        Phase phase,
+        int results,
+        int recoveries,
+        long committedEpoch,
+        Progress progress,
+        @Nullable BlobRef outcome,
+        String error,
+        List<Integer> owners) {}

@@ -1,0 +1,45 @@
+package idem.cluster.protocol;
+
+/**
+ * A voter's identity in Raft. A seat that has left the group never returns to it.
+ *
+ * @param id the term of the leader that made it, a dash, and a name that is unique in that term
+ */
+public record Seat(String id, Address address) {
+    /** The size of the control group in a cluster that has enough machines. */
+    public static final int MOST = 5;
+
+    public Seat {
+        if (!isId(id)) {
+            throw new IllegalArgumentException("'" + id + "' does not name a seat");
+        }
+    }
+
+    public static Seat create(long term, Address address) {
+        return new Seat(term + "-" + Long.toHexString(ThreadLocalRandom.current().nextLong()), address);
+    }
+
+    /** Returns the seats that a cluster begins with, on as many hosts as there are. */
+    public static List<Seat> founding(ClusterConfig config) {
+        Set<String> hosts = new HashSet<>();
+        Set<Address> preferred = new LinkedHashSet<>();
+        for (Address founder : config.founders()) {
+            if (hosts.add(founder.host())) {
+                preferred.add(founder);
+            }
+        }
+        preferred.addAll(config.founders());
+        List<Address> chosen = List.copyOf(preferred);
+        return IntStream.range(0, Math.min(MOST, chosen.size()))
+                .mapToObj(i -> new Seat("0-" + i, chosen.get(i)))
+                .toList();
+    }
+
+    public static boolean isId(String text) {
+        return text.matches("[0-9]{1,18}-[0-9a-f]{1,16}");
+    }
+
+    public static long termOf(String id) {
+        return Long.parseLong(id.substring(0, id.indexOf('-')));
+    }
+}
