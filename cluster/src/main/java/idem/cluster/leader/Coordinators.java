@@ -25,7 +25,10 @@ final class Coordinators {
                 .toList();
         for (RunRecord run : running) {
             try {
-                byRun.computeIfAbsent(run.id(), this::create).update(run.state(), live);
+                Coordinator coordinator = byRun.computeIfAbsent(run.id(), this::create);
+                if (coordinator != null) {
+                    coordinator.update(run.state(), live);
+                }
             } catch (RuntimeException e) {
                 LOG.error("the coordinator of run {} broke", run.id(), e);
                 var _ = advance(run.id(), new RunCommand.Fail("its coordinator broke, which is a bug in Idem: " + e));
@@ -46,8 +49,10 @@ final class Coordinators {
         return coordinator == null ? new Progress(0, 0) : coordinator.progress();
     }
 
-    private Coordinator create(long run) {
-        return new Coordinator(ports.network(run), ports.blobs(run), command -> advance(run, command), System::nanoTime);
+    private @Nullable Coordinator create(long run) {
+        return ports.forRun(run)
+                .map(given -> new Coordinator(given.network(), given.blobs(), command -> advance(run, command), System::nanoTime))
+                .orElse(null);
     }
 
     private CompletableFuture<?> advance(long run, RunCommand command) {

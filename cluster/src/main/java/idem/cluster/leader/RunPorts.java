@@ -2,7 +2,8 @@ package idem.cluster.leader;
 
 /** Gives a run's coordinator the network and the disks. */
 public interface RunPorts {
-    Network network(long run);
+    record Ports(Network network, Blobs blobs) {}
 
-    Blobs blobs(long run);
+    /** Returns nothing until this node has joined, which it may do only after it has begun to lead. */
+    Optional<Ports> forRun(long run);
 }

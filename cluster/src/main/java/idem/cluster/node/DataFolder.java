@@ -31,7 +31,7 @@ final class DataFolder implements AutoCloseable {
             if (!tryLock()) {
                 throw new IOException(root + " is in use by another node; stop that one, or choose another folder");
             }
-            this.identity = identify(config.id().toString().hashCode());
+            this.identity = identify(config.id().hashCode());
         } catch (IOException e) {
             lock.close();
             throw e;

@@ -1,0 +1,206 @@
+package idem.cluster.client;
+
+/**
+ * A connection to a cluster. Its methods block, carry on through failovers, and throw {@link ClusterException} when the
+ * cluster refuses them or stays silent for longer than the client's patience. What they read is linearizable: a result
+ * that has been seen is seen by every later call. It is thread-safe.
+ */
+public final class ClusterClient implements AutoCloseable {
+    private static final Duration USUAL_PATIENCE = Duration.ofSeconds(60);
+    private static final Duration WATCH_WAIT = Duration.ofMillis(500);
+    private static final Duration POLL = Duration.ofMillis(20);
+    /** How often a slow transfer looks for nodes that have come or gone. */
+    private static final Duration REFRESH = Duration.ofSeconds(1);
+    /** A transfer is allowed its patience, and this on top. */
+    private static final long SLOWEST_BYTES_PER_SECOND = 1 << 20;
+
+    private final Transport transport;
+    private final Calls calls;
+    private final LeaderLine line;
+    private final BlobClient blobs;
+    private final Duration patience;
+
+    private ClusterClient(ClusterConfig config, Duration patience) throws IOException {
+        this.transport = Transport.client(config);
+        this.calls = new Calls(transport);
+        this.line = new LeaderLine(config, calls, patience);
+        this.blobs = new BlobClient(transport, line.directory());
+        this.patience = patience;
+    }
+
+    /** Returns at once. The first call finds the leader. */
+    public static ClusterClient connect(ClusterConfig config) throws IOException {
+        return connect(config, USUAL_PATIENCE);
+    }
+
+    public static ClusterClient connect(ClusterConfig config, Duration patience) throws IOException {
+        return new ClusterClient(config, patience);
+    }
+
+    public ClusterStatus status() {
+        return line.status();
+    }
+
+    /** Waits until at least {@code count} nodes are live. */
+    public ClusterStatus awaitMembers(int count) {
+        long deadlineNs = System.nanoTime() + patience.toNanos();
+        ClusterStatus status = status();
+        while (status.live().size() < count) {
+            if (System.nanoTime() - deadlineNs > 0) {
+                throw new ClusterException("only " + status.live().size() + " of " + count + " nodes were live after "
+                        + patience.toSeconds() + " s; see the others' logs");
+            }
+            LeaderLine.pause(POLL);
+            status = status();
+        }
+        return status;
+    }
+
+    /**
+     * Starts a run, and returns its id once the submission is durable.
+     *
+     * @param jar the program as it was given, which is kept for a later comparison with the reference
+     * @param inputHashes the SHA-256 of each input file, by its name
+     */
+    public long submit(String name, CheckedProgram program, byte[] jar, Map<String, String> inputHashes) {
+        int cores = awaitMembers(1).live().stream()
+                .filter(node -> !node.draining())
+                .mapToInt(node -> node.who().cores())
+                .sum();
+        CompletableFuture<BlobRef> storedJar = blobs.putLasting(jar);
+        Submission submission = Submission.of(program, Math.max(cores, 1));
+        return submit(name, submission, storedJar, inputHashes);
+    }
+
+    /**
+     * Waits until a run has saved more than {@code knownResults} results, or has stopped, or {@code wait} has passed.
+     * When there are thousands of new results, it returns only the first of them.
+     */
+    public Reply.Watched watch(long run, int knownResults, Duration wait) {
+        return line.ask(new Request.Watch(run, knownResults, wait.toMillis()), Reply.Watched.class);
+    }
+
+    /**
+     * Follows a run to its end, and returns its last status.
+     *
+     * @param onResult is given every result once, in the order saved, as soon as it is saved
+     * @param onStatus is called at least twice a second while there is a leader
+     */
+    public RunStatus await(long run, Consumer<SavedResult> onResult, Consumer<RunStatus> onStatus) {
+        for (int known = 0; ; ) {
+            Reply.Watched news = watch(run, known, WATCH_WAIT);
+            news.results().forEach(onResult);
+            known += news.results().size();
+            onStatus.accept(news.status());
+            if (news.status().phase() != Phase.RUNNING && known >= news.status().results()) {
+                return news.status();
+            }
+        }
+    }
+
+    /** Lists the results that a run has saved so far, in the order saved. */
+    public List<SavedResult> results(long run) {
+        List<SavedResult> results = new ArrayList<>();
+        Reply.Watched news;
+        do {
+            news = watch(run, results.size(), Duration.ZERO);
+            results.addAll(news.results());
+        } while (results.size() < news.status().results());
+        return results;
+    }
+
+    /** Fetches a result, an outcome or a program's jar, and checks it against its hash. */
+    public byte[] fetch(BlobRef blob) {
+        if (line.directory().known().isEmpty()) {
+            status();
+        }
+        return transfer(blobs.get(blob), blob.size(), "fetch blob " + blob.sha256());
+    }
+
+    /** Fetches the outcome of a run that has finished. */
+    public Outcome outcome(RunStatus run) {
+        BlobRef outcome = run.outcome();
+        if (outcome == null) {
+            throw new ClusterException("run " + run.id() + " has no outcome, since it has not finished");
+        }
+        return RecordCodec.of(Outcome.class).decode(fetch(outcome));
+    }
+
+    /** Stops a run, unless it has stopped already. What it has saved stays. */
+    public void cancel(long run) {
+        line.ask(new Request.Cancel(run), Reply.Done.class);
+    }
+
+    /** Moves shards and any seat off a node, or, with false, lets it take them again. It does not wait for them to go. */
+    public void drain(Address node, boolean draining) {
+        line.ask(new Request.Drain(node, draining), Reply.Done.class);
+    }
+
+    /** Takes a node out for good, and counts its disk as lost. A live node is drained first, and this waits for that. */
+    public void remove(Address node) {
+        line.ask(new Request.Remove(node), Reply.Done.class);
+    }
+
+    /** Returns what each live node has counted, for its transport and for a running run. A silent node is left out. */
+    public Map<NodeRecord, Map<String, Long>> counters(long run) {
+        Map<NodeRecord, CompletableFuture<Reply>> asked = new LinkedHashMap<>();
+        status().live().forEach(node -> asked.put(node, calls.send(node.address(), new Request.Counters(run), REFRESH)));
+        Map<NodeRecord, Map<String, Long>> counters = new LinkedHashMap<>();
+        asked.forEach((node, answer) -> {
+            if (answer.exceptionally(_ -> new Reply.Done()).join() instanceof Reply.Counters reply) {
+                counters.put(node, reply.counters());
+            }
+        });
+        return counters;
+    }
+
+    @Override
+    public void close() {
+        blobs.close();
+        transport.close();
+    }
+
+    private long submit(
+            String name, Submission submission, CompletableFuture<BlobRef> jar, Map<String, String> inputHashes) {
+        List<byte[]> contents = Stream.concat(Stream.of(submission.plan()), submission.packs().stream())
+                .toList();
+        long bytes = contents.stream().mapToLong(content -> content.length).sum();
+        List<CompletableFuture<BlobRef>> uploads = contents.stream().map(blobs::putLasting).toList();
+        List<BlobRef> stored = uploads.stream()
+                .map(upload -> transfer(upload, bytes, "store the program"))
+                .toList();
+        Origin origin = new Origin(
+                name,
+                transfer(jar, bytes, "store the program"),
+                new TreeMap<>(inputHashes),
+                Runtime.version().toString(),
+                System.currentTimeMillis());
+        RunState state = RunState.submitted(stored.getFirst(), stored.subList(1, stored.size()), submission.shards());
+        return line.ask(new Request.Submit(UUID.randomUUID().toString(), origin, state), Reply.Submitted.class)
+                .run();
+    }
+
+    private <T> T transfer(CompletableFuture<T> transfer, long bytes, String purpose) {
+        Duration limit = patience.plusSeconds(bytes / SLOWEST_BYTES_PER_SECOND);
+        long deadlineNs = System.nanoTime() + limit.toNanos();
+        try {
+            while (System.nanoTime() - deadlineNs < 0) {
+                try {
+                    return transfer.get(REFRESH.toMillis(), TimeUnit.MILLISECONDS);
+                } catch (TimeoutException slow) {
+                    status();
+                }
+            }
+            throw new ClusterException("could not " + purpose + " in " + limit.toSeconds()
+                    + " s; `idem status` shows which nodes are down");
+        } catch (ExecutionException e) {
+            Throwable cause = Objects.requireNonNullElse(e.getCause(), e);
+            throw new ClusterException("could not " + purpose + ": " + cause.getMessage(), cause);
+        } catch (InterruptedException e) {
+            Thread.currentThread().interrupt();
+            throw new ClusterException("interrupted while trying to " + purpose, e);
+        } finally {
+            transfer.cancel(true);
+        }
+    }
+}

@@ -1,0 +1,12 @@
+package idem.cluster.client;
+
+/** The cluster refused a request, or did not answer it in time. The message says which, and what to do next. */
+public final class ClusterException extends RuntimeException {
+    ClusterException(String message) {
+        super(message);
+    }
+
+    ClusterException(String message, @Nullable Throwable cause) {
+        super(message, cause);
+    }
+}

@@ -1,0 +1,95 @@
+package idem.cluster.client;
+
+/** Puts requests to whichever node leads, through failovers, until its patience runs out. It is thread-safe. */
+final class LeaderLine {
+    private static final Duration ANSWER_TIMEOUT = Duration.ofMillis(2000);
+    private static final Duration PAUSE = Duration.ofMillis(25);
+
+    private final ClusterConfig config;
+    private final Calls calls;
+    private final Duration patience;
+    private final Directory directory = new Directory(this::askLater);
+    private final LeaderSearch search;
+    private volatile @Nullable Address leader;
+
+    LeaderLine(ClusterConfig config, Calls calls, Duration patience) {
+        this.config = config;
+        this.calls = calls;
+        this.patience = patience;
+        this.search = new LeaderSearch(config, calls, directory);
+    }
+
+    Directory directory() {
+        return directory;
+    }
+
+    ClusterStatus status() {
+        ClusterStatus status = ask(new Request.Status(), Reply.Status.class).status();
+        directory.update(status.nodes());
+        search.votersAre(status.voters());
+        return status;
+    }
+
+    <R extends Reply> R ask(Request.ForLeader request, Class<R> expected) {
+        long deadlineNs = System.nanoTime() + patience.toNanos();
+        Duration timeout = ANSWER_TIMEOUT.plusMillis(request instanceof Request.Watch watch ? watch.waitMillis() : 0);
+        while (true) {
+            Reply reply = attempt(request, timeout);
+            if (expected.isInstance(reply)) {
+                search.succeeded();
+                return expected.cast(reply);
+            }
+            if (reply instanceof Reply.Refused refused) {
+                throw new ClusterException(refused.why());
+            }
+            if (System.nanoTime() - deadlineNs > 0) {
+                throw new ClusterException(reply instanceof Reply.NotYet notYet ? stillNot(notYet) : noLeader());
+            }
+            if (!(reply instanceof Reply.NotYet)) {
+                leader = null;
+            }
+            pause(PAUSE);
+        }
+    }
+
+    static void pause(Duration time) {
+        try {
+            Thread.sleep(time);
+        } catch (InterruptedException e) {
+            Thread.currentThread().interrupt();
+            throw new ClusterException("interrupted while waiting for the cluster", e);
+        }
+    }
+
+    private Reply attempt(Request request, Duration timeout) {
+        Address target = leader;
+        if (target == null) {
+            target = search.find().join().map(Leader::address).orElse(null);
+            leader = target;
+        }
+        Reply silence = new Reply.Redirect(null);
+        return target == null ? silence : calls.send(target, request, timeout).exceptionally(_ -> silence).join();
+    }
+
+    private CompletableFuture<Reply> askLater(Request.ForLeader request) {
+        return CompletableFuture.supplyAsync(() -> ask(request, Reply.Located.class), Thread::startVirtualThread);
+    }
+
+    private String stillNot(Reply.NotYet reply) {
+        return "gave up after " + patience.toSeconds() + " s: " + reply.why() + "; try again later";
+    }
+
+    private String noLeader() {
+        Address first = config.founders().getFirst();
+        String found = calls.send(first, new Request.WhoLeads(), ANSWER_TIMEOUT)
+                .handle((_, failure) -> failure == null ? "it answers, but knows of none" : cause(failure))
+                .join();
+        return "no leader answered in " + patience.toSeconds() + " s (" + first + ": " + found
+                + "); check that the cluster is up, and that most of its voters can reach each other";
+    }
+
+    private static String cause(Throwable failure) {
+        Throwable cause = Objects.requireNonNullElse(failure.getCause(), failure);
+        return Objects.requireNonNullElse(cause.getMessage(), "no answer");
+    }
+}

@@ -1,0 +1,136 @@
+package idem.cluster.node;
+
+/**
+ * The one thread on which a node leads. It watches the node's seats, and keeps a {@link Leadership} and a {@link
+ * Repairer} for as long as one of them leads.
+ */
+final class ControlThread implements AutoCloseable {
+    private static final long TICK_MS = 20;
+    private static final Logger LOG = LoggerFactory.getLogger(ControlThread.class);
+
+    private final ScheduledExecutorService thread = Executors.newSingleThreadScheduledExecutor(
+            Thread.ofPlatform().name("control").daemon().factory());
+    private final AtomicBoolean woken = new AtomicBoolean();
+    private final Address address;
+    private final Calls calls;
+    private final Seats seats;
+    private final Function<Leadership, Repairer> startRepair;
+    private final RunPorts ports;
+    private final Consumer<Leader> onLeading;
+    private volatile @Nullable Leadership leadership;
+    private @Nullable Repairer repairer;
+
+    ControlThread(
+            NodeSettings settings,
+            Path seatsFolder,
+            Calls calls,
+            RunPorts ports,
+            Function<Leadership, Repairer> startRepair,
+            Consumer<Leader> onLeading)
+            throws IOException {
+        this.address = settings.address();
+        this.calls = calls;
+        this.ports = ports;
+        this.startRepair = startRepair;
+        this.onLeading = onLeading;
+        this.seats = new Seats(seatsFolder, settings.config(), address, calls, this::wake);
+    }
+
+    Seats seats() {
+        return seats;
+    }
+
+    @Nullable
+    Leadership leadership() {
+        return leadership;
+    }
+
+    void start() {
+        seats.start();
+        var _ = thread.scheduleWithFixedDelay(this::tick, TICK_MS, TICK_MS, TimeUnit.MILLISECONDS);
+    }
+
+    /** A request that a leadership can't see through is sent on its way, like one that reaches a follower. */
+    CompletableFuture<Reply> answer(Leadership by, Request.ForLeader request) {
+        return CompletableFuture.completedFuture(request)
+                .thenComposeAsync(
+                        _ -> by.equals(leadership)
+                                ? by.answer(request)
+                                : CompletableFuture.completedFuture(new Reply.Redirect(null)),
+                        this::execute)
+                .exceptionally(_ -> new Reply.Redirect(null));
+    }
+
+    void refused(Address peer) {
+        seats.died(peer);
+        Leadership now = leadership;
+        if (now != null) {
+            execute(() -> now.refused(peer));
+            wake();
+        }
+    }
+
+    @Override
+    public void close() {
+        execute(this::resign);
+        thread.close();
+        seats.close();
+    }
+
+    /** Ratis calls this before it completes a proposal, so the tick comes before whatever awaits the proposal. */
+    private void wake() {
+        if (woken.compareAndSet(false, true)) {
+            execute(this::tick);
+        }
+    }
+
+    private void execute(Runnable task) {
+        try {
+            thread.execute(task);
+        } catch (RejectedExecutionException stopping) {
+            LOG.debug("{} is stopping, and drops a task", address);
+        }
+    }
+
+    private void tick() {
+        woken.set(false);
+        try {
+            if (leadership != null && leadership.isOver()) {
+                resign();
+            }
+            if (leadership == null && !thread.isShutdown()) {
+                seats.leading().ifPresent(this::lead);
+            }
+            Leadership now = leadership;
+            if (now != null) {
+                now.tick();
+            }
+        } catch (RuntimeException | OutOfMemoryError e) {
+            // What the leadership held may be half updated. The next tick builds it again from the ledger.
+            resign();
+            LOG.warn("{}: the control thread failed, and starts afresh", address, e);
+        }
+    }
+
+    private void lead(Voter voter) {
+        long term = voter.leadingTerm();
+        if (term >= 0) {
+            Leadership begun = new Leadership(new Leader(term, address), voter, calls, ports, this::execute);
+            leadership = begun;
+            repairer = startRepair.apply(begun);
+            onLeading.accept(begun.leader());
+        }
+    }
+
+    private void resign() {
+        Leadership ended = leadership;
+        leadership = null;
+        if (ended != null) {
+            ended.close();
+        }
+        if (repairer != null) {
+            repairer.close();
+            repairer = null;
+        }
+    }
+}

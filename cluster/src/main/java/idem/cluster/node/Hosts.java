@@ -1,0 +1,117 @@
+package idem.cluster.node;
+
+/** The runs that a node hosts under one number: every run that is running, whether or not it has shards here. */
+final class Hosts implements AutoCloseable {
+    /** Bounds the packets kept for runs that this node has not heard of yet. */
+    private static final long MOST_EARLY_BYTES = 8 << 20;
+
+    private record Hosted(RunHost host, RunWorkers workers) {}
+
+    private record Early(Label label, byte[] packet) {}
+
+    private final int node;
+    private final Transport transport;
+    private final Attendance attendance;
+    private final BlobStore store;
+    private final Workers workers;
+    private final Map<Long, Hosted> byRun = new ConcurrentHashMap<>();
+    private final List<Early> early = new ArrayList<>();
+    private long earlyBytes;
+    private long lastRun;
+    private @Nullable Leader leader;
+
+    Hosts(int node, Transport transport, Attendance attendance, BlobStore store, Workers workers) {
+        this.node = node;
+        this.transport = transport;
+        this.attendance = attendance;
+        this.store = store;
+        this.workers = workers;
+    }
+
+    int node() {
+        return node;
+    }
+
+    RunPorts.Ports ports(long run) {
+        return new RunPorts.Ports(new RunNetwork(run, node, transport, attendance), store.forRun(run));
+    }
+
+    /** Starts and stops hosts to match the leader's view. */
+    synchronized void follow(Reply.View view) {
+        for (long run : List.copyOf(byRun.keySet())) {
+            if (!view.plans().containsKey(run)) {
+                stop(run);
+                store.endRun(run);
+            }
+        }
+        // Packets were dropped while a node was unknown here, or were sent to a leader that has fallen.
+        view.changed().stream().filter(NodeRecord::isLive).forEach(changed -> connectionReset(changed.node()));
+        if (!view.leader().equals(leader)) {
+            leader = view.leader();
+            connectionReset(view.leader().address());
+        }
+        view.plans().forEach((run, plan) -> byRun.computeIfAbsent(run, _ -> start(run, plan)));
+        lastRun = view.lastRun();
+        List<Early> waiting = List.copyOf(early);
+        early.clear();
+        earlyBytes = 0;
+        waiting.forEach(packet -> receive(packet.label(), packet.packet()));
+    }
+
+    void receive(Label label, byte[] packet) {
+        if (label.toNode() == node) {
+            Hosted hosted = byRun.get(label.run());
+            if (hosted != null) {
+                hosted.host().receive(label.fromNode(), packet);
+            } else {
+                receiveEarly(label, packet);
+            }
+        }
+    }
+
+    void connectionReset(Address peer) {
+        if (!byRun.isEmpty()) {
+            attendance.directory().nodesAt(peer).forEach(this::connectionReset);
+        }
+    }
+
+    Map<String, Long> counters(long run) {
+        Hosted hosted = byRun.get(run);
+        return hosted == null ? Map.of() : hosted.host().counters();
+    }
+
+    @Override
+    public synchronized void close() {
+        List.copyOf(byRun.keySet()).forEach(this::stop);
+    }
+
+    /** A run's first packets can outrun the news of the run itself. */
+    private synchronized void receiveEarly(Label label, byte[] packet) {
+        if (byRun.containsKey(label.run())) {
+            receive(label, packet);
+        } else if (label.run() > lastRun && earlyBytes + packet.length <= MOST_EARLY_BYTES) {
+            early.add(new Early(label, packet));
+            earlyBytes += packet.length;
+        }
+    }
+
+    private void connectionReset(int peer) {
+        byRun.values().forEach(hosted -> hosted.host().connectionReset(peer));
+    }
+
+    private Hosted start(long run, BlobRef plan) {
+        store.spread(plan);
+        RunPorts.Ports ports = ports(run);
+        RunWorkers share = workers.share();
+        HostSettings settings = HostSettings.forHeap(Runtime.getRuntime().maxMemory());
+        RunHost host = new RunHost(node, plan, ports.network(), ports.blobs(), share, System::nanoTime, settings);
+        workers.watch(share, host::tick, host::fail);
+        return new Hosted(host, share);
+    }
+
+    private void stop(long run) {
+        Hosted hosted = Objects.requireNonNull(byRun.remove(run));
+        hosted.host().close();
+        workers.forget(hosted.workers());
+    }
+}

@@ -1,0 +1,190 @@
+package idem.cluster.node;
+
+/** A running node. Closing it is like killing its process: it tells nobody, and the cluster notices. */
+public final class Node implements AutoCloseable {
+    private static final Logger LOG = LoggerFactory.getLogger(Node.class);
+
+    private final NodeSettings settings;
+    private final DataFolder data;
+    private final Transport transport;
+    private final ControlThread control;
+    private final Attendance attendance;
+    private final Workers workers;
+    private final CompletableFuture<String> refusal = new CompletableFuture<>();
+    private @Nullable BlobStore store;
+    private volatile @Nullable Hosts hosts;
+
+    /**
+     * Prepares the data folder of one of a new cluster's founders. The cluster begins once its first voters have all been
+     * prepared and started. Nothing else begins a history, and a folder that has been used is left as it is.
+     */
+    public static void format(ClusterConfig config, Address address, Path data) throws IOException {
+        try (DataFolder folder = new DataFolder(data, config)) {
+            if (folder.identity().history() == 0) {
+                Seats.found(folder.control(), config, address);
+            }
+        }
+    }
+
+    /** Opens the node's folder and port, and returns. The node joins in the background, whenever it finds a leader. */
+    public static Node start(NodeSettings settings) throws IOException {
+        DataFolder data = new DataFolder(settings.data(), settings.config());
+        Transport transport = null;
+        try {
+            int threads = Math.clamp(settings.cores() / 2, 1, 8);
+            transport = Transport.listen(settings.config(), settings.address(), threads, settings.allowFaults());
+            return new Node(settings, data, transport);
+        } catch (IOException | RuntimeException e) {
+            if (transport != null) {
+                transport.close();
+            }
+            data.close();
+            throw e;
+        }
+    }
+
+    private Node(NodeSettings settings, DataFolder data, Transport transport) throws IOException {
+        this.settings = settings;
+        this.data = data;
+        this.transport = transport;
+        Calls calls = new Calls(transport);
+        Events events = new Events();
+        this.control = new ControlThread(settings, data.control(), calls, events, this::repairFor, this::announce);
+        DataFolder.Identity identity = data.identity();
+        Applicant who = new Applicant(
+                transport.self().life(), identity.folder(), settings.address(), settings.machine(), settings.cores());
+        this.attendance = new Attendance(settings.config(), who, identity.history(), calls, control.seats(), events);
+        this.workers = new Workers(settings.cores());
+        calls.serve(this::answer);
+        transport.onMessage(Service.HOST, (_, label, packet) -> toHost(label, packet));
+        transport.onMessage(Service.COORDINATOR, (_, label, packet) -> toCoordinator(label, packet));
+        transport.addListener(events);
+        control.start();
+        attendance.start();
+    }
+
+    /** Completes, with the reason, if the cluster turns this node away for good. Its process should then stop. */
+    public CompletableFuture<String> refusal() {
+        return refusal;
+    }
+
+    @Override
+    public void close() throws IOException {
+        transport.close();
+        attendance.close();
+        control.close();
+        stopHosting();
+        workers.close();
+        if (store != null) {
+            store.close();
+        }
+        data.close();
+    }
+
+    private CompletableFuture<Reply> answer(Request request) {
+        Leadership leadership = control.leadership();
+        return switch (request) {
+            case Request.ForLeader asked when leadership != null -> control.answer(leadership, asked);
+            case Request.ForLeader _, Request.WhoLeads _ ->
+                now(new Reply.Redirect(leadership != null ? leadership.leader() : attendance.currentLeader()));
+            case Request.Raft call -> control.seats().deliver(call);
+            case Request.Survey survey -> control.seats().survey(survey.seat());
+            case Request.TakeSeat take -> control.seats().take(take.seat());
+            case Request.Announce announce -> {
+                announce(announce.leader());
+                yield now(new Reply.Done());
+            }
+            case Request.Counters counters -> now(new Reply.Counters(counters(counters.run())));
+        };
+    }
+
+    private Map<String, Long> counters(long run) {
+        Map<String, Long> counters = new TreeMap<>(transport.counters());
+        Hosts now = hosts;
+        if (now != null) {
+            counters.putAll(now.counters(run));
+        }
+        return counters;
+    }
+
+    private void toHost(Label label, byte[] packet) {
+        Hosts now = hosts;
+        if (now != null) {
+            now.receive(label, packet);
+        }
+    }
+
+    private void toCoordinator(Label label, byte[] packet) {
+        Leadership leadership = control.leadership();
+        if (leadership != null) {
+            leadership.receive(label.run(), label.fromNode(), packet);
+        }
+    }
+
+    private Repairer repairFor(Leadership leadership) {
+        return new Repairer(transport, attendance.directory(), leadership);
+    }
+
+    private void announce(Leader leader) {
+        attendance.announce(leader);
+    }
+
+    private void stopHosting() {
+        Hosts old = hosts;
+        hosts = null;
+        if (old != null) {
+            old.close();
+        }
+    }
+
+    private static CompletableFuture<Reply> now(Reply reply) {
+        return CompletableFuture.completedFuture(reply);
+    }
+
+    /** Connects the parts, which know each other only by these interfaces. */
+    private final class Events implements Attendance.Listener, LinkListener, RunPorts {
+        @Override
+        public void joined(NodeRecord self, long history) throws IOException {
+            data.joined(history);
+            if (store == null) {
+                store = BlobStore.open(data.blobs(), self.disk(), transport, attendance.directory());
+            }
+            Hosts old = hosts;
+            if (old == null || old.node() != self.node()) {
+                stopHosting();
+                hosts = new Hosts(self.node(), transport, attendance, store, workers);
+                LOG.info("joined as {}", self);
+            }
+        }
+
+        @Override
+        public void viewed(Reply.View view) {
+            Objects.requireNonNull(hosts).follow(view);
+        }
+
+        @Override
+        public void refused(String why) {
+            LOG.error("the node at {} can't join: {}", settings.address(), why);
+            stopHosting();
+            refusal.complete(why);
+        }
+
+        @Override
+        public void reset(Address peer) {
+            Hosts now = hosts;
+            if (now != null) {
+                now.connectionReset(peer);
+            }
+        }
+
+        @Override
+        public void refused(Address peer) {
+            control.refused(peer);
+        }
+
+        @Override
+        public Optional<Ports> forRun(long run) {
+            return Optional.ofNullable(hosts).map(joined -> joined.ports(run));
+        }
+    }
+}

@@ -1,0 +1,55 @@
+package idem.cluster.node;
+
+/** The threads that run programs, which all runs share; one that ticks their hosts; and one that guards the heap. */
+final class Workers implements AutoCloseable {
+    private static final long TICK_MS = 20;
+    private static final Logger LOG = LoggerFactory.getLogger(Workers.class);
+
+    private final ThreadPoolExecutor pool;
+    private final ScheduledExecutorService ticker = Executors.newSingleThreadScheduledExecutor(
+            Thread.ofPlatform().name("ticker").daemon().factory());
+    private final Map<RunWorkers, ScheduledFuture<?>> ticks = new ConcurrentHashMap<>();
+    private final MemoryGuard guard = new MemoryGuard();
+
+    Workers(int cores) {
+        AtomicInteger made = new AtomicInteger();
+        ThreadFactory threads = task -> {
+            Thread thread = new StrandThread(task, "worker-" + made.getAndIncrement());
+            thread.setDaemon(true);
+            return thread;
+        };
+        this.pool = new ThreadPoolExecutor(
+                cores, cores, 0, TimeUnit.SECONDS, new LinkedBlockingQueue<>(), threads, new ThreadPoolExecutor.DiscardPolicy());
+    }
+
+    RunWorkers share() {
+        return new RunWorkers(pool);
+    }
+
+    /** Ticks a run until it is forgotten, and fails it if it takes too much memory. */
+    void watch(RunWorkers run, Runnable tick, Consumer<String> fail) {
+        guard.watch(run, fail);
+        ticks.put(run, ticker.scheduleWithFixedDelay(() -> survive(tick), 0, TICK_MS, TimeUnit.MILLISECONDS));
+    }
+
+    void forget(RunWorkers run) {
+        guard.forget(run);
+        Objects.requireNonNull(ticks.remove(run)).cancel(false);
+    }
+
+    @Override
+    public void close() {
+        guard.close();
+        ticker.shutdownNow();
+        pool.shutdownNow();
+    }
+
+    /** A scheduled task that throws is never run again. */
+    private static void survive(Runnable tick) {
+        try {
+            tick.run();
+        } catch (RuntimeException | OutOfMemoryError e) {
+            LOG.warn("a run's tick failed", e);
+        }
+    }
+}
