@@ -1,5 +1,39 @@
 package idem.cluster.client;
 
+import idem.cluster.net.Address;
+import java.util.ArrayList;
+import idem.cluster.store.BlobClient;
+import idem.engine.ports.BlobRef;
+import idem.cluster.protocol.Calls;
+import idem.verifier.program.CheckedProgram;
+import idem.cluster.net.ClusterConfig;
+import idem.cluster.protocol.ClusterStatus;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.time.Duration;
+import java.util.concurrent.ExecutionException;
+import java.io.IOException;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import idem.cluster.ledger.NodeRecord;
+import java.util.Objects;
+import idem.cluster.ledger.Origin;
+import idem.verifier.outcome.Outcome;
+import idem.engine.run.Phase;
+import idem.engine.wire.RecordCodec;
+import idem.cluster.protocol.Reply;
+import idem.cluster.protocol.Request;
+import idem.engine.run.RunState;
+import idem.cluster.protocol.RunStatus;
+import idem.engine.run.SavedResult;
+import java.util.stream.Stream;
+import idem.engine.plan.Submission;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
+import idem.cluster.net.Transport;
+import java.util.TreeMap;
+import java.util.UUID;
 /**
  * A connection to a cluster. Its methods block, carry on through failovers, and throw {@link ClusterException} when the
  * cluster refuses them or stays silent for longer than the client's patience. What they read is linearizable: a result

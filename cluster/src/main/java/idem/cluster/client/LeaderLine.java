@@ -1,5 +1,18 @@
 package idem.cluster.client;
 
+import idem.cluster.net.Address;
+import idem.cluster.protocol.Calls;
+import idem.cluster.net.ClusterConfig;
+import idem.cluster.protocol.ClusterStatus;
+import java.util.concurrent.CompletableFuture;
+import idem.cluster.membership.Directory;
+import java.time.Duration;
+import idem.cluster.protocol.Leader;
+import idem.cluster.membership.LeaderSearch;
+import org.jspecify.annotations.Nullable;
+import java.util.Objects;
+import idem.cluster.protocol.Reply;
+import idem.cluster.protocol.Request;
 /** Puts requests to whichever node leads, through failovers, until its patience runs out. It is thread-safe. */
 final class LeaderLine {
     private static final Duration ANSWER_TIMEOUT = Duration.ofMillis(2000);

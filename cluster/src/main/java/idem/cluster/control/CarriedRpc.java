@@ -1,5 +1,40 @@
 package idem.cluster.control;
 
+import idem.cluster.net.Address;
+import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
+import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
+import idem.cluster.protocol.Calls;
+import java.util.Collection;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ExecutionException;
+import java.util.function.Function;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import org.apache.ratis.proto.RaftProtos.InstallSnapshotReplyProto;
+import org.apache.ratis.proto.RaftProtos.InstallSnapshotRequestProto;
+import java.io.InterruptedIOException;
+import idem.cluster.protocol.LogPosition;
+import java.util.Map;
+import org.apache.ratis.thirdparty.com.google.protobuf.MessageLite;
+import java.util.Optional;
+import org.apache.ratis.conf.Parameters;
+import org.apache.ratis.protocol.RaftPeer;
+import org.apache.ratis.protocol.RaftPeerId;
+import org.apache.ratis.proto.RaftProtos.RaftRpcRequestProto;
+import org.apache.ratis.server.RaftServer;
+import org.apache.ratis.server.RaftServerRpc;
+import idem.cluster.protocol.Reply;
+import idem.cluster.protocol.Request;
+import org.apache.ratis.proto.RaftProtos.RequestVoteReplyProto;
+import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
+import org.apache.ratis.rpc.RpcFactory;
+import org.apache.ratis.rpc.RpcType;
+import idem.cluster.protocol.Seat;
+import org.apache.ratis.server.ServerFactory;
+import org.apache.ratis.proto.RaftProtos.StartLeaderElectionReplyProto;
+import org.apache.ratis.proto.RaftProtos.StartLeaderElectionRequestProto;
+import org.apache.ratis.proto.RaftProtos.TermIndexProto;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 /** Carries one seat's Raft calls over the node's transport, in both directions, as far as its {@link Fence} allows. */
 final class CarriedRpc implements RaftServerRpc, ServerFactory {

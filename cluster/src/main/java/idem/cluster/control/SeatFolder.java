@@ -1,5 +1,19 @@
 package idem.cluster.control;
 
+import java.util.ArrayList;
+import java.util.Arrays;
+import idem.cluster.protocol.Calls;
+import java.time.Duration;
+import java.io.File;
+import java.nio.file.Files;
+import java.io.IOException;
+import java.util.List;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import org.jspecify.annotations.Nullable;
+import java.util.Optional;
+import java.nio.file.Path;
+import idem.cluster.protocol.Seat;
 /** One seat on disk, and its server while it has one. */
 final class SeatFolder {
     /** A seat that failed to load may only have been short of memory or space, so it is tried again. */

@@ -1,5 +1,45 @@
 package idem.cluster.control;
 
+import idem.cluster.net.Address;
+import java.util.concurrent.atomic.AtomicLong;
+import org.apache.ratis.thirdparty.com.google.protobuf.ByteString;
+import idem.cluster.protocol.Calls;
+import org.apache.ratis.protocol.ClientId;
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import org.apache.ratis.server.DivisionInfo;
+import idem.cluster.ledger.Entry;
+import java.io.IOException;
+import idem.cluster.protocol.Leader;
+import idem.cluster.ledger.Ledger;
+import java.util.List;
+import idem.cluster.protocol.LogPosition;
+import org.apache.ratis.protocol.Message;
+import org.jspecify.annotations.Nullable;
+import java.util.Optional;
+import java.nio.file.Path;
+import org.apache.ratis.protocol.RaftClientReply;
+import org.apache.ratis.protocol.RaftClientRequest;
+import org.apache.ratis.server.RaftConfiguration;
+import org.apache.ratis.protocol.RaftGroup;
+import org.apache.ratis.protocol.RaftGroupId;
+import org.apache.ratis.protocol.RaftPeer;
+import org.apache.ratis.protocol.RaftPeerId;
+import org.apache.ratis.proto.RaftProtos.RaftRpcRequestProto;
+import org.apache.ratis.server.RaftServer;
+import org.apache.ratis.server.storage.RaftStorage;
+import java.util.concurrent.RejectedExecutionException;
+import idem.cluster.protocol.Request;
+import idem.cluster.protocol.Seat;
+import idem.cluster.protocol.SeatReport;
+import idem.cluster.protocol.Seating;
+import org.apache.ratis.protocol.SetConfigurationRequest;
+import org.apache.ratis.statemachine.SnapshotInfo;
+import org.apache.ratis.proto.RaftProtos.StartLeaderElectionRequestProto;
+import org.apache.ratis.server.protocol.TermIndex;
+import java.util.UUID;
 import org.apache.ratis.proto.RaftProtos.RaftGroupIdProto;
 /** One seat's running Ratis server. A node that never makes one never loads Ratis. It is thread-safe. */
 public final class Voter implements AutoCloseable {

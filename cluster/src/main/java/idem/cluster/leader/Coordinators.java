@@ -1,5 +1,21 @@
 package idem.cluster.leader;
 
+import idem.cluster.net.Address;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import idem.engine.run.Coordinator;
+import idem.cluster.ledger.Entry;
+import idem.cluster.ledger.Ledger;
+import java.util.List;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import java.util.Map;
+import idem.engine.ports.Member;
+import idem.cluster.ledger.NodeRecord;
+import org.jspecify.annotations.Nullable;
+import idem.engine.run.Progress;
+import idem.engine.run.RunCommand;
+import idem.cluster.ledger.RunRecord;
 /** Keeps a coordinator for each running run. */
 final class Coordinators {
     private static final Logger LOG = LoggerFactory.getLogger(Coordinators.class);

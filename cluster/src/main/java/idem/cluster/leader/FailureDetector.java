@@ -1,5 +1,13 @@
 package idem.cluster.leader;
 
+import java.util.ArrayList;
+import idem.cluster.ledger.Entry;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import idem.cluster.ledger.NodeRecord;
+import idem.cluster.ledger.Roster;
+import idem.cluster.ledger.Standing;
 /** Judges who is alive from heartbeats and refused connections. A wrong verdict costs time, and is soon reversed. */
 final class FailureDetector {
     /** Counted from the last heartbeat, which may have come up to {@link Heartbeats#HOLD_MS} before the silence began. */

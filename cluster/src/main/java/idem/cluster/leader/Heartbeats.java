@@ -1,5 +1,17 @@
 package idem.cluster.leader;
 
+import java.util.ArrayDeque;
+import idem.engine.ports.BlobRef;
+import java.util.concurrent.CompletableFuture;
+import java.util.HashMap;
+import idem.cluster.protocol.Leader;
+import idem.cluster.ledger.Ledger;
+import java.util.List;
+import java.util.Map;
+import idem.cluster.ledger.NodeRecord;
+import java.util.Queue;
+import idem.cluster.protocol.Reply;
+import idem.cluster.protocol.Request;
 /** Holds each node's heartbeat until there is news for it, or until it is time to hear from it again. */
 final class Heartbeats {
     static final long HOLD_MS = 400;

@@ -1,5 +1,23 @@
 package idem.cluster.leader;
 
+import idem.cluster.net.Address;
+import idem.cluster.protocol.Calls;
+import java.util.concurrent.CompletableFuture;
+import java.time.Duration;
+import idem.cluster.ledger.Entry;
+import java.util.HashSet;
+import idem.cluster.ledger.Ledger;
+import java.util.List;
+import java.util.Locale;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import idem.cluster.ledger.NodeRecord;
+import java.util.function.Predicate;
+import idem.cluster.protocol.Reply;
+import idem.cluster.protocol.Request;
+import java.util.Set;
+import idem.cluster.ledger.Standing;
+import java.util.stream.Stream;
 /** Admits nodes, records the failure detector's verdicts, and makes this leader known. */
 final class Membership {
     /** How often the addresses of suspected nodes are called. One that restarted may know of nobody who is left. */

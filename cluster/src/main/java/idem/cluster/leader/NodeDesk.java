@@ -1,5 +1,15 @@
 package idem.cluster.leader;
 
+import idem.cluster.net.Address;
+import java.util.stream.Collectors;
+import java.util.concurrent.CompletableFuture;
+import idem.cluster.ledger.Entry;
+import idem.cluster.ledger.Ledger;
+import idem.cluster.ledger.NodeRecord;
+import java.util.Optional;
+import idem.cluster.protocol.Reply;
+import idem.cluster.ledger.RunRecord;
+import java.util.Set;
 /** Answers an operator's requests to drain and remove nodes. */
 final class NodeDesk {
     private final Term term;

@@ -1,5 +1,20 @@
 package idem.cluster.leader;
 
+import java.util.ArrayList;
+import idem.engine.ports.BlobRef;
+import java.util.concurrent.CompletableFuture;
+import idem.cluster.ledger.Entry;
+import java.util.stream.IntStream;
+import idem.cluster.ledger.Ledger;
+import java.util.List;
+import idem.cluster.ledger.Origin;
+import idem.cluster.protocol.Reply;
+import idem.cluster.protocol.Request;
+import idem.engine.run.RunCommand;
+import idem.cluster.ledger.RunRecord;
+import idem.engine.run.RunState;
+import idem.cluster.protocol.RunStatus;
+import idem.engine.run.SavedResult;
 /** Answers clients' requests about runs. Every read is confirmed by a quorum first, so none sees the past. */
 final class RunDesk {
     private static final int MOST_RESULTS_PER_REPLY = 5000;

@@ -1,5 +1,26 @@
 package idem.cluster.leader;
 
+import idem.cluster.net.Address;
+import java.util.ArrayList;
+import idem.cluster.protocol.Calls;
+import java.util.stream.Collectors;
+import java.util.concurrent.CompletableFuture;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import java.util.Map;
+import idem.cluster.ledger.NodeRecord;
+import org.jspecify.annotations.Nullable;
+import java.util.Optional;
+import idem.cluster.protocol.Request;
+import idem.cluster.ledger.Roster;
+import idem.cluster.protocol.Seat;
+import java.util.Set;
+import java.util.stream.Stream;
+import java.util.concurrent.ThreadLocalRandom;
 /**
  * Keeps the control group at five serving seats on five machines, or as near as the cluster allows, one change at a time.
  *

@@ -1,5 +1,11 @@
 package idem.cluster.leader;
 
+import java.util.concurrent.CompletableFuture;
+import idem.cluster.ledger.Entry;
+import java.util.concurrent.Executor;
+import idem.cluster.protocol.Leader;
+import idem.cluster.ledger.Ledger;
+import idem.cluster.control.Voter;
 /**
  * One leadership's hold on the ledger.
  *

@@ -1,5 +1,13 @@
 package idem.cluster.ledger;
 
+import java.util.ArrayList;
+import idem.engine.ports.BlobRef;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import idem.engine.run.SavedResult;
+import java.util.stream.Stream;
 /**
  * The control group's whole state.
  *

@@ -1,5 +1,11 @@
 package idem.cluster.ledger;
 
+import idem.cluster.net.Address;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Predicate;
+import java.util.function.UnaryOperator;
 /**
  * Every disk that has ever joined, by its number.
  *

@@ -1,5 +1,25 @@
 package idem.cluster.membership;
 
+import idem.cluster.ledger.Applicant;
+import java.util.concurrent.atomic.AtomicReference;
+import idem.cluster.protocol.Calls;
+import idem.cluster.net.ClusterConfig;
+import java.util.Collections;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.time.Duration;
+import java.io.IOException;
+import idem.cluster.protocol.Leader;
+import java.util.List;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import idem.cluster.ledger.NodeRecord;
+import org.jspecify.annotations.Nullable;
+import java.util.Optional;
+import idem.cluster.protocol.Reply;
+import idem.cluster.protocol.Request;
+import idem.cluster.control.Seats;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.CancellationException;
 /**
  * Keeps a node in touch with the leader, on a thread of its own. The leader holds each heartbeat until it has news or

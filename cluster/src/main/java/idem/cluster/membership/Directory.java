@@ -1,5 +1,20 @@
 package idem.cluster.membership;
 
+import idem.cluster.net.Address;
+import java.util.stream.Collectors;
+import java.util.concurrent.CompletableFuture;
+import idem.cluster.store.Disk;
+import idem.cluster.store.DiskDirectory;
+import java.util.function.Function;
+import java.io.IOException;
+import java.util.List;
+import java.util.Map;
+import idem.cluster.ledger.NodeRecord;
+import org.jspecify.annotations.Nullable;
+import idem.cluster.protocol.Reply;
+import idem.cluster.protocol.Request;
+import java.util.TreeMap;
+import java.io.UncheckedIOException;
 /** The nodes that a node or a client has heard of. It may be out of date. Reading it never blocks. */
 public final class Directory implements DiskDirectory {
     private record Index(

@@ -1,5 +1,20 @@
 package idem.cluster.membership;
 
+import idem.cluster.net.Address;
+import java.util.concurrent.atomic.AtomicInteger;
+import idem.cluster.protocol.Calls;
+import idem.cluster.net.ClusterConfig;
+import java.util.concurrent.CompletableFuture;
+import idem.cluster.store.Disk;
+import java.time.Duration;
+import java.util.stream.IntStream;
+import idem.cluster.protocol.Leader;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Optional;
+import idem.cluster.protocol.Seat;
+import java.util.Set;
+import java.util.stream.Stream;
 /**
  * Finds the leader for a node or a client. Any node that is in touch with the leader can name it, so the search asks the
  * last known voters, and a few others in turn: a thousand nodes that search at once must not all ask each other.

@@ -1,5 +1,19 @@
 package idem.cluster.node;
 
+import idem.cluster.net.ClusterConfig;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.io.IOException;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import idem.engine.wire.MalformedException;
+import org.jspecify.annotations.Nullable;
+import java.nio.channels.OverlappingFileLockException;
+import java.nio.file.Path;
+import idem.engine.wire.RecordCodec;
+import idem.cluster.control.SealedFile;
+import java.nio.file.StandardOpenOption;
+import java.util.UUID;
 /**
  * A node's folder, locked against other processes for as long as it is open.
  *

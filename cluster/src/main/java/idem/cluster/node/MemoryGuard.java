@@ -1,5 +1,15 @@
 package idem.cluster.node;
 
+import java.util.Comparator;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Consumer;
+import java.util.HashMap;
+import java.util.List;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import java.util.Optional;
 /**
  * Fails the run that fills the heap, before the node's other runs and its seat go short.
  *

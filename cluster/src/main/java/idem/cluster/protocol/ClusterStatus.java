@@ -1,5 +1,8 @@
 package idem.cluster.protocol;
 
+import idem.cluster.net.Address;
+import java.util.List;
+import idem.cluster.ledger.NodeRecord;
 /**
  * The cluster as its leader sees it.
  *

@@ -1,5 +1,11 @@
 package idem.cluster.protocol;
 
+import idem.engine.ports.BlobRef;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import idem.cluster.ledger.Origin;
+import idem.engine.run.Phase;
+import idem.engine.run.Progress;
 /**
  * Where a run stands.
  *

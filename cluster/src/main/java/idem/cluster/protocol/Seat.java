@@ -1,5 +1,13 @@
 package idem.cluster.protocol;
 
+import idem.cluster.net.Address;
+import idem.cluster.net.ClusterConfig;
+import java.util.HashSet;
+import java.util.stream.IntStream;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.ThreadLocalRandom;
 /**
  * A voter's identity in Raft. A seat that has left the group never returns to it.
  *

@@ -1,5 +1,7 @@
 package idem.cluster.protocol;
 
+import java.util.List;
+import java.util.stream.Stream;
 /**
  * Who votes.
  *
