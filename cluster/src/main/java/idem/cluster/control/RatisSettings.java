@@ -46,9 +46,6 @@ final class RatisSettings {
         RaftServerConfigKeys.Read.setOption(properties, RaftServerConfigKeys.Read.Option.LINEARIZABLE);
         RaftServerConfigKeys.Read.setTimeout(properties, millis(2000));
         RaftServerConfigKeys.RetryCache.setExpiryTime(properties, millis(5000));
-        // One thread, so that proposals enter the log in the order made.
-        RaftServerConfigKeys.ThreadPool.setClientCached(properties, false);
-        RaftServerConfigKeys.ThreadPool.setClientSize(properties, 1);
     }
 
     private static void log(RaftProperties properties) {

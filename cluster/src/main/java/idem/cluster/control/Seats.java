@@ -193,19 +193,6 @@ public final class Seats implements AutoCloseable {
     }
 
     private CompletableFuture<Reply> later(Callable<Reply> work) {
-        CompletableFuture<Reply> reply = new CompletableFuture<>();
-        Runnable task = () -> {
-            try {
-                reply.complete(work.call());
-            } catch (Exception e) {
-                reply.completeExceptionally(e);
-            }
-        };
-        try {
-            threads.execute(task);
-        } catch (RejectedExecutionException stopping) {
-            reply.completeExceptionally(stopping);
-        }
-        return reply;
+        return Tasks.call(work, threads);
     }
 }

@@ -54,6 +54,9 @@ public final class Voter implements AutoCloseable {
     private final RaftServer.Division division;
     private final ClientId client = ClientId.randomId();
     private final AtomicLong callIds = new AtomicLong();
+    /** Ratis's "async" methods block while they take its lock. One thread makes them, which also keeps their order. */
+    private final ExecutorService requests = Executors.newSingleThreadExecutor(
+            Thread.ofPlatform().name("raft-requests").daemon().factory());
 
     /** @param founders the first configuration, if the seat is in it and has all of its log; otherwise empty */
     Voter(Seat seat, Path folder, List<Seat> founders, Fence fence, Calls calls, Runnable onChange) throws IOException {
@@ -121,18 +124,28 @@ public final class Voter implements AutoCloseable {
                 : Optional.empty();
     }
 
-    /** Changes who votes. Ratis first brings any new seat up to date. */
+    /**
+     * Changes who votes. Ratis first brings any new seat up to date. This seat must stay: Ratis deadlocks if a leader
+     * removes itself while a request is waiting.
+     */
     public CompletableFuture<?> reseat(long term, List<Seat> seats) {
-        if (leadingTerm() != term) {
-            return CompletableFuture.failedFuture(new IOException("term " + term + " is over"));
-        }
-        try {
-            return server.setConfigurationAsync(new SetConfigurationRequest(
-                            client, server.getId(), GROUP, callIds.incrementAndGet(), peers(seats)))
-                    .thenAccept(Voter::requireSuccess);
-        } catch (IOException e) {
-            return CompletableFuture.failedFuture(e);
-        }
+        return request(() -> {
+            if (leadingTerm() != term) {
+                throw new IOException("term " + term + " is over");
+            }
+            return server.setConfigurationAsync(
+                    new SetConfigurationRequest(client, server.getId(), GROUP, callIds.incrementAndGet(), peers(seats)));
+        });
+    }
+
+    public CompletableFuture<?> handOver(Seat heir) {
+        return request(() -> server.transferLeadershipAsync(new TransferLeadershipRequest(
+                client,
+                server.getId(),
+                GROUP,
+                callIds.incrementAndGet(),
+                RaftPeerId.valueOf(heir.id()),
+                RatisSettings.CALL_TIMEOUT.toMillis())));
     }
 
     Fence fence() {
@@ -180,6 +193,7 @@ public final class Voter implements AutoCloseable {
 
     @Override
     public void close() throws IOException {
+        requests.shutdown();
         server.close();
     }
 
@@ -198,26 +212,24 @@ public final class Voter implements AutoCloseable {
                 .setType(type)
                 .setMessage(message)
                 .build();
-        try {
-            return server.submitClientRequestAsync(request).thenAccept(reply -> {
-                requireSuccess(reply);
-                if (!reply.getMessage().getContent().equals(LedgerMachine.APPLIED.getContent())) {
-                    throw new IllegalStateException("the leadership that proposed this has ended");
-                }
-            });
-        } catch (IOException | RejectedExecutionException e) {
-            return CompletableFuture.failedFuture(e);
-        }
+        return request(() -> server.submitClientRequestAsync(request)).thenAccept(reply -> {
+            if (!reply.getMessage().getContent().equals(LedgerMachine.APPLIED.getContent())) {
+                throw new IllegalStateException("the leadership that proposed this has ended");
+            }
+        });
+    }
+
+    private CompletableFuture<RaftClientReply> request(Callable<CompletableFuture<RaftClientReply>> call) {
+        return Tasks.call(call, requests).thenCompose(reply -> reply).thenApply(reply -> {
+            if (!reply.isSuccess()) {
+                throw new CompletionException(reply.getException());
+            }
+            return reply;
+        });
     }
 
     private Optional<Address> addressOf(RaftPeerId id) {
         return Optional.ofNullable(division.getRaftConf().getPeer(id)).map(peer -> Address.parse(peer.getAddress()));
-    }
-
-    private static void requireSuccess(RaftClientReply reply) {
-        if (!reply.isSuccess()) {
-            throw new CompletionException(reply.getException());
-        }
     }
 
     private static List<RaftPeer> peers(List<Seat> seats) {

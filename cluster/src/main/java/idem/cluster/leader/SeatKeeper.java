@@ -99,18 +99,33 @@ final class SeatKeeper {
         }
         List<Seat> lost = seats.stream().filter(seat -> isLost(seat, roster)).toList();
         List<Seat> serving = seats.stream().filter(seat -> !lost.contains(seat)).toList();
-        Seat out = Stream.concat(lost.stream(), serving.stream().filter(seat -> isMisplaced(seat, serving, roster)))
+        Seat own = term.voter().seat();
+        List<Seat> others = serving.stream().filter(seat -> !seat.equals(own)).toList();
+        Optional<Seat> heir = others.stream().filter(seat -> vouchedFor.contains(seat.id()) && !isDraining(seat, roster)).findAny();
+        if (isDraining(own, roster) && heir.isPresent()) {
+            changing = true;
+            var _ = term.voter().handOver(heir.get()).whenCompleteAsync((_, _) -> pause(), term.thread());
+            return;
+        }
+        Seat out = Stream.concat(lost.stream(), others.stream().filter(seat -> isMisplaced(seat, serving, roster)))
                 .findFirst()
                 .orElse(null);
         Optional<NodeRecord> spare = out != null || seats.size() < Seat.MOST ? spare(serving, roster) : Optional.empty();
         if (spare.isPresent()) {
-            // A node that has lost its own seat takes the new one in that seat's place, not beside it.
+            // A node that has lost a seat takes the new one in that seat's place, not beside it.
             Address address = spare.get().address();
-            Seat own = lost.stream().filter(seat -> seat.address().equals(address)).findAny().orElse(out);
-            change(own, Seat.create(term.leader().term(), address));
-        } else if (seats.size() > 1) {
-            seats.stream().filter(seat -> isLeaving(seat, roster)).findAny().ifPresent(seat -> change(seat, null));
+            Seat replaced = lost.stream().filter(seat -> seat.address().equals(address)).findAny().orElse(out);
+            change(replaced, Seat.create(term.leader().term(), address));
+        } else {
+            seats.stream()
+                    .filter(seat -> !seat.equals(own) && isLeaving(seat, roster))
+                    .findAny()
+                    .ifPresent(seat -> change(seat, null));
         }
+    }
+
+    private static boolean isDraining(Seat seat, Roster roster) {
+        return roster.at(seat.address()).filter(NodeRecord::draining).isPresent();
     }
 
     private boolean isLost(Seat seat, Roster roster) {
@@ -170,8 +185,13 @@ final class SeatKeeper {
         if (failure == null) {
             LOG.info("the voters are now {}", addresses);
         } else {
-            retryAtMs = clock.millis() + RETRY_MS;
+            pause();
             LOG.info("could not make {} the voters: {}", addresses, failure.toString());
         }
+    }
+
+    private void pause() {
+        changing = false;
+        retryAtMs = clock.millis() + RETRY_MS;
     }
 }

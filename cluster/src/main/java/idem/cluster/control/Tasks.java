@@ -1,0 +1,23 @@
+package idem.cluster.control;
+
+/** Runs a blocking call somewhere else. */
+final class Tasks {
+    private Tasks() {}
+
+    /** The future fails if the call does, or if the executor has been shut down. */
+    static <T> CompletableFuture<T> call(Callable<T> call, Executor executor) {
+        CompletableFuture<T> result = new CompletableFuture<>();
+        try {
+            executor.execute(() -> {
+                try {
+                    result.complete(call.call());
+                } catch (Exception | OutOfMemoryError e) {
+                    result.completeExceptionally(e);
+                }
+            });
+        } catch (RejectedExecutionException stopping) {
+            result.completeExceptionally(stopping);
+        }
+        return result;
+    }
+}

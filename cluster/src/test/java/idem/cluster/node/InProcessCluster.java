@@ -1,0 +1,212 @@
+package idem.cluster.node;
+
+import idem.cluster.net.Address;
+import java.util.ArrayList;
+import java.util.concurrent.atomic.AtomicReference;
+import idem.engine.ports.BlobRef;
+import java.util.function.BooleanSupplier;
+import idem.cluster.protocol.Calls;
+import idem.cluster.client.ClusterClient;
+import idem.cluster.net.ClusterConfig;
+import idem.cluster.protocol.ClusterStatus;
+import java.util.Comparator;
+import java.time.Duration;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import idem.cluster.net.FaultInjection;
+import idem.cluster.net.Faults;
+import java.io.File;
+import java.nio.file.Files;
+import java.util.HashMap;
+import java.io.IOException;
+import java.util.List;
+import java.util.concurrent.locks.LockSupport;
+import java.util.Map;
+import idem.cluster.ledger.Origin;
+import java.nio.file.Path;
+import java.util.function.Predicate;
+import idem.cluster.protocol.Reply;
+import idem.cluster.protocol.Request;
+import idem.engine.run.RunCommand;
+import idem.engine.run.RunState;
+import java.net.ServerSocket;
+import java.util.Set;
+import java.util.stream.Stream;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.TimeUnit;
+import idem.cluster.net.Transport;
+import java.util.UUID;
+import static org.assertj.core.api.Assertions.assertThat;
+/** Real nodes on loopback, in this process, whose disks a test can copy, restore, damage and wipe. */
+final class InProcessCluster implements AutoCloseable {
+    private static final Duration PATIENCE = Duration.ofSeconds(60);
+
+    final ClusterConfig config;
+    final ClusterClient client;
+
+    private final Path root;
+    private final Transport transport;
+    private final Calls calls;
+    private final List<Address> addresses = new ArrayList<>();
+    private final Map<Address, Node> running = new HashMap<>();
+
+    InProcessCluster(Path root, int founders) throws IOException {
+        this.root = root;
+        for (int i = 0; i < founders; i++) {
+            newAddress();
+        }
+        config = ClusterConfig.onLoopback(addresses);
+        transport = Transport.client(config);
+        calls = new Calls(transport);
+        client = ClusterClient.connect(config, PATIENCE);
+        for (Address address : addresses) {
+            Node.format(config, address, data(address));
+        }
+        start(addresses);
+        awaitSettled(founders);
+    }
+
+    /** Picks a free port below the range that outgoing connections use, so that it is still free at a restart. */
+    Address newAddress() {
+        while (true) {
+            Address address = Address.loopback(ThreadLocalRandom.current().nextInt(10_000, 32_000));
+            try (var _ = new ServerSocket(address.port())) {
+                if (!addresses.contains(address)) {
+                    addresses.add(address);
+                    return address;
+                }
+            } catch (IOException taken) {
+                continue;
+            }
+        }
+    }
+
+    List<Address> addresses() {
+        return List.copyOf(addresses);
+    }
+
+    Node node(Address address) {
+        return running.get(address);
+    }
+
+    Path data(Address address) {
+        return root.resolve("node-" + address.port());
+    }
+
+    void start(List<Address> nodes) throws IOException {
+        for (Address address : nodes) {
+            running.put(address, Node.start(new NodeSettings(config, address, address.toString(), data(address), 1, true)));
+        }
+    }
+
+    /** Stops nodes at the same moment, so that none of them is replaced while the others still run. */
+    void kill(List<Address> nodes) {
+        Set<Address> all = Set.copyOf(addresses);
+        if (nodes.size() > 1) {
+            nodes.forEach(node -> setFaults(node, Faults.NONE.withCuts(all, all)));
+        }
+        List<Node> victims = nodes.stream().map(running::remove).toList();
+        try (ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor()) {
+            victims.forEach(node -> threads.submit(() -> {
+                node.close();
+                return null;
+            }));
+        }
+    }
+
+    void setFaults(Address node, Faults faults) {
+        FaultInjection.set(transport, node, faults).join();
+    }
+
+    void wipe(Address node) throws IOException {
+        try (Stream<Path> paths = Files.walk(data(node))) {
+            paths.sorted(Comparator.reverseOrder()).map(Path::toFile).forEach(File::delete);
+        }
+    }
+
+    /** Copies a running node's disk, as a backup would. */
+    Path backUp(Address node) throws IOException {
+        Path backup = root.resolve("backup-" + UUID.randomUUID());
+        copy(data(node), backup);
+        return backup;
+    }
+
+    void restore(Address node, Path backup) throws IOException {
+        wipe(node);
+        copy(backup, data(node));
+    }
+
+    List<Path> logSegments(Address node) throws IOException {
+        try (Stream<Path> paths = Files.walk(data(node))) {
+            return paths.filter(path -> path.getFileName().toString().startsWith("log_")).toList();
+        }
+    }
+
+    /** Commits something that must never be lost: a run, already stopped, with the given name. */
+    void record(String name) {
+        BlobRef nothing = new BlobRef("0".repeat(64), 0, List.of());
+        RunState stopped = RunState.submitted(nothing, List.of(), 0).apply(new RunCommand.Cancel());
+        Request submit = new Request.Submit(name, new Origin(name, nothing, Map.of(), "", 0), stopped);
+        await(() -> ask(submit) instanceof Reply.Submitted);
+    }
+
+    List<String> recorded() {
+        return client.status().runs().stream().map(run -> run.origin().name()).toList();
+    }
+
+    /** Puts a request to the leader once, and returns null if none answers. */
+    Reply ask(Request request) {
+        return calls.findLeader(addresses, Duration.ofSeconds(1))
+                .join()
+                .map(leader -> calls.send(leader.address(), request, Duration.ofSeconds(2))
+                        .exceptionally(_ -> null)
+                        .join())
+                .orElse(null);
+    }
+
+    /** Says whether any leader answers a read within the time. */
+    boolean answersWithin(Duration time) {
+        return holdsWithin(time, () -> ask(new Request.Status()) instanceof Reply.Status);
+    }
+
+    ClusterStatus awaitStatus(Predicate<ClusterStatus> condition) {
+        AtomicReference<ClusterStatus> last = new AtomicReference<>();
+        boolean reached = holdsWithin(PATIENCE, () -> condition.test(last.updateAndGet(_ -> client.status())));
+        assertThat(reached).as(() -> "the cluster stayed at " + last.get()).isTrue();
+        return last.get();
+    }
+
+    ClusterStatus awaitSettled(int live) {
+        return awaitStatus(status -> status.settled() && status.live().size() == live);
+    }
+
+    static void await(BooleanSupplier condition) {
+        assertThat(holdsWithin(PATIENCE, condition)).as("waited for " + PATIENCE).isTrue();
+    }
+
+    @Override
+    public void close() {
+        client.close();
+        kill(List.copyOf(running.keySet()));
+        transport.close();
+    }
+
+    private static boolean holdsWithin(Duration time, BooleanSupplier condition) {
+        long deadlineNs = System.nanoTime() + time.toNanos();
+        while (!condition.getAsBoolean()) {
+            if (System.nanoTime() - deadlineNs > 0) {
+                return false;
+            }
+            LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(20));
+        }
+        return true;
+    }
+
+    private static void copy(Path from, Path to) throws IOException {
+        try (Stream<Path> paths = Files.walk(from)) {
+            for (Path path : paths.toList()) {
+                Files.copy(path, to.resolve(from.relativize(path)));
+            }
+        }
+    }
+}

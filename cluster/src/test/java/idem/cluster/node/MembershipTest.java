@@ -1,0 +1,133 @@
+package idem.cluster.node;
+
+import idem.cluster.net.Address;
+import java.util.ArrayList;
+import idem.cluster.protocol.Calls;
+import idem.cluster.client.ClusterClient;
+import idem.cluster.client.ClusterException;
+import idem.cluster.protocol.ClusterStatus;
+import java.time.Duration;
+import idem.cluster.net.Faults;
+import java.io.IOException;
+import java.util.List;
+import idem.cluster.ledger.NodeRecord;
+import java.nio.file.Path;
+import idem.cluster.protocol.Reply;
+import idem.cluster.protocol.Request;
+import java.util.Set;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.api.Test;
+import idem.cluster.net.Transport;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import org.junit.jupiter.api.parallel.Execution;
+import org.junit.jupiter.api.parallel.ExecutionMode;
+
+@Execution(ExecutionMode.CONCURRENT)
+class MembershipTest {
+    @TempDir
+    Path root;
+
+    @Test
+    void aKilledLeaderIsSucceededAndItsSeatGoesToASpare() throws IOException {
+        try (var cluster = new InProcessCluster(root, 6)) {
+            cluster.record("before");
+            ClusterStatus before = cluster.client.status();
+            Address leader = before.leader().address();
+            cluster.kill(List.of(leader));
+
+            ClusterStatus after = cluster.awaitSettled(5);
+            assertThat(after.voters()).hasSize(5).doesNotContain(leader);
+            assertThat(cluster.recorded()).containsExactly("before");
+
+            cluster.start(List.of(leader));
+            NodeRecord again = at(cluster.awaitSettled(6), leader);
+            assertThat(again.disk()).isEqualTo(at(before, leader).disk());
+            assertThat(again.node()).isEqualTo(6);
+            InProcessCluster.await(() -> cluster.data(leader).resolve("control").toFile().list().length == 0);
+        }
+    }
+
+    @Test
+    void aNodeThatIsCutOffEitherWayIsSuspectedAndThenLiveAgain() throws IOException {
+        try (var cluster = new InProcessCluster(root, 5)) {
+            ClusterStatus before = cluster.client.status();
+            List<Address> followers = new ArrayList<>(cluster.addresses());
+            followers.remove(before.leader().address());
+            Set<Address> all = Set.copyOf(cluster.addresses());
+            cluster.setFaults(followers.get(0), Faults.NONE.withCuts(all, Set.of()));
+            cluster.setFaults(followers.get(1), Faults.NONE.withCuts(Set.of(), all));
+            cluster.awaitStatus(status -> !at(status, followers.get(0)).isLive() && !at(status, followers.get(1)).isLive());
+
+            followers.forEach(node -> cluster.setFaults(node, Faults.NONE));
+            assertThat(cluster.awaitSettled(5).live())
+                    .map(NodeRecord::node)
+                    .containsExactlyInAnyOrderElementsOf(before.live().stream().map(NodeRecord::node).toList());
+        }
+    }
+
+    @Test
+    void aLeaderThatIsCutOffAnswersNoRead() throws IOException {
+        try (var cluster = new InProcessCluster(root, 3);
+                Transport transport = Transport.client(cluster.config)) {
+            Address leader = cluster.client.status().leader().address();
+            Set<Address> all = Set.copyOf(cluster.addresses());
+            cluster.setFaults(leader, Faults.NONE.withCuts(all, all));
+            Reply reply = new Calls(transport).send(leader, new Request.Status(), Duration.ofSeconds(30)).join();
+            assertThat(reply).isInstanceOf(Reply.Redirect.class);
+
+            cluster.record("meanwhile");
+            cluster.setFaults(leader, Faults.NONE);
+            cluster.awaitSettled(3);
+            assertThat(cluster.recorded()).containsExactly("meanwhile");
+        }
+    }
+
+    @Test
+    void aClusterOutlivesItsOnlyFounder() throws IOException {
+        try (var cluster = new InProcessCluster(root, 1)) {
+            Address founder = cluster.addresses().getFirst();
+            cluster.record("before");
+            List<Address> later = List.of(cluster.newAddress(), cluster.newAddress(), cluster.newAddress());
+            cluster.start(later);
+            assertThat(cluster.awaitSettled(4).voters()).hasSize(4);
+
+            cluster.client.remove(founder);
+            assertThat(cluster.node(founder).refusal().join()).contains("removed");
+            cluster.kill(List.of(founder));
+            ClusterStatus status = cluster.awaitSettled(3);
+            assertThat(status.voters()).containsExactlyInAnyOrderElementsOf(later);
+
+            // It knows only the founder's address, so the leader must come to it.
+            Address restarted = later.stream().filter(node -> !node.equals(status.leader().address())).findAny().orElseThrow();
+            cluster.kill(List.of(restarted));
+            cluster.wipe(restarted);
+            cluster.start(List.of(restarted));
+            cluster.awaitStatus(now -> now.settled() && now.nodes().size() == 5);
+            assertThat(cluster.recorded()).containsExactly("before");
+        }
+    }
+
+    @Test
+    void aDataFolderServesOneNodeAtATime() throws IOException {
+        try (var cluster = new InProcessCluster(root, 1)) {
+            Path data = cluster.data(cluster.addresses().getFirst());
+            var second = new NodeSettings(cluster.config, cluster.newAddress(), "other", data, 1, false);
+            assertThatThrownBy(() -> Node.start(second)).hasMessageContaining("in use by another node");
+        }
+    }
+
+    @Test
+    void aClientGivesUpOnAClusterThatIsDown() throws IOException {
+        try (var cluster = new InProcessCluster(root, 1);
+                var client = ClusterClient.connect(cluster.config, Duration.ofSeconds(1))) {
+            assertThatThrownBy(() -> cluster.client.cancel(7)).hasMessageContaining("there is no run 7");
+            cluster.kill(cluster.addresses());
+            assertThatThrownBy(client::status).isInstanceOf(ClusterException.class).hasMessageContaining("no leader");
+        }
+    }
+
+    private static NodeRecord at(ClusterStatus status, Address address) {
+        return status.nodes().stream().filter(node -> node.address().equals(address)).findAny().orElseThrow();
+    }
+}

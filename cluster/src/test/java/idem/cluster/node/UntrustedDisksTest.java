@@ -1,0 +1,162 @@
+package idem.cluster.node;
+
+import idem.cluster.net.Address;
+import java.util.Arrays;
+import java.time.Duration;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.nio.file.Files;
+import java.io.IOException;
+import java.util.stream.IntStream;
+import java.util.List;
+import org.junit.jupiter.params.ParameterizedTest;
+import java.nio.file.Path;
+import java.nio.charset.StandardCharsets;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.api.Test;
+import java.io.UncheckedIOException;
+import org.junit.jupiter.params.provider.ValueSource;
+import static org.assertj.core.api.Assertions.assertThat;
+import org.junit.jupiter.api.parallel.Execution;
+import org.junit.jupiter.api.parallel.ExecutionMode;
+
+/** Each case of docs/failures.md, against real nodes. */
+@Execution(ExecutionMode.CONCURRENT)
+class UntrustedDisksTest {
+    /** Longer than a closed seat waits for a leader and then for silent peers, with time for an election on top. */
+    private static final Duration LONG_ENOUGH_TO_GO_WRONG = Duration.ofSeconds(7);
+
+    @TempDir
+    Path root;
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 3, 5})
+    void survivesAPowerCut(int size) throws IOException {
+        try (var cluster = new InProcessCluster(root, size)) {
+            for (String name : List.of("first", "second")) {
+                cluster.record(name);
+                cluster.kill(cluster.addresses());
+                cluster.start(cluster.addresses());
+            }
+            assertThat(cluster.recorded()).containsExactly("first", "second");
+            cluster.awaitSettled(size);
+        }
+    }
+
+    /** With plain Raft, the stale voter and the one that missed the entry elect a leader that lacks it. */
+    @Test
+    void aStaleVoterDoesNotOutvoteTheOnlyOtherHolder() throws IOException {
+        try (var cluster = new InProcessCluster(root, 3)) {
+            List<Address> nodes = leaderFirst(cluster);
+            Address holder = nodes.get(0);
+            Address stale = nodes.get(1);
+            Address absent = nodes.get(2);
+            Path backup = cluster.backUp(stale);
+            cluster.kill(List.of(absent));
+            cluster.record("saved");
+            cluster.kill(List.of(holder, stale));
+            cluster.restore(stale, backup);
+
+            cluster.start(List.of(stale, absent));
+            assertThat(cluster.answersWithin(LONG_ENOUGH_TO_GO_WRONG)).isFalse();
+            cluster.start(List.of(holder));
+            assertThat(cluster.recorded()).containsExactly("saved");
+            cluster.awaitSettled(3);
+        }
+    }
+
+    @Test
+    void wipedVotersBeginNoHistoryEvenIfFormattedAgain() throws IOException {
+        try (var cluster = new InProcessCluster(root, 3)) {
+            cluster.record("saved");
+            List<Address> nodes = leaderFirst(cluster);
+            cluster.kill(nodes);
+            List<Address> wiped = nodes.subList(1, 3);
+            for (Address node : wiped) {
+                cluster.wipe(node);
+                Node.format(cluster.config, node, cluster.data(node));
+            }
+            cluster.start(wiped);
+            assertThat(cluster.answersWithin(LONG_ENOUGH_TO_GO_WRONG)).isFalse();
+        }
+    }
+
+    @Test
+    void fourOfFiveRecoverThoughOneIsStaleAndTwoMissedTheEntry() throws IOException {
+        try (var cluster = new InProcessCluster(root, 5)) {
+            List<Address> nodes = leaderFirst(cluster);
+            Path backup = cluster.backUp(nodes.get(2));
+            cluster.kill(nodes.subList(3, 5));
+            cluster.record("saved");
+            cluster.kill(nodes.subList(0, 3));
+            cluster.restore(nodes.get(2), backup);
+
+            cluster.start(nodes.subList(1, 5));
+            assertThat(cluster.recorded()).containsExactly("saved");
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"wiped", "torn", "corrupt"})
+    void survivesAPowerCutThatDamagesTheLeadersDisk(String damage) throws IOException {
+        try (var cluster = new InProcessCluster(root, 3)) {
+            cluster.record("saved");
+            Address victim = cluster.client.status().leader().address();
+            cluster.kill(cluster.addresses());
+            for (Path segment : cluster.logSegments(victim)) {
+                byte[] bytes = Files.readAllBytes(segment);
+                int entry = new String(bytes, StandardCharsets.ISO_8859_1).indexOf("saved");
+                assertThat(entry).isPositive();
+                bytes[entry] ^= 1;
+                Files.write(segment, damage.equals("torn") ? Arrays.copyOf(bytes, entry) : bytes);
+            }
+            if (damage.equals("wiped")) {
+                cluster.wipe(victim);
+            }
+            cluster.start(cluster.addresses());
+            assertThat(cluster.recorded()).containsExactly("saved");
+            cluster.awaitSettled(3);
+        }
+    }
+
+    @Test
+    void aStaleVoterIsCaughtUpFromASnapshotAndThenCountedOn() throws IOException {
+        try (var cluster = new InProcessCluster(root, 3)) {
+            List<Address> nodes = leaderFirst(cluster);
+            Address stale = nodes.get(1);
+            Path backup = cluster.backUp(stale);
+            cluster.record("saved");
+            // One run, submitted again and again: the ledger stays small while the log grows to several segments.
+            String padding = "x".repeat(8000);
+            try (ExecutorService clients = Executors.newFixedThreadPool(16)) {
+                IntStream.range(0, 1300).forEach(_ -> clients.execute(() -> cluster.record(padding)));
+            }
+            InProcessCluster.await(() -> isTrimmed(cluster, nodes.get(0)));
+
+            cluster.kill(List.of(stale));
+            cluster.restore(stale, backup);
+            cluster.start(List.of(stale));
+            cluster.awaitStatus(status -> status.settled() && status.live().size() == 3 && status.live().stream().anyMatch(node -> node.node() == 3));
+            InProcessCluster.await(() -> !Files.exists(cluster.data(stale).resolve("control/0-" + cluster.addresses().indexOf(stale))));
+
+            cluster.kill(nodes);
+            cluster.wipe(nodes.get(0));
+            cluster.start(nodes);
+            assertThat(cluster.recorded()).containsExactly("saved", padding);
+        }
+    }
+
+    private static boolean isTrimmed(InProcessCluster cluster, Address node) {
+        try {
+            return cluster.logSegments(node).stream().noneMatch(path -> path.toString().matches(".*log_(inprogress_0|0-.*)"));
+        } catch (IOException | UncheckedIOException renamedMeanwhile) {
+            return false;
+        }
+    }
+
+    private static List<Address> leaderFirst(InProcessCluster cluster) {
+        Address leader = cluster.client.status().leader().address();
+        return Stream.concat(Stream.of(leader), cluster.addresses().stream()).distinct().toList();
+    }
+}
