@@ -1,39 +1,40 @@
 package idem.cluster.client;
 
+import idem.cluster.ledger.NodeRecord;
+import idem.cluster.ledger.Origin;
 import idem.cluster.net.Address;
-import java.util.ArrayList;
-import idem.cluster.store.BlobClient;
-import idem.engine.ports.BlobRef;
-import idem.cluster.protocol.Calls;
-import idem.verifier.program.CheckedProgram;
 import idem.cluster.net.ClusterConfig;
+import idem.cluster.net.Transport;
+import idem.cluster.protocol.Calls;
 import idem.cluster.protocol.ClusterStatus;
-import java.util.concurrent.CompletableFuture;
-import java.util.function.Consumer;
-import java.time.Duration;
-import java.util.concurrent.ExecutionException;
+import idem.cluster.protocol.Reply;
+import idem.cluster.protocol.Request;
+import idem.cluster.protocol.RunStatus;
+import idem.cluster.store.BlobClient;
+import idem.engine.plan.Submission;
+import idem.engine.ports.BlobRef;
+import idem.engine.run.Phase;
+import idem.engine.run.RunState;
+import idem.engine.run.SavedResult;
+import idem.engine.wire.RecordCodec;
+import idem.verifier.outcome.Outcome;
+import idem.verifier.program.CheckedProgram;
 import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import idem.cluster.ledger.NodeRecord;
 import java.util.Objects;
-import idem.cluster.ledger.Origin;
-import idem.verifier.outcome.Outcome;
-import idem.engine.run.Phase;
-import idem.engine.wire.RecordCodec;
-import idem.cluster.protocol.Reply;
-import idem.cluster.protocol.Request;
-import idem.engine.run.RunState;
-import idem.cluster.protocol.RunStatus;
-import idem.engine.run.SavedResult;
-import java.util.stream.Stream;
-import idem.engine.plan.Submission;
-import java.util.concurrent.TimeUnit;
-import java.util.concurrent.TimeoutException;
-import idem.cluster.net.Transport;
 import java.util.TreeMap;
 import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+
 /**
  * A connection to a cluster. Its methods block, carry on through failovers, and throw {@link ClusterException} when the
  * cluster refuses them or stays silent for longer than the client's patience. What they read is linearizable: a result
@@ -178,7 +179,8 @@ public final class ClusterClient implements AutoCloseable {
     /** Returns what each live node has counted, for its transport and for a running run. A silent node is left out. */
     public Map<NodeRecord, Map<String, Long>> counters(long run) {
         Map<NodeRecord, CompletableFuture<Reply>> asked = new LinkedHashMap<>();
-        status().live().forEach(node -> asked.put(node, calls.send(node.address(), new Request.Counters(run), REFRESH)));
+        status().live()
+                .forEach(node -> asked.put(node, calls.send(node.address(), new Request.Counters(run), REFRESH)));
         Map<NodeRecord, Map<String, Long>> counters = new LinkedHashMap<>();
         asked.forEach((node, answer) -> {
             if (answer.exceptionally(_ -> new Reply.Done()).join() instanceof Reply.Counters reply) {
@@ -199,7 +201,8 @@ public final class ClusterClient implements AutoCloseable {
         List<byte[]> contents = Stream.concat(Stream.of(submission.plan()), submission.packs().stream())
                 .toList();
         long bytes = contents.stream().mapToLong(content -> content.length).sum();
-        List<CompletableFuture<BlobRef>> uploads = contents.stream().map(blobs::putLasting).toList();
+        List<CompletableFuture<BlobRef>> uploads =
+                contents.stream().map(blobs::putLasting).toList();
         List<BlobRef> stored = uploads.stream()
                 .map(upload -> transfer(upload, bytes, "store the program"))
                 .toList();

@@ -1,18 +1,19 @@
 package idem.cluster.client;
 
-import idem.cluster.net.Address;
-import idem.cluster.protocol.Calls;
-import idem.cluster.net.ClusterConfig;
-import idem.cluster.protocol.ClusterStatus;
-import java.util.concurrent.CompletableFuture;
 import idem.cluster.membership.Directory;
-import java.time.Duration;
-import idem.cluster.protocol.Leader;
 import idem.cluster.membership.LeaderSearch;
-import org.jspecify.annotations.Nullable;
-import java.util.Objects;
+import idem.cluster.net.Address;
+import idem.cluster.net.ClusterConfig;
+import idem.cluster.protocol.Calls;
+import idem.cluster.protocol.ClusterStatus;
+import idem.cluster.protocol.Leader;
 import idem.cluster.protocol.Reply;
 import idem.cluster.protocol.Request;
+import java.time.Duration;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
 /** Puts requests to whichever node leads, through failovers, until its patience runs out. It is thread-safe. */
 final class LeaderLine {
     private static final Duration ANSWER_TIMEOUT = Duration.ofMillis(2000);
@@ -81,7 +82,11 @@ final class LeaderLine {
             leader = target;
         }
         Reply silence = new Reply.Redirect(null);
-        return target == null ? silence : calls.send(target, request, timeout).exceptionally(_ -> silence).join();
+        return target == null
+                ? silence
+                : calls.send(target, request, timeout)
+                        .exceptionally(_ -> silence)
+                        .join();
     }
 
     private CompletableFuture<Reply> askLater(Request.ForLeader request) {

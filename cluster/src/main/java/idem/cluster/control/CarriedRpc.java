@@ -1,41 +1,42 @@
 package idem.cluster.control;
 
 import idem.cluster.net.Address;
-import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
-import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
 import idem.cluster.protocol.Calls;
-import java.util.Collection;
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.ExecutionException;
-import java.util.function.Function;
-import java.io.IOException;
-import java.net.InetSocketAddress;
-import org.apache.ratis.proto.RaftProtos.InstallSnapshotReplyProto;
-import org.apache.ratis.proto.RaftProtos.InstallSnapshotRequestProto;
-import java.io.InterruptedIOException;
 import idem.cluster.protocol.LogPosition;
-import java.util.Map;
-import org.apache.ratis.thirdparty.com.google.protobuf.MessageLite;
-import java.util.Optional;
-import org.apache.ratis.conf.Parameters;
-import org.apache.ratis.protocol.RaftPeer;
-import org.apache.ratis.protocol.RaftPeerId;
-import org.apache.ratis.proto.RaftProtos.RaftRpcRequestProto;
-import org.apache.ratis.server.RaftServer;
-import org.apache.ratis.server.RaftServerRpc;
 import idem.cluster.protocol.Reply;
 import idem.cluster.protocol.Request;
+import idem.cluster.protocol.Seat;
+import java.io.IOException;
+import java.io.InterruptedIOException;
+import java.net.InetSocketAddress;
+import java.util.Collection;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.Function;
+import org.apache.ratis.conf.Parameters;
+import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
+import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
+import org.apache.ratis.proto.RaftProtos.InstallSnapshotReplyProto;
+import org.apache.ratis.proto.RaftProtos.InstallSnapshotRequestProto;
+import org.apache.ratis.proto.RaftProtos.RaftRpcRequestProto;
 import org.apache.ratis.proto.RaftProtos.RequestVoteReplyProto;
 import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
-import org.apache.ratis.rpc.RpcFactory;
-import org.apache.ratis.rpc.RpcType;
-import idem.cluster.protocol.Seat;
-import org.apache.ratis.server.ServerFactory;
 import org.apache.ratis.proto.RaftProtos.StartLeaderElectionReplyProto;
 import org.apache.ratis.proto.RaftProtos.StartLeaderElectionRequestProto;
 import org.apache.ratis.proto.RaftProtos.TermIndexProto;
-import java.util.concurrent.TimeUnit;
-import java.util.concurrent.locks.LockSupport;
+import org.apache.ratis.protocol.RaftPeer;
+import org.apache.ratis.protocol.RaftPeerId;
+import org.apache.ratis.rpc.RpcFactory;
+import org.apache.ratis.rpc.RpcType;
+import org.apache.ratis.server.RaftServer;
+import org.apache.ratis.server.RaftServerRpc;
+import org.apache.ratis.server.ServerFactory;
+import org.apache.ratis.thirdparty.com.google.protobuf.MessageLite;
+
 /** Carries one seat's Raft calls over the node's transport, in both directions, as far as its {@link Fence} allows. */
 final class CarriedRpc implements RaftServerRpc, ServerFactory {
     /** Ratis makes this by reflection, from its name, and then hands it the parameters. */
@@ -142,7 +143,8 @@ final class CarriedRpc implements RaftServerRpc, ServerFactory {
 
     @Override
     public InetSocketAddress getInetSocketAddress() {
-        return InetSocketAddress.createUnresolved(seat.address().host(), seat.address().port());
+        return InetSocketAddress.createUnresolved(
+                seat.address().host(), seat.address().port());
     }
 
     // The transport belongs to the node, and mends its own connections.
@@ -175,7 +177,9 @@ final class CarriedRpc implements RaftServerRpc, ServerFactory {
                 .orElseThrow(() -> new IOException("seat " + peer + " has left the group"));
         Request request = new Request.Raft(peer.toString(), kind, body.toByteArray());
         try {
-            return ((Reply.Raft) calls.send(address, request, RatisSettings.CALL_TIMEOUT).get()).body();
+            return ((Reply.Raft) calls.send(address, request, RatisSettings.CALL_TIMEOUT)
+                            .get())
+                    .body();
         } catch (ExecutionException e) {
             throw new IOException("seat " + peer + " at " + address + " did not answer", e.getCause());
         } catch (InterruptedException e) {

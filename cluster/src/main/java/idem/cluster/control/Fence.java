@@ -1,8 +1,9 @@
 package idem.cluster.control;
 
-import java.time.Duration;
 import idem.cluster.protocol.LogPosition;
+import java.time.Duration;
 import org.jspecify.annotations.Nullable;
+
 /**
  * Decides what a seat may say to its peers. A seat that was made in this process may say anything. One that was found
  * on disk may have forgotten votes and entries, so it is silent until a survey gives it a floor: a term and a log

@@ -1,26 +1,27 @@
 package idem.cluster.control;
 
-import org.apache.ratis.statemachine.impl.BaseStateMachine;
-import java.util.concurrent.CompletableFuture;
 import idem.cluster.ledger.Entry;
-import java.io.File;
-import org.apache.ratis.server.storage.FileInfo;
-import java.io.IOException;
 import idem.cluster.ledger.Ledger;
-import org.apache.ratis.util.LifeCycle;
-import org.apache.ratis.proto.RaftProtos.LogEntryProto;
-import org.apache.ratis.util.MD5FileUtil;
+import idem.engine.wire.RecordCodec;
+import java.io.File;
+import java.io.IOException;
+import java.util.concurrent.CompletableFuture;
 import org.apache.ratis.io.MD5Hash;
+import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 import org.apache.ratis.protocol.Message;
 import org.apache.ratis.protocol.RaftGroupId;
 import org.apache.ratis.server.RaftServer;
+import org.apache.ratis.server.protocol.TermIndex;
+import org.apache.ratis.server.storage.FileInfo;
 import org.apache.ratis.server.storage.RaftStorage;
-import idem.engine.wire.RecordCodec;
+import org.apache.ratis.statemachine.StateMachineStorage;
+import org.apache.ratis.statemachine.TransactionContext;
+import org.apache.ratis.statemachine.impl.BaseStateMachine;
 import org.apache.ratis.statemachine.impl.SimpleStateMachineStorage;
 import org.apache.ratis.statemachine.impl.SingleFileSnapshotInfo;
-import org.apache.ratis.statemachine.StateMachineStorage;
-import org.apache.ratis.server.protocol.TermIndex;
-import org.apache.ratis.statemachine.TransactionContext;
+import org.apache.ratis.util.LifeCycle;
+import org.apache.ratis.util.MD5FileUtil;
+
 /** Applies the Raft log to a {@link Ledger}, and keeps snapshots of it so that the log can be trimmed. */
 final class LedgerMachine extends BaseStateMachine {
     /** An entry counts only in the term it was proposed for, so nothing left over from an earlier leadership does. */

@@ -1,14 +1,15 @@
 package idem.cluster.control;
 
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
-import java.nio.file.Path;
+import java.util.concurrent.TimeUnit;
 import org.apache.ratis.RaftConfigKeys;
 import org.apache.ratis.conf.RaftProperties;
 import org.apache.ratis.server.RaftServerConfigKeys;
 import org.apache.ratis.util.SizeInBytes;
 import org.apache.ratis.util.TimeDuration;
-import java.util.concurrent.TimeUnit;
+
 /** How Ratis is tuned for a small log, on machines whose cores are all busy with something else. */
 final class RatisSettings {
     /** How long a call between seats may take. */

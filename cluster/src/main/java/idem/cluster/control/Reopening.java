@@ -1,18 +1,19 @@
 package idem.cluster.control;
 
 import idem.cluster.protocol.Calls;
-import java.util.concurrent.CompletableFuture;
-import java.time.Duration;
-import java.util.HashMap;
-import java.util.HashSet;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
-import java.util.Map;
-import java.util.Optional;
 import idem.cluster.protocol.Reply;
 import idem.cluster.protocol.Request;
 import idem.cluster.protocol.Seat;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
 /** Surveys a closed seat's peers, to find a floor for its {@link Fence}. */
 final class Reopening {
     private static final Duration ANSWER_TIMEOUT = Duration.ofMillis(1500);

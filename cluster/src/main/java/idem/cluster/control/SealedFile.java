@@ -1,14 +1,15 @@
 package idem.cluster.control;
 
-import java.util.Arrays;
+import java.io.IOException;
 import java.nio.ByteBuffer;
-import java.util.zip.CRC32C;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
-import java.io.IOException;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
+import java.util.Arrays;
+import java.util.zip.CRC32C;
+
 /**
  * A small file that is replaced whole, is synced before anyone hears of it, and shows if it has been damaged.
  *

@@ -1,19 +1,20 @@
 package idem.cluster.control;
 
+import idem.cluster.protocol.Calls;
+import idem.cluster.protocol.Seat;
+import java.io.File;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
-import idem.cluster.protocol.Calls;
-import java.time.Duration;
-import java.io.File;
-import java.nio.file.Files;
-import java.io.IOException;
 import java.util.List;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
-import org.jspecify.annotations.Nullable;
-import java.util.Optional;
-import java.nio.file.Path;
-import idem.cluster.protocol.Seat;
+
 /** One seat on disk, and its server while it has one. */
 final class SeatFolder {
     /** A seat that failed to load may only have been short of memory or space, so it is tried again. */
@@ -127,7 +128,8 @@ final class SeatFolder {
             throw new IOException("the node is stopping");
         }
         // Once the log has been trimmed, the first configuration must not stand in for a later one that was lost.
-        boolean trimmed = contents().stream().anyMatch(path -> path.toFile().getName().startsWith("snapshot."));
+        boolean trimmed =
+                contents().stream().anyMatch(path -> path.toFile().getName().startsWith("snapshot."));
         List<Seat> first = founders.contains(seat) && !trimmed ? founders : List.of();
         Voter started = new Voter(seat, folder, first, fence, calls, onChange);
         voter = started;

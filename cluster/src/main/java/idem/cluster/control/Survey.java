@@ -1,20 +1,21 @@
 package idem.cluster.control;
 
 import idem.cluster.net.Address;
+import idem.cluster.protocol.LogPosition;
+import idem.cluster.protocol.Seat;
+import idem.cluster.protocol.SeatReport;
+import idem.cluster.protocol.Seating;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
-import idem.cluster.protocol.LogPosition;
 import java.util.Map;
-import org.jspecify.annotations.Nullable;
 import java.util.Objects;
 import java.util.Optional;
-import idem.cluster.protocol.Seat;
-import idem.cluster.protocol.SeatReport;
-import idem.cluster.protocol.Seating;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
 /**
  * What the seats of a leaderless group have said about their logs, and whether that is enough to reopen a closed seat.
  *

@@ -1,5 +1,10 @@
 package idem.cluster.control;
 
+import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.RejectedExecutionException;
+
 /** Runs a blocking call somewhere else. */
 final class Tasks {
     private Tasks() {}

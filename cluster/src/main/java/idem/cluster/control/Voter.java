@@ -1,46 +1,50 @@
 package idem.cluster.control;
 
-import idem.cluster.net.Address;
-import java.util.concurrent.atomic.AtomicLong;
-import org.apache.ratis.thirdparty.com.google.protobuf.ByteString;
-import idem.cluster.protocol.Calls;
-import org.apache.ratis.protocol.ClientId;
-import java.util.Collection;
-import java.util.Comparator;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.CompletionException;
-import org.apache.ratis.server.DivisionInfo;
 import idem.cluster.ledger.Entry;
-import java.io.IOException;
-import idem.cluster.protocol.Leader;
 import idem.cluster.ledger.Ledger;
-import java.util.List;
+import idem.cluster.net.Address;
+import idem.cluster.protocol.Calls;
+import idem.cluster.protocol.Leader;
 import idem.cluster.protocol.LogPosition;
-import org.apache.ratis.protocol.Message;
-import org.jspecify.annotations.Nullable;
-import java.util.Optional;
-import java.nio.file.Path;
-import org.apache.ratis.protocol.RaftClientReply;
-import org.apache.ratis.protocol.RaftClientRequest;
-import org.apache.ratis.server.RaftConfiguration;
-import org.apache.ratis.protocol.RaftGroup;
-import org.apache.ratis.protocol.RaftGroupId;
-import org.apache.ratis.protocol.RaftPeer;
-import org.apache.ratis.protocol.RaftPeerId;
-import org.apache.ratis.proto.RaftProtos.RaftRpcRequestProto;
-import org.apache.ratis.server.RaftServer;
-import org.apache.ratis.server.storage.RaftStorage;
-import java.util.concurrent.RejectedExecutionException;
 import idem.cluster.protocol.Request;
 import idem.cluster.protocol.Seat;
 import idem.cluster.protocol.SeatReport;
 import idem.cluster.protocol.Seating;
-import org.apache.ratis.protocol.SetConfigurationRequest;
-import org.apache.ratis.statemachine.SnapshotInfo;
-import org.apache.ratis.proto.RaftProtos.StartLeaderElectionRequestProto;
-import org.apache.ratis.server.protocol.TermIndex;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Optional;
 import java.util.UUID;
+import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.atomic.AtomicLong;
 import org.apache.ratis.proto.RaftProtos.RaftGroupIdProto;
+import org.apache.ratis.proto.RaftProtos.RaftRpcRequestProto;
+import org.apache.ratis.proto.RaftProtos.StartLeaderElectionRequestProto;
+import org.apache.ratis.protocol.ClientId;
+import org.apache.ratis.protocol.Message;
+import org.apache.ratis.protocol.RaftClientReply;
+import org.apache.ratis.protocol.RaftClientRequest;
+import org.apache.ratis.protocol.RaftGroup;
+import org.apache.ratis.protocol.RaftGroupId;
+import org.apache.ratis.protocol.RaftPeer;
+import org.apache.ratis.protocol.RaftPeerId;
+import org.apache.ratis.protocol.SetConfigurationRequest;
+import org.apache.ratis.protocol.TransferLeadershipRequest;
+import org.apache.ratis.server.DivisionInfo;
+import org.apache.ratis.server.RaftConfiguration;
+import org.apache.ratis.server.RaftServer;
+import org.apache.ratis.server.protocol.TermIndex;
+import org.apache.ratis.server.storage.RaftStorage;
+import org.apache.ratis.statemachine.SnapshotInfo;
+import org.apache.ratis.thirdparty.com.google.protobuf.ByteString;
+import org.jspecify.annotations.Nullable;
+
 /** One seat's running Ratis server. A node that never makes one never loads Ratis. It is thread-safe. */
 public final class Voter implements AutoCloseable {
     /** Seats are told apart by their names, and clusters by the transport, so every group can have the same id. */
@@ -119,7 +123,8 @@ public final class Voter implements AutoCloseable {
     public Optional<Seating> committedSeating() {
         RaftConfiguration configuration = division.getRaftConf();
         return configuration.getPreviousPeers().isEmpty()
-                        && configuration.getLogEntryIndex() <= division.getRaftLog().getLastCommittedIndex()
+                        && configuration.getLogEntryIndex()
+                                <= division.getRaftLog().getLastCommittedIndex()
                 ? Optional.of(new Seating(seats(configuration.getCurrentPeers()), List.of()))
                 : Optional.empty();
     }
@@ -133,8 +138,8 @@ public final class Voter implements AutoCloseable {
             if (leadingTerm() != term) {
                 throw new IOException("term " + term + " is over");
             }
-            return server.setConfigurationAsync(
-                    new SetConfigurationRequest(client, server.getId(), GROUP, callIds.incrementAndGet(), peers(seats)));
+            return server.setConfigurationAsync(new SetConfigurationRequest(
+                    client, server.getId(), GROUP, callIds.incrementAndGet(), peers(seats)));
         });
     }
 
@@ -184,8 +189,7 @@ public final class Voter implements AutoCloseable {
                     .setServerRequest(RaftRpcRequestProto.newBuilder()
                             .setRequestorId(leader.toByteString())
                             .setReplyId(server.getId().toByteString())
-                            .setRaftGroupId(RaftGroupIdProto.newBuilder()
-                                    .setId(GROUP.toByteString())))
+                            .setRaftGroupId(RaftGroupIdProto.newBuilder().setId(GROUP.toByteString())))
                     .setLeaderLastEntry(last.toProto())
                     .build());
         }

@@ -1,6 +1,7 @@
 package idem.cluster.leader;
 
 import java.util.concurrent.TimeUnit;
+
 /**
  * A clock that runs only while its owner does. Time that the leader spent paused or starved says nothing about the
  * nodes that it did not hear meanwhile.

@@ -1,21 +1,22 @@
 package idem.cluster.leader;
 
-import idem.cluster.net.Address;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ConcurrentHashMap;
-import idem.engine.run.Coordinator;
 import idem.cluster.ledger.Entry;
 import idem.cluster.ledger.Ledger;
-import java.util.List;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
-import java.util.Map;
-import idem.engine.ports.Member;
 import idem.cluster.ledger.NodeRecord;
-import org.jspecify.annotations.Nullable;
+import idem.cluster.ledger.RunRecord;
+import idem.cluster.net.Address;
+import idem.engine.ports.Member;
+import idem.engine.run.Coordinator;
 import idem.engine.run.Progress;
 import idem.engine.run.RunCommand;
-import idem.cluster.ledger.RunRecord;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
 /** Keeps a coordinator for each running run. */
 final class Coordinators {
     private static final Logger LOG = LoggerFactory.getLogger(Coordinators.class);
@@ -30,14 +31,16 @@ final class Coordinators {
     }
 
     void tick(Ledger ledger, List<Address> voters) {
-        byRun.keySet().removeIf(id -> ledger.run(id).filter(RunRecord::isRunning).isEmpty());
+        byRun.keySet()
+                .removeIf(id -> ledger.run(id).filter(RunRecord::isRunning).isEmpty());
         List<RunRecord> running = ledger.running();
         if (running.isEmpty()) {
             return;
         }
         List<Member> live = ledger.roster().disks().stream()
                 .filter(NodeRecord::isLive)
-                .map(node -> new Member(node.node(), node.who().cores(), voters.contains(node.address()), node.draining()))
+                .map(node ->
+                        new Member(node.node(), node.who().cores(), voters.contains(node.address()), node.draining()))
                 .toList();
         for (RunRecord run : running) {
             try {
@@ -67,7 +70,8 @@ final class Coordinators {
 
     private @Nullable Coordinator create(long run) {
         return ports.forRun(run)
-                .map(given -> new Coordinator(given.network(), given.blobs(), command -> advance(run, command), System::nanoTime))
+                .map(given -> new Coordinator(
+                        given.network(), given.blobs(), command -> advance(run, command), System::nanoTime))
                 .orElse(null);
     }
 

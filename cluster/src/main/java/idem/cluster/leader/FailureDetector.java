@@ -1,13 +1,14 @@
 package idem.cluster.leader;
 
-import java.util.ArrayList;
 import idem.cluster.ledger.Entry;
-import java.util.HashMap;
-import java.util.List;
-import java.util.Map;
 import idem.cluster.ledger.NodeRecord;
 import idem.cluster.ledger.Roster;
 import idem.cluster.ledger.Standing;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
 /** Judges who is alive from heartbeats and refused connections. A wrong verdict costs time, and is soon reversed. */
 final class FailureDetector {
     /** Counted from the last heartbeat, which may have come up to {@link Heartbeats#HOLD_MS} before the silence began. */

@@ -1,17 +1,18 @@
 package idem.cluster.leader;
 
-import java.util.ArrayDeque;
-import idem.engine.ports.BlobRef;
-import java.util.concurrent.CompletableFuture;
-import java.util.HashMap;
-import idem.cluster.protocol.Leader;
 import idem.cluster.ledger.Ledger;
-import java.util.List;
-import java.util.Map;
 import idem.cluster.ledger.NodeRecord;
-import java.util.Queue;
+import idem.cluster.protocol.Leader;
 import idem.cluster.protocol.Reply;
 import idem.cluster.protocol.Request;
+import idem.engine.ports.BlobRef;
+import java.util.ArrayDeque;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
+
 /** Holds each node's heartbeat until there is news for it, or until it is time to hear from it again. */
 final class Heartbeats {
     static final long HOLD_MS = 400;
@@ -73,7 +74,8 @@ final class Heartbeats {
 
     private void adopt(Ledger latest) {
         Map<Long, BlobRef> running = new HashMap<>();
-        latest.running().forEach(run -> running.put(run.id(), latest.locate(run.state().plan())));
+        latest.running()
+                .forEach(run -> running.put(run.id(), latest.locate(run.state().plan())));
         if (!running.keySet().equals(plans.keySet())) {
             runsChangedAt = latest.version();
         }

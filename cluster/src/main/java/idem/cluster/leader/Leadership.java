@@ -1,22 +1,23 @@
 package idem.cluster.leader;
 
+import idem.cluster.control.Voter;
+import idem.cluster.ledger.Entry;
+import idem.cluster.ledger.Ledger;
+import idem.cluster.ledger.RunRecord;
 import idem.cluster.net.Address;
 import idem.cluster.protocol.Calls;
-import idem.cluster.store.Catalogue;
 import idem.cluster.protocol.ClusterStatus;
-import java.util.stream.Collectors;
-import java.util.concurrent.CompletableFuture;
-import idem.cluster.ledger.Entry;
-import java.util.concurrent.Executor;
 import idem.cluster.protocol.Leader;
-import idem.cluster.ledger.Ledger;
-import java.util.List;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 import idem.cluster.protocol.Reply;
 import idem.cluster.protocol.Request;
-import idem.cluster.ledger.RunRecord;
-import idem.cluster.control.Voter;
+import idem.cluster.store.Catalogue;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.stream.Collectors;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
 /** One term of one node's leadership. Unless it says otherwise, a method must be called on the control thread. */
 public final class Leadership implements Catalogue {
     private static final Logger LOG = LoggerFactory.getLogger(Leadership.class);
@@ -69,7 +70,9 @@ public final class Leadership implements Catalogue {
             case Request.Remove remove -> nodes.remove(remove.node());
             case Request.Status _ -> term.read().thenApply(this::status);
             case Request.Locate locate ->
-                term.read().thenApply(ledger -> new Reply.Located(ledger.moved().getOrDefault(locate.sha256(), List.of())));
+                term.read()
+                        .thenApply(
+                                ledger -> new Reply.Located(ledger.moved().getOrDefault(locate.sha256(), List.of())));
         };
     }
 

@@ -1,23 +1,24 @@
 package idem.cluster.leader;
 
+import idem.cluster.ledger.Entry;
+import idem.cluster.ledger.Ledger;
+import idem.cluster.ledger.NodeRecord;
+import idem.cluster.ledger.Standing;
 import idem.cluster.net.Address;
 import idem.cluster.protocol.Calls;
-import java.util.concurrent.CompletableFuture;
-import java.time.Duration;
-import idem.cluster.ledger.Entry;
-import java.util.HashSet;
-import idem.cluster.ledger.Ledger;
-import java.util.List;
-import java.util.Locale;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
-import idem.cluster.ledger.NodeRecord;
-import java.util.function.Predicate;
 import idem.cluster.protocol.Reply;
 import idem.cluster.protocol.Request;
+import java.time.Duration;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Locale;
 import java.util.Set;
-import idem.cluster.ledger.Standing;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
 /** Admits nodes, records the failure detector's verdicts, and makes this leader known. */
 final class Membership {
     /** How often the addresses of suspected nodes are called. One that restarted may know of nobody who is left. */
@@ -88,7 +89,9 @@ final class Membership {
     CompletableFuture<Reply> heartbeat(Request.Heartbeat heartbeat) {
         List<NodeRecord> disks = term.ledger().roster().disks();
         NodeRecord node = heartbeat.disk() < disks.size() ? disks.get(heartbeat.disk()) : null;
-        if (node == null || node.who().life() != heartbeat.life() || node.standing().isRetired()) {
+        if (node == null
+                || node.who().life() != heartbeat.life()
+                || node.standing().isRetired()) {
             return CompletableFuture.completedFuture(new Reply.Stranger());
         }
         if (heartbeat.answered()) {

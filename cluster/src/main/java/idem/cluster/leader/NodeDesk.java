@@ -1,15 +1,16 @@
 package idem.cluster.leader;
 
-import idem.cluster.net.Address;
-import java.util.stream.Collectors;
-import java.util.concurrent.CompletableFuture;
 import idem.cluster.ledger.Entry;
 import idem.cluster.ledger.Ledger;
 import idem.cluster.ledger.NodeRecord;
-import java.util.Optional;
-import idem.cluster.protocol.Reply;
 import idem.cluster.ledger.RunRecord;
+import idem.cluster.net.Address;
+import idem.cluster.protocol.Reply;
+import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
+
 /** Answers an operator's requests to drain and remove nodes. */
 final class NodeDesk {
     private final Term term;
@@ -33,7 +34,8 @@ final class NodeDesk {
         return term.read().thenCompose(ledger -> {
             NodeRecord node = ledger.roster().at(address).orElse(null);
             if (node == null) {
-                boolean known = ledger.roster().disks().stream().anyMatch(disk -> disk.address().equals(address));
+                boolean known = ledger.roster().disks().stream()
+                        .anyMatch(disk -> disk.address().equals(address));
                 return CompletableFuture.completedFuture(known ? new Reply.Done() : noSuchNode(address));
             }
             seats.release(address);
@@ -44,7 +46,8 @@ final class NodeDesk {
                 return CompletableFuture.completedFuture(new Reply.Refused(address + " is the only live node"));
             }
             if (!node.draining()) {
-                return term.commit(new Entry.Drain(node.disk(), true)).thenApply(_ -> new Reply.NotYet("it is draining"));
+                return term.commit(new Entry.Drain(node.disk(), true))
+                        .thenApply(_ -> new Reply.NotYet("it is draining"));
             }
             return obstacle(node, ledger)
                     .map(why -> CompletableFuture.<Reply>completedFuture(new Reply.NotYet(why)))
@@ -55,13 +58,15 @@ final class NodeDesk {
     private Optional<String> obstacle(NodeRecord node, Ledger ledger) {
         boolean votes = term.voter()
                 .committedSeating()
-                .map(seating -> seating.seats().stream().anyMatch(seat -> seat.address().equals(node.address())))
+                .map(seating ->
+                        seating.seats().stream().anyMatch(seat -> seat.address().equals(node.address())))
                 .orElse(true);
         if (votes) {
             return Optional.of("it is still a voter");
         }
         for (RunRecord run : ledger.running()) {
-            if (run.state().course().shards().stream().anyMatch(shard -> shard.owner().node() == node.node())) {
+            if (run.state().course().shards().stream()
+                    .anyMatch(shard -> shard.owner().node() == node.node())) {
                 return Optional.of("it still runs shards of run " + run.id());
             }
         }

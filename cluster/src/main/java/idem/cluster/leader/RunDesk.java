@@ -1,20 +1,21 @@
 package idem.cluster.leader;
 
-import java.util.ArrayList;
-import idem.engine.ports.BlobRef;
-import java.util.concurrent.CompletableFuture;
 import idem.cluster.ledger.Entry;
-import java.util.stream.IntStream;
 import idem.cluster.ledger.Ledger;
-import java.util.List;
 import idem.cluster.ledger.Origin;
+import idem.cluster.ledger.RunRecord;
 import idem.cluster.protocol.Reply;
 import idem.cluster.protocol.Request;
-import idem.engine.run.RunCommand;
-import idem.cluster.ledger.RunRecord;
-import idem.engine.run.RunState;
 import idem.cluster.protocol.RunStatus;
+import idem.engine.ports.BlobRef;
+import idem.engine.run.RunCommand;
+import idem.engine.run.RunState;
 import idem.engine.run.SavedResult;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+
 /** Answers clients' requests about runs. Every read is confirmed by a quorum first, so none sees the past. */
 final class RunDesk {
     private static final int MOST_RESULTS_PER_REPLY = 5000;
@@ -76,7 +77,9 @@ final class RunDesk {
                 coordinators.progress(run.id()),
                 outcome == null ? null : ledger.locate(outcome),
                 state.error(),
-                IntStream.range(0, state.course().shards().size()).mapToObj(state::ownerOf).toList());
+                IntStream.range(0, state.course().shards().size())
+                        .mapToObj(state::ownerOf)
+                        .toList());
     }
 
     void close() {
@@ -94,11 +97,11 @@ final class RunDesk {
         if (run.isRunning() && results.size() <= watch.knownResults() && clock.millis() < watcher.untilMs()) {
             return false;
         }
-        List<SavedResult> news = results.subList(Math.clamp(watch.knownResults(), 0, results.size()), results.size())
-                .stream()
-                .limit(MOST_RESULTS_PER_REPLY)
-                .map(result -> new SavedResult(result.name(), ledger.locate(result.blob())))
-                .toList();
+        List<SavedResult> news =
+                results.subList(Math.clamp(watch.knownResults(), 0, results.size()), results.size()).stream()
+                        .limit(MOST_RESULTS_PER_REPLY)
+                        .map(result -> new SavedResult(result.name(), ledger.locate(result.blob())))
+                        .toList();
         watcher.reply().complete(new Reply.Watched(status(run, ledger), news));
         return true;
     }

@@ -3,6 +3,7 @@ package idem.cluster.leader;
 import idem.engine.ports.Blobs;
 import idem.engine.ports.Network;
 import java.util.Optional;
+
 /** Gives a run's coordinator the network and the disks. */
 public interface RunPorts {
     record Ports(Network network, Blobs blobs) {}

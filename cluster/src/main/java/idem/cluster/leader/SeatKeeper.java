@@ -1,26 +1,27 @@
 package idem.cluster.leader;
 
+import idem.cluster.ledger.NodeRecord;
+import idem.cluster.ledger.Roster;
 import idem.cluster.net.Address;
-import java.util.ArrayList;
 import idem.cluster.protocol.Calls;
-import java.util.stream.Collectors;
-import java.util.concurrent.CompletableFuture;
+import idem.cluster.protocol.Request;
+import idem.cluster.protocol.Seat;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
-import java.util.Map;
-import idem.cluster.ledger.NodeRecord;
-import org.jspecify.annotations.Nullable;
-import java.util.Optional;
-import idem.cluster.protocol.Request;
-import idem.cluster.ledger.Roster;
-import idem.cluster.protocol.Seat;
-import java.util.Set;
-import java.util.stream.Stream;
-import java.util.concurrent.ThreadLocalRandom;
+
 /**
  * Keeps the control group at five serving seats on five machines, or as near as the cluster allows, one change at a time.
  *
@@ -87,21 +88,26 @@ final class SeatKeeper {
                 .map(seating -> held.stream()
                         .filter(id -> Seat.termOf(id) <= term.leader().term())
                         .filter(id -> offered == null || !offered.id().equals(id))
-                        .filter(id -> seating.seats().stream().noneMatch(seat -> seat.id().equals(id)))
+                        .filter(id -> seating.seats().stream()
+                                .noneMatch(seat -> seat.id().equals(id)))
                         .toList())
                 .orElse(List.of());
     }
 
     void tick(Roster roster) {
         seats = term.voter().seating().all();
-        if (changing || clock.millis() < retryAtMs || term.voter().committedSeating().isEmpty()) {
+        if (changing
+                || clock.millis() < retryAtMs
+                || term.voter().committedSeating().isEmpty()) {
             return;
         }
         List<Seat> lost = seats.stream().filter(seat -> isLost(seat, roster)).toList();
         List<Seat> serving = seats.stream().filter(seat -> !lost.contains(seat)).toList();
         Seat own = term.voter().seat();
         List<Seat> others = serving.stream().filter(seat -> !seat.equals(own)).toList();
-        Optional<Seat> heir = others.stream().filter(seat -> vouchedFor.contains(seat.id()) && !isDraining(seat, roster)).findAny();
+        Optional<Seat> heir = others.stream()
+                .filter(seat -> vouchedFor.contains(seat.id()) && !isDraining(seat, roster))
+                .findAny();
         if (isDraining(own, roster) && heir.isPresent()) {
             changing = true;
             var _ = term.voter().handOver(heir.get()).whenCompleteAsync((_, _) -> pause(), term.thread());
@@ -110,11 +116,15 @@ final class SeatKeeper {
         Seat out = Stream.concat(lost.stream(), others.stream().filter(seat -> isMisplaced(seat, serving, roster)))
                 .findFirst()
                 .orElse(null);
-        Optional<NodeRecord> spare = out != null || seats.size() < Seat.MOST ? spare(serving, roster) : Optional.empty();
+        Optional<NodeRecord> spare =
+                out != null || seats.size() < Seat.MOST ? spare(serving, roster) : Optional.empty();
         if (spare.isPresent()) {
             // A node that has lost a seat takes the new one in that seat's place, not beside it.
             Address address = spare.get().address();
-            Seat replaced = lost.stream().filter(seat -> seat.address().equals(address)).findAny().orElse(out);
+            Seat replaced = lost.stream()
+                    .filter(seat -> seat.address().equals(address))
+                    .findAny()
+                    .orElse(out);
             change(replaced, Seat.create(term.leader().term(), address));
         } else {
             seats.stream()
@@ -130,14 +140,17 @@ final class SeatKeeper {
 
     private boolean isLost(Seat seat, Roster roster) {
         long unservedMs = clock.millis() - servedAtMs.computeIfAbsent(seat.id(), _ -> clock.millis());
-        boolean suspected = roster.at(seat.address()).filter(node -> !node.isLive()).isPresent();
+        boolean suspected =
+                roster.at(seat.address()).filter(node -> !node.isLive()).isPresent();
         return !seat.equals(term.voter().seat()) && (suspected || unservedMs > UNSERVED_MS);
     }
 
     private boolean isMisplaced(Seat seat, List<Seat> serving, Roster roster) {
-        List<Seat> others = serving.stream().filter(other -> !other.equals(seat)).toList();
+        List<Seat> others =
+                serving.stream().filter(other -> !other.equals(seat)).toList();
         return roster.at(seat.address())
-                .filter(node -> node.draining() || machines(others, roster).contains(node.who().machine()))
+                .filter(node -> node.draining()
+                        || machines(others, roster).contains(node.who().machine()))
                 .isPresent();
     }
 
@@ -150,7 +163,9 @@ final class SeatKeeper {
     private static Optional<NodeRecord> spare(List<Seat> serving, Roster roster) {
         Set<String> taken = machines(serving, roster);
         List<NodeRecord> spares = roster.disks().stream()
-                .filter(node -> node.isLive() && !node.draining() && !taken.contains(node.who().machine()))
+                .filter(node -> node.isLive()
+                        && !node.draining()
+                        && !taken.contains(node.who().machine()))
                 .toList();
         return spares.isEmpty()
                 ? Optional.empty()

@@ -1,11 +1,12 @@
 package idem.cluster.leader;
 
-import java.util.concurrent.CompletableFuture;
-import idem.cluster.ledger.Entry;
-import java.util.concurrent.Executor;
-import idem.cluster.protocol.Leader;
-import idem.cluster.ledger.Ledger;
 import idem.cluster.control.Voter;
+import idem.cluster.ledger.Entry;
+import idem.cluster.ledger.Ledger;
+import idem.cluster.protocol.Leader;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+
 /**
  * One leadership's hold on the ledger.
  *

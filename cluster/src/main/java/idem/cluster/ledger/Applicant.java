@@ -1,6 +1,7 @@
 package idem.cluster.ledger;
 
 import idem.cluster.net.Address;
+
 /**
  * One life of a node's process, as it introduces itself.
  *

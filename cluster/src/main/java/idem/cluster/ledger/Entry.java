@@ -1,8 +1,9 @@
 package idem.cluster.ledger;
 
-import java.util.List;
 import idem.engine.run.RunCommand;
 import idem.engine.run.RunState;
+import java.util.List;
+
 /** A change to the {@link Ledger}. Each may be committed twice without harm. */
 public sealed interface Entry {
     record Join(Applicant who) implements Entry {}

@@ -1,13 +1,14 @@
 package idem.cluster.ledger;
 
-import java.util.ArrayList;
 import idem.engine.ports.BlobRef;
+import idem.engine.run.SavedResult;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import idem.engine.run.SavedResult;
 import java.util.stream.Stream;
+
 /**
  * The control group's whole state.
  *
@@ -55,7 +56,8 @@ public record Ledger(long version, Roster roster, List<RunRecord> runs, Map<Stri
                 runs.stream().flatMap(run -> run.state().results().stream()).map(SavedResult::blob);
         Stream<BlobRef> others = runs.stream()
                 .flatMap(run -> Stream.concat(
-                        run.state().lastingBlobs().stream(), Stream.of(run.origin().jar())));
+                        run.state().lastingBlobs().stream(),
+                        Stream.of(run.origin().jar())));
         return Stream.concat(results, others).map(this::locate).distinct().toList();
     }
 
@@ -77,7 +79,8 @@ public record Ledger(long version, Roster roster, List<RunRecord> runs, Map<Stri
         run(advance.run())
                 .ifPresent(run -> next.set(
                         (int) run.id() - 1,
-                        new RunRecord(run.id(), run.token(), run.origin(), run.state().apply(advance.command()))));
+                        new RunRecord(
+                                run.id(), run.token(), run.origin(), run.state().apply(advance.command()))));
         return next;
     }
 

@@ -2,6 +2,7 @@ package idem.cluster.ledger;
 
 import idem.cluster.net.Address;
 import idem.cluster.store.Disk;
+
 /**
  * A disk, and the latest process to have joined with it.
  *

@@ -2,6 +2,7 @@ package idem.cluster.ledger;
 
 import idem.engine.ports.BlobRef;
 import java.util.Map;
+
 /**
  * What a run was made from, kept so that its results can be checked against the reference later.
  *

@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
+
 /**
  * Every disk that has ever joined, by its number.
  *
@@ -22,7 +23,8 @@ public record Roster(long history, int lives, List<NodeRecord> disks) {
     /** Returns the record of whoever joined last at an address, unless it has been retired. */
     public Optional<NodeRecord> at(Address address) {
         return disks.stream()
-                .filter(disk -> disk.address().equals(address) && !disk.standing().isRetired())
+                .filter(disk ->
+                        disk.address().equals(address) && !disk.standing().isRetired())
                 .findAny();
     }
 
@@ -32,7 +34,9 @@ public record Roster(long history, int lives, List<NodeRecord> disks) {
 
     Roster join(Applicant who, long version) {
         NodeRecord old = withFolder(who.folder()).orElse(null);
-        if (old != null && (old.standing() == Standing.REMOVED || (old.isLive() && old.who().equals(who)))) {
+        if (old != null
+                && (old.standing() == Standing.REMOVED
+                        || (old.isLive() && old.who().equals(who)))) {
             return this;
         }
         Roster cleared = change(
@@ -65,6 +69,8 @@ public record Roster(long history, int lives, List<NodeRecord> disks) {
         return new Roster(
                 history,
                 lives,
-                disks.stream().map(disk -> which.test(disk) ? how.apply(disk) : disk).toList());
+                disks.stream()
+                        .map(disk -> which.test(disk) ? how.apply(disk) : disk)
+                        .toList());
     }
 }

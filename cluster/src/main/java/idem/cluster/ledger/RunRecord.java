@@ -2,6 +2,7 @@ package idem.cluster.ledger;
 
 import idem.engine.run.Phase;
 import idem.engine.run.RunState;
+
 /**
  * A run.
  *

@@ -1,26 +1,27 @@
 package idem.cluster.membership;
 
+import idem.cluster.control.Seats;
 import idem.cluster.ledger.Applicant;
-import java.util.concurrent.atomic.AtomicReference;
-import idem.cluster.protocol.Calls;
-import idem.cluster.net.ClusterConfig;
-import java.util.Collections;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.CompletionException;
-import java.time.Duration;
-import java.io.IOException;
-import idem.cluster.protocol.Leader;
-import java.util.List;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 import idem.cluster.ledger.NodeRecord;
-import org.jspecify.annotations.Nullable;
-import java.util.Optional;
+import idem.cluster.net.ClusterConfig;
+import idem.cluster.protocol.Calls;
+import idem.cluster.protocol.Leader;
 import idem.cluster.protocol.Reply;
 import idem.cluster.protocol.Request;
-import idem.cluster.control.Seats;
-import java.util.concurrent.TimeUnit;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.Collections;
+import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CancellationException;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicReference;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
 /**
  * Keeps a node in touch with the leader, on a thread of its own. The leader holds each heartbeat until it has news or
  * a moment has passed, and the next follows at once, so news is pushed and an idle node costs a few messages a second.
@@ -126,7 +127,9 @@ public final class Attendance implements AutoCloseable {
     private void attend() throws IOException {
         Leader target = announced.getAndSet(null);
         if (target == null) {
-            target = answered ? leader : await(search.find()).flatMap(found -> found).orElse(null);
+            target = answered
+                    ? leader
+                    : await(search.find()).flatMap(found -> found).orElse(null);
         }
         answered = target != null && exchange(target);
         if (answered) {
@@ -152,7 +155,8 @@ public final class Attendance implements AutoCloseable {
                 history = joined.history();
                 return true;
             }
-            case Reply.View view when view.version() >= version -> {
+            case Reply.View view
+            when view.version() >= version -> {
                 leader = view.leader();
                 directory.update(view.changed());
                 search.votersAre(view.voters());

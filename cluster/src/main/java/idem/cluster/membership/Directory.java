@@ -1,20 +1,21 @@
 package idem.cluster.membership;
 
-import idem.cluster.net.Address;
-import java.util.stream.Collectors;
-import java.util.concurrent.CompletableFuture;
-import idem.cluster.store.Disk;
-import idem.cluster.store.DiskDirectory;
-import java.util.function.Function;
-import java.io.IOException;
-import java.util.List;
-import java.util.Map;
 import idem.cluster.ledger.NodeRecord;
-import org.jspecify.annotations.Nullable;
+import idem.cluster.net.Address;
 import idem.cluster.protocol.Reply;
 import idem.cluster.protocol.Request;
-import java.util.TreeMap;
+import idem.cluster.store.Disk;
+import idem.cluster.store.DiskDirectory;
+import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
 /** The nodes that a node or a client has heard of. It may be out of date. Reading it never blocks. */
 public final class Directory implements DiskDirectory {
     private record Index(
@@ -34,12 +35,16 @@ public final class Directory implements DiskDirectory {
         }
         Map<Integer, NodeRecord> byDisk = new TreeMap<>(index.byDisk());
         records.forEach(node -> byDisk.merge(node.disk(), node, (a, b) -> a.changedAt() >= b.changedAt() ? a : b));
-        List<NodeRecord> known =
-                byDisk.values().stream().filter(node -> !node.standing().isRetired()).toList();
+        List<NodeRecord> known = byDisk.values().stream()
+                .filter(node -> !node.standing().isRetired())
+                .toList();
         index = new Index(
                 byDisk,
                 known.stream().collect(Collectors.toMap(NodeRecord::node, NodeRecord::address)),
-                known.stream().filter(NodeRecord::isLive).map(NodeRecord::asDisk).toList(),
+                known.stream()
+                        .filter(NodeRecord::isLive)
+                        .map(NodeRecord::asDisk)
+                        .toList(),
                 known.stream().map(NodeRecord::asDisk).toList());
     }
 

@@ -1,20 +1,21 @@
 package idem.cluster.membership;
 
 import idem.cluster.net.Address;
-import java.util.concurrent.atomic.AtomicInteger;
-import idem.cluster.protocol.Calls;
 import idem.cluster.net.ClusterConfig;
-import java.util.concurrent.CompletableFuture;
+import idem.cluster.protocol.Calls;
+import idem.cluster.protocol.Leader;
+import idem.cluster.protocol.Seat;
 import idem.cluster.store.Disk;
 import java.time.Duration;
-import java.util.stream.IntStream;
-import idem.cluster.protocol.Leader;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Optional;
-import idem.cluster.protocol.Seat;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
+
 /**
  * Finds the leader for a node or a client. Any node that is in touch with the leader can name it, so the search asks the
  * last known voters, and a few others in turn: a thousand nodes that search at once must not all ask each other.
@@ -45,7 +46,8 @@ public final class LeaderSearch {
         // The first few searches go to the voters alone, which is enough unless all of them have been replaced.
         int first = OTHERS_ASKED * (turn.getAndIncrement() - 3);
         if (first >= 0) {
-            List<Address> others = Stream.concat(founders.stream(), directory.live().stream().map(Disk::address))
+            List<Address> others = Stream.concat(
+                            founders.stream(), directory.live().stream().map(Disk::address))
                     .distinct()
                     .toList();
             IntStream.range(first, first + OTHERS_ASKED).forEach(i -> asked.add(others.get(i % others.size())));

@@ -1,28 +1,29 @@
 package idem.cluster.node;
 
-import idem.cluster.net.Address;
-import java.util.concurrent.atomic.AtomicBoolean;
-import idem.cluster.protocol.Calls;
-import java.util.concurrent.CompletableFuture;
-import java.util.function.Consumer;
-import java.util.concurrent.Executors;
-import java.util.function.Function;
-import java.io.IOException;
-import idem.cluster.protocol.Leader;
+import idem.cluster.control.Seats;
+import idem.cluster.control.Voter;
 import idem.cluster.leader.Leadership;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
-import org.jspecify.annotations.Nullable;
-import java.nio.file.Path;
-import java.util.concurrent.RejectedExecutionException;
-import idem.cluster.store.Repairer;
+import idem.cluster.leader.RunPorts;
+import idem.cluster.net.Address;
+import idem.cluster.protocol.Calls;
+import idem.cluster.protocol.Leader;
 import idem.cluster.protocol.Reply;
 import idem.cluster.protocol.Request;
-import idem.cluster.leader.RunPorts;
+import idem.cluster.store.Repairer;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executors;
+import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.ScheduledExecutorService;
-import idem.cluster.control.Seats;
 import java.util.concurrent.TimeUnit;
-import idem.cluster.control.Voter;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
 /**
  * The one thread on which a node leads. It watches the node's seats, and keeps a {@link Leadership} and a {@link
  * Repairer} for as long as one of them leads.

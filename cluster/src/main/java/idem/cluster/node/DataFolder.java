@@ -1,19 +1,20 @@
 package idem.cluster.node;
 
-import idem.cluster.net.ClusterConfig;
-import java.nio.channels.FileChannel;
-import java.nio.file.Files;
-import java.io.IOException;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
-import idem.engine.wire.MalformedException;
-import org.jspecify.annotations.Nullable;
-import java.nio.channels.OverlappingFileLockException;
-import java.nio.file.Path;
-import idem.engine.wire.RecordCodec;
 import idem.cluster.control.SealedFile;
+import idem.cluster.net.ClusterConfig;
+import idem.engine.wire.MalformedException;
+import idem.engine.wire.RecordCodec;
+import java.io.IOException;
+import java.nio.channels.FileChannel;
+import java.nio.channels.OverlappingFileLockException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.UUID;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
 /**
  * A node's folder, locked against other processes for as long as it is open.
  *

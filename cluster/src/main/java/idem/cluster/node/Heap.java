@@ -1,13 +1,14 @@
 package idem.cluster.node;
 
 import java.lang.management.GarbageCollectorMXBean;
-import java.util.List;
 import java.lang.management.ManagementFactory;
 import java.lang.management.MemoryPoolMXBean;
 import java.lang.management.MemoryType;
-import org.jspecify.annotations.Nullable;
 import java.lang.ref.ReferenceQueue;
 import java.lang.ref.SoftReference;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
 /**
  * Says whether the heap is nearly full of live data, without forcing a collection unless it seems to be.
  *

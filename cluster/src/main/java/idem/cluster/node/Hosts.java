@@ -1,23 +1,24 @@
 package idem.cluster.node;
 
-import idem.cluster.net.Address;
-import java.util.ArrayList;
+import idem.cluster.leader.RunPorts;
+import idem.cluster.ledger.NodeRecord;
 import idem.cluster.membership.Attendance;
-import idem.engine.ports.BlobRef;
-import idem.cluster.store.BlobStore;
-import java.util.concurrent.ConcurrentHashMap;
-import idem.engine.host.HostSettings;
+import idem.cluster.net.Address;
 import idem.cluster.net.Label;
+import idem.cluster.net.Transport;
 import idem.cluster.protocol.Leader;
+import idem.cluster.protocol.Reply;
+import idem.cluster.store.BlobStore;
+import idem.engine.host.HostSettings;
+import idem.engine.host.RunHost;
+import idem.engine.ports.BlobRef;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import idem.cluster.ledger.NodeRecord;
-import org.jspecify.annotations.Nullable;
 import java.util.Objects;
-import idem.cluster.protocol.Reply;
-import idem.engine.host.RunHost;
-import idem.cluster.leader.RunPorts;
-import idem.cluster.net.Transport;
+import java.util.concurrent.ConcurrentHashMap;
+import org.jspecify.annotations.Nullable;
+
 /** The runs that a node hosts under one number: every run that is running, whether or not it has shards here. */
 final class Hosts implements AutoCloseable {
     /** Bounds the packets kept for runs that this node has not heard of yet. */

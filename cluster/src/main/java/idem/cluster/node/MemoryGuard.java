@@ -1,15 +1,16 @@
 package idem.cluster.node;
 
 import java.util.Comparator;
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.function.Consumer;
 import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
-import java.util.Map;
-import org.jspecify.annotations.Nullable;
-import java.util.Optional;
+
 /**
  * Fails the run that fills the heap, before the node's other runs and its seat go short.
  *
@@ -94,7 +95,9 @@ final class MemoryGuard implements AutoCloseable {
                 .filter(run -> run.allocatedBytes() > heap.maxBytes() / (4L * all.size()))
                 .toList();
         if (suspects.size() <= 1) {
-            return suspects.stream().findAny().or(() -> all.stream().max(Comparator.comparingLong(RunWorkers::allocatedBytes)));
+            return suspects.stream()
+                    .findAny()
+                    .or(() -> all.stream().max(Comparator.comparingLong(RunWorkers::allocatedBytes)));
         }
         Map<RunWorkers, Long> growth = new HashMap<>();
         long liveBytes = heap.liveBytes();

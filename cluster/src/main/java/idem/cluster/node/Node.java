@@ -1,33 +1,34 @@
 package idem.cluster.node;
 
-import idem.cluster.net.Address;
-import idem.cluster.ledger.Applicant;
-import idem.cluster.membership.Attendance;
-import idem.cluster.store.BlobStore;
-import idem.cluster.protocol.Calls;
-import idem.cluster.net.ClusterConfig;
-import java.util.concurrent.CompletableFuture;
-import java.io.IOException;
-import idem.cluster.net.Label;
-import idem.cluster.protocol.Leader;
-import idem.cluster.leader.Leadership;
-import idem.cluster.net.LinkListener;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
-import java.util.Map;
-import idem.cluster.ledger.NodeRecord;
-import org.jspecify.annotations.Nullable;
-import java.util.Objects;
-import java.util.Optional;
-import java.nio.file.Path;
-import idem.cluster.store.Repairer;
-import idem.cluster.protocol.Reply;
-import idem.cluster.protocol.Request;
-import idem.cluster.leader.RunPorts;
 import idem.cluster.control.Seats;
+import idem.cluster.leader.Leadership;
+import idem.cluster.leader.RunPorts;
+import idem.cluster.ledger.Applicant;
+import idem.cluster.ledger.NodeRecord;
+import idem.cluster.membership.Attendance;
+import idem.cluster.net.Address;
+import idem.cluster.net.ClusterConfig;
+import idem.cluster.net.Label;
+import idem.cluster.net.LinkListener;
 import idem.cluster.net.Service;
 import idem.cluster.net.Transport;
+import idem.cluster.protocol.Calls;
+import idem.cluster.protocol.Leader;
+import idem.cluster.protocol.Reply;
+import idem.cluster.protocol.Request;
+import idem.cluster.store.BlobStore;
+import idem.cluster.store.Repairer;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
 import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
 /** A running node. Closing it is like killing its process: it tells nobody, and the cluster notices. */
 public final class Node implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(Node.class);

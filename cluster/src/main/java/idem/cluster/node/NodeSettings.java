@@ -3,6 +3,7 @@ package idem.cluster.node;
 import idem.cluster.net.Address;
 import idem.cluster.net.ClusterConfig;
 import java.nio.file.Path;
+
 /**
  * How to start a node.
  *

@@ -1,12 +1,13 @@
 package idem.cluster.node;
 
-import idem.cluster.net.Address;
 import idem.cluster.membership.Attendance;
+import idem.cluster.net.Address;
 import idem.cluster.net.Label;
-import idem.cluster.protocol.Leader;
-import idem.engine.ports.Network;
 import idem.cluster.net.Service;
 import idem.cluster.net.Transport;
+import idem.cluster.protocol.Leader;
+import idem.engine.ports.Network;
+
 /** One run's packets, from one node. They go straight to the transport, with a label beside them. */
 final class RunNetwork implements Network {
     private final long run;

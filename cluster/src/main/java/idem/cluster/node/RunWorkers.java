@@ -1,13 +1,14 @@
 package idem.cluster.node;
 
+import com.sun.management.ThreadMXBean;
+import java.lang.management.ManagementFactory;
 import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
-import java.util.List;
 import java.util.concurrent.atomic.LongAdder;
-import java.lang.management.ManagementFactory;
-import java.util.Map;
-import com.sun.management.ThreadMXBean;
+
 /** One run's share of the node's pool. It counts what the run allocates, and can keep the run off the cores. */
 final class RunWorkers implements Executor {
     private static final ThreadMXBean THREADS = (ThreadMXBean) ManagementFactory.getThreadMXBean();

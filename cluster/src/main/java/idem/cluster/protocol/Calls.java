@@ -1,15 +1,16 @@
 package idem.cluster.protocol;
 
 import idem.cluster.net.Address;
-import java.util.Collection;
-import java.util.concurrent.CompletableFuture;
-import java.time.Duration;
-import java.util.function.Function;
-import java.util.List;
-import java.util.Optional;
-import idem.engine.wire.RecordCodec;
 import idem.cluster.net.Service;
 import idem.cluster.net.Transport;
+import idem.engine.wire.RecordCodec;
+import java.time.Duration;
+import java.util.Collection;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+
 /** Sends and serves {@link Request}s over a transport. */
 public final class Calls {
     private static final RecordCodec<Request> REQUESTS = RecordCodec.of(Request.class);

@@ -1,8 +1,9 @@
 package idem.cluster.protocol;
 
+import idem.cluster.ledger.NodeRecord;
 import idem.cluster.net.Address;
 import java.util.List;
-import idem.cluster.ledger.NodeRecord;
+
 /**
  * The cluster as its leader sees it.
  *

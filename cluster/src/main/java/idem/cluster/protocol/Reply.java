@@ -1,12 +1,13 @@
 package idem.cluster.protocol;
 
+import idem.cluster.ledger.NodeRecord;
 import idem.cluster.net.Address;
 import idem.engine.ports.BlobRef;
+import idem.engine.run.SavedResult;
 import java.util.List;
 import java.util.Map;
-import idem.cluster.ledger.NodeRecord;
 import org.jspecify.annotations.Nullable;
-import idem.engine.run.SavedResult;
+
 /** The answer to a {@link Request}. */
 public sealed interface Reply {
     record Done() implements Reply {}

@@ -1,10 +1,11 @@
 package idem.cluster.protocol;
 
-import idem.cluster.net.Address;
 import idem.cluster.ledger.Applicant;
-import java.util.List;
 import idem.cluster.ledger.Origin;
+import idem.cluster.net.Address;
 import idem.engine.run.RunState;
+import java.util.List;
+
 /** Everything that can be asked of a node. Each may be sent again if its reply is lost. */
 public sealed interface Request {
     /** One of Ratis's own calls, as a protocol buffer. */

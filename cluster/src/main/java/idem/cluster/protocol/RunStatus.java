@@ -1,11 +1,12 @@
 package idem.cluster.protocol;
 
-import idem.engine.ports.BlobRef;
-import java.util.List;
-import org.jspecify.annotations.Nullable;
 import idem.cluster.ledger.Origin;
+import idem.engine.ports.BlobRef;
 import idem.engine.run.Phase;
 import idem.engine.run.Progress;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
 /**
  * Where a run stands.
  *

@@ -3,11 +3,12 @@ package idem.cluster.protocol;
 import idem.cluster.net.Address;
 import idem.cluster.net.ClusterConfig;
 import java.util.HashSet;
-import java.util.stream.IntStream;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.stream.IntStream;
+
 /**
  * A voter's identity in Raft. A seat that has left the group never returns to it.
  *
@@ -24,7 +25,8 @@ public record Seat(String id, Address address) {
     }
 
     public static Seat create(long term, Address address) {
-        return new Seat(term + "-" + Long.toHexString(ThreadLocalRandom.current().nextLong()), address);
+        return new Seat(
+                term + "-" + Long.toHexString(ThreadLocalRandom.current().nextLong()), address);
     }
 
     /** Returns the seats that a cluster begins with, on as many hosts as there are. */

@@ -2,6 +2,7 @@ package idem.cluster.protocol;
 
 import java.util.List;
 import java.util.stream.Stream;
+
 /**
  * Who votes.
  *

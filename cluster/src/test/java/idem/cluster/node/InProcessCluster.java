@@ -1,42 +1,44 @@
 package idem.cluster.node;
 
-import idem.cluster.net.Address;
-import java.util.ArrayList;
-import java.util.concurrent.atomic.AtomicReference;
-import idem.engine.ports.BlobRef;
-import java.util.function.BooleanSupplier;
-import idem.cluster.protocol.Calls;
+import static org.assertj.core.api.Assertions.assertThat;
+
 import idem.cluster.client.ClusterClient;
+import idem.cluster.ledger.Origin;
+import idem.cluster.net.Address;
 import idem.cluster.net.ClusterConfig;
-import idem.cluster.protocol.ClusterStatus;
-import java.util.Comparator;
-import java.time.Duration;
-import java.util.concurrent.ExecutorService;
-import java.util.concurrent.Executors;
 import idem.cluster.net.FaultInjection;
 import idem.cluster.net.Faults;
-import java.io.File;
-import java.nio.file.Files;
-import java.util.HashMap;
-import java.io.IOException;
-import java.util.List;
-import java.util.concurrent.locks.LockSupport;
-import java.util.Map;
-import idem.cluster.ledger.Origin;
-import java.nio.file.Path;
-import java.util.function.Predicate;
+import idem.cluster.net.Transport;
+import idem.cluster.protocol.Calls;
+import idem.cluster.protocol.ClusterStatus;
 import idem.cluster.protocol.Reply;
 import idem.cluster.protocol.Request;
+import idem.engine.ports.BlobRef;
 import idem.engine.run.RunCommand;
 import idem.engine.run.RunState;
+import java.io.File;
+import java.io.IOException;
 import java.net.ServerSocket;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
 import java.util.Set;
-import java.util.stream.Stream;
+import java.util.UUID;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
-import idem.cluster.net.Transport;
-import java.util.UUID;
-import static org.assertj.core.api.Assertions.assertThat;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.BooleanSupplier;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
+
 /** Real nodes on loopback, in this process, whose disks a test can copy, restore, damage and wipe. */
 final class InProcessCluster implements AutoCloseable {
     private static final Duration PATIENCE = Duration.ofSeconds(60);
@@ -95,7 +97,8 @@ final class InProcessCluster implements AutoCloseable {
 
     void start(List<Address> nodes) throws IOException {
         for (Address address : nodes) {
-            running.put(address, Node.start(new NodeSettings(config, address, address.toString(), data(address), 1, true)));
+            running.put(
+                    address, Node.start(new NodeSettings(config, address, address.toString(), data(address), 1, true)));
         }
     }
 
@@ -138,7 +141,8 @@ final class InProcessCluster implements AutoCloseable {
 
     List<Path> logSegments(Address node) throws IOException {
         try (Stream<Path> paths = Files.walk(data(node))) {
-            return paths.filter(path -> path.getFileName().toString().startsWith("log_")).toList();
+            return paths.filter(path -> path.getFileName().toString().startsWith("log_"))
+                    .toList();
         }
     }
 
@@ -181,7 +185,9 @@ final class InProcessCluster implements AutoCloseable {
     }
 
     static void await(BooleanSupplier condition) {
-        assertThat(holdsWithin(PATIENCE, condition)).as("waited for " + PATIENCE).isTrue();
+        assertThat(holdsWithin(PATIENCE, condition))
+                .as("waited for " + PATIENCE)
+                .isTrue();
     }
 
     @Override

@@ -1,25 +1,26 @@
 package idem.cluster.node;
 
-import idem.cluster.net.Address;
-import java.util.ArrayList;
-import idem.cluster.protocol.Calls;
-import idem.cluster.client.ClusterClient;
-import idem.cluster.client.ClusterException;
-import idem.cluster.protocol.ClusterStatus;
-import java.time.Duration;
-import idem.cluster.net.Faults;
-import java.io.IOException;
-import java.util.List;
-import idem.cluster.ledger.NodeRecord;
-import java.nio.file.Path;
-import idem.cluster.protocol.Reply;
-import idem.cluster.protocol.Request;
-import java.util.Set;
-import org.junit.jupiter.api.io.TempDir;
-import org.junit.jupiter.api.Test;
-import idem.cluster.net.Transport;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import idem.cluster.client.ClusterClient;
+import idem.cluster.client.ClusterException;
+import idem.cluster.ledger.NodeRecord;
+import idem.cluster.net.Address;
+import idem.cluster.net.Faults;
+import idem.cluster.net.Transport;
+import idem.cluster.protocol.Calls;
+import idem.cluster.protocol.ClusterStatus;
+import idem.cluster.protocol.Reply;
+import idem.cluster.protocol.Request;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
 
@@ -44,7 +45,8 @@ class MembershipTest {
             NodeRecord again = at(cluster.awaitSettled(6), leader);
             assertThat(again.disk()).isEqualTo(at(before, leader).disk());
             assertThat(again.node()).isEqualTo(6);
-            InProcessCluster.await(() -> cluster.data(leader).resolve("control").toFile().list().length == 0);
+            InProcessCluster.await(
+                    () -> cluster.data(leader).resolve("control").toFile().list().length == 0);
         }
     }
 
@@ -57,12 +59,14 @@ class MembershipTest {
             Set<Address> all = Set.copyOf(cluster.addresses());
             cluster.setFaults(followers.get(0), Faults.NONE.withCuts(all, Set.of()));
             cluster.setFaults(followers.get(1), Faults.NONE.withCuts(Set.of(), all));
-            cluster.awaitStatus(status -> !at(status, followers.get(0)).isLive() && !at(status, followers.get(1)).isLive());
+            cluster.awaitStatus(status -> !at(status, followers.get(0)).isLive()
+                    && !at(status, followers.get(1)).isLive());
 
             followers.forEach(node -> cluster.setFaults(node, Faults.NONE));
             assertThat(cluster.awaitSettled(5).live())
                     .map(NodeRecord::node)
-                    .containsExactlyInAnyOrderElementsOf(before.live().stream().map(NodeRecord::node).toList());
+                    .containsExactlyInAnyOrderElementsOf(
+                            before.live().stream().map(NodeRecord::node).toList());
         }
     }
 
@@ -73,7 +77,9 @@ class MembershipTest {
             Address leader = cluster.client.status().leader().address();
             Set<Address> all = Set.copyOf(cluster.addresses());
             cluster.setFaults(leader, Faults.NONE.withCuts(all, all));
-            Reply reply = new Calls(transport).send(leader, new Request.Status(), Duration.ofSeconds(30)).join();
+            Reply reply = new Calls(transport)
+                    .send(leader, new Request.Status(), Duration.ofSeconds(30))
+                    .join();
             assertThat(reply).isInstanceOf(Reply.Redirect.class);
 
             cluster.record("meanwhile");
@@ -99,7 +105,10 @@ class MembershipTest {
             assertThat(status.voters()).containsExactlyInAnyOrderElementsOf(later);
 
             // It knows only the founder's address, so the leader must come to it.
-            Address restarted = later.stream().filter(node -> !node.equals(status.leader().address())).findAny().orElseThrow();
+            Address restarted = later.stream()
+                    .filter(node -> !node.equals(status.leader().address()))
+                    .findAny()
+                    .orElseThrow();
             cluster.kill(List.of(restarted));
             cluster.wipe(restarted);
             cluster.start(List.of(restarted));
@@ -123,11 +132,16 @@ class MembershipTest {
                 var client = ClusterClient.connect(cluster.config, Duration.ofSeconds(1))) {
             assertThatThrownBy(() -> cluster.client.cancel(7)).hasMessageContaining("there is no run 7");
             cluster.kill(cluster.addresses());
-            assertThatThrownBy(client::status).isInstanceOf(ClusterException.class).hasMessageContaining("no leader");
+            assertThatThrownBy(client::status)
+                    .isInstanceOf(ClusterException.class)
+                    .hasMessageContaining("no leader");
         }
     }
 
     private static NodeRecord at(ClusterStatus status, Address address) {
-        return status.nodes().stream().filter(node -> node.address().equals(address)).findAny().orElseThrow();
+        return status.nodes().stream()
+                .filter(node -> node.address().equals(address))
+                .findAny()
+                .orElseThrow();
     }
 }

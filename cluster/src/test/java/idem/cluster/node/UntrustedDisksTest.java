@@ -1,25 +1,26 @@
 package idem.cluster.node;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import idem.cluster.net.Address;
-import java.util.Arrays;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Arrays;
+import java.util.List;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
-import java.nio.file.Files;
-import java.io.IOException;
 import java.util.stream.IntStream;
-import java.util.List;
-import org.junit.jupiter.params.ParameterizedTest;
-import java.nio.file.Path;
-import java.nio.charset.StandardCharsets;
 import java.util.stream.Stream;
-import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.api.Test;
-import java.io.UncheckedIOException;
-import org.junit.jupiter.params.provider.ValueSource;
-import static org.assertj.core.api.Assertions.assertThat;
+import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Each case of docs/failures.md, against real nodes. */
 @Execution(ExecutionMode.CONCURRENT)
@@ -137,8 +138,11 @@ class UntrustedDisksTest {
             cluster.kill(List.of(stale));
             cluster.restore(stale, backup);
             cluster.start(List.of(stale));
-            cluster.awaitStatus(status -> status.settled() && status.live().size() == 3 && status.live().stream().anyMatch(node -> node.node() == 3));
-            InProcessCluster.await(() -> !Files.exists(cluster.data(stale).resolve("control/0-" + cluster.addresses().indexOf(stale))));
+            cluster.awaitStatus(status -> status.settled()
+                    && status.live().size() == 3
+                    && status.live().stream().anyMatch(node -> node.node() == 3));
+            InProcessCluster.await(() -> !Files.exists(cluster.data(stale)
+                    .resolve("control/0-" + cluster.addresses().indexOf(stale))));
 
             cluster.kill(nodes);
             cluster.wipe(nodes.get(0));
@@ -149,7 +153,8 @@ class UntrustedDisksTest {
 
     private static boolean isTrimmed(InProcessCluster cluster, Address node) {
         try {
-            return cluster.logSegments(node).stream().noneMatch(path -> path.toString().matches(".*log_(inprogress_0|0-.*)"));
+            return cluster.logSegments(node).stream()
+                    .noneMatch(path -> path.toString().matches(".*log_(inprogress_0|0-.*)"));
         } catch (IOException | UncheckedIOException renamedMeanwhile) {
             return false;
         }
@@ -157,6 +162,8 @@ class UntrustedDisksTest {
 
     private static List<Address> leaderFirst(InProcessCluster cluster) {
         Address leader = cluster.client.status().leader().address();
-        return Stream.concat(Stream.of(leader), cluster.addresses().stream()).distinct().toList();
+        return Stream.concat(Stream.of(leader), cluster.addresses().stream())
+                .distinct()
+                .toList();
     }
 }

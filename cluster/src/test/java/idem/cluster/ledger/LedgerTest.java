@@ -1,0 +1,59 @@
+package idem.cluster.ledger;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import idem.cluster.net.Address;
+import idem.engine.ports.BlobRef;
+import idem.engine.run.RunCommand;
+import idem.engine.run.RunState;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+
+class LedgerTest {
+    private static final Address HERE = Address.loopback(1000);
+
+    @Test
+    void eachLifeHasANewNumberAndARepeatedJoinDoesNot() {
+        Ledger first = join(join(Ledger.EMPTY, 1, "a"), 1, "a");
+        assertThat(first.roster().disks()).map(NodeRecord::node).containsExactly(0);
+        Ledger second = join(first, 2, "a").apply(new Entry.Suspect(0));
+        assertThat(second.roster().disks()).map(NodeRecord::node).containsExactly(1);
+        assertThat(second.roster().disks()).allMatch(NodeRecord::isLive);
+    }
+
+    @Test
+    void aNewDiskRetiresTheOneAtItsAddressUntilThatReturns() {
+        Ledger wiped = join(join(Ledger.EMPTY, 1, "a"), 2, "b");
+        assertThat(wiped.roster().disks()).map(NodeRecord::standing).containsExactly(Standing.REPLACED, Standing.LIVE);
+        Ledger restored = join(wiped, 3, "a");
+        assertThat(restored.roster().disks())
+                .map(NodeRecord::standing)
+                .containsExactly(Standing.LIVE, Standing.REPLACED);
+        assertThat(restored.roster().changedSince(wiped.version())).hasSize(2);
+        assertThat(restored.roster().changedSince(restored.version())).isEmpty();
+    }
+
+    @Test
+    void aRemovedDiskStaysOut() {
+        Ledger ledger = join(join(Ledger.EMPTY, 1, "a").apply(new Entry.Remove(0)), 2, "a");
+        assertThat(ledger.roster().disks()).map(NodeRecord::standing).containsExactly(Standing.REMOVED);
+    }
+
+    @Test
+    void aRepeatedSubmissionMakesOneRunWhoseBlobsFollowRepair() {
+        BlobRef plan = new BlobRef("aa", 1, List.of(0, 1, 2));
+        BlobRef jar = new BlobRef("bb", 1, List.of(0, 1, 2));
+        Entry submit =
+                new Entry.Submit("t", new Origin("p", jar, Map.of(), "25", 0), RunState.submitted(plan, List.of(), 1));
+        Ledger ledger = Ledger.EMPTY.apply(submit).apply(submit).apply(new Entry.Move("aa", List.of(1, 2, 3)));
+        assertThat(ledger.runs()).hasSize(1);
+        assertThat(ledger.lastingBlobs()).containsExactly(new BlobRef("aa", 1, List.of(1, 2, 3)), jar);
+        assertThat(ledger.apply(new Entry.Advance(1, new RunCommand.Cancel())).lastingBlobs())
+                .containsExactly(jar);
+    }
+
+    private static Ledger join(Ledger ledger, long life, String folder) {
+        return ledger.apply(new Entry.Join(new Applicant(life, folder, HERE, "m", 1)));
+    }
+}
