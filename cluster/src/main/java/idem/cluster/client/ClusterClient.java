@@ -104,7 +104,24 @@ public final class ClusterClient implements AutoCloseable {
                 .sum();
         CompletableFuture<BlobRef> storedJar = blobs.putLasting(jar);
         Submission submission = Submission.of(program, Math.max(cores, 1));
-        return submit(name, submission, storedJar, inputHashes);
+        List<byte[]> contents = Stream.concat(Stream.of(submission.plan()), submission.packs().stream())
+                .toList();
+        long bytes = jar.length
+                + contents.stream().mapToLong(content -> content.length).sum();
+        List<CompletableFuture<BlobRef>> uploads =
+                contents.stream().map(blobs::putLasting).toList();
+        List<BlobRef> stored = uploads.stream()
+                .map(upload -> transfer(upload, bytes, "store the program"))
+                .toList();
+        Origin origin = new Origin(
+                name,
+                transfer(storedJar, bytes, "store the program"),
+                new TreeMap<>(inputHashes),
+                Runtime.version().toString(),
+                System.currentTimeMillis());
+        RunState state = RunState.submitted(stored.getFirst(), stored.subList(1, stored.size()), submission.shards());
+        return line.ask(new Request.Submit(UUID.randomUUID().toString(), origin, state), Reply.Submitted.class)
+                .run();
     }
 
     /**
@@ -194,27 +211,6 @@ public final class ClusterClient implements AutoCloseable {
     public void close() {
         blobs.close();
         transport.close();
-    }
-
-    private long submit(
-            String name, Submission submission, CompletableFuture<BlobRef> jar, Map<String, String> inputHashes) {
-        List<byte[]> contents = Stream.concat(Stream.of(submission.plan()), submission.packs().stream())
-                .toList();
-        long bytes = contents.stream().mapToLong(content -> content.length).sum();
-        List<CompletableFuture<BlobRef>> uploads =
-                contents.stream().map(blobs::putLasting).toList();
-        List<BlobRef> stored = uploads.stream()
-                .map(upload -> transfer(upload, bytes, "store the program"))
-                .toList();
-        Origin origin = new Origin(
-                name,
-                transfer(jar, bytes, "store the program"),
-                new TreeMap<>(inputHashes),
-                Runtime.version().toString(),
-                System.currentTimeMillis());
-        RunState state = RunState.submitted(stored.getFirst(), stored.subList(1, stored.size()), submission.shards());
-        return line.ask(new Request.Submit(UUID.randomUUID().toString(), origin, state), Reply.Submitted.class)
-                .run();
     }
 
     private <T> T transfer(CompletableFuture<T> transfer, long bytes, String purpose) {

@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Puts requests to whichever node leads, through failovers, until its patience runs out. It is thread-safe. */
 final class LeaderLine {
-    private static final Duration ANSWER_TIMEOUT = Duration.ofMillis(2000);
+    private static final Duration ANSWER_TIMEOUT = Duration.ofSeconds(2);
     private static final Duration PAUSE = Duration.ofMillis(25);
 
     private final ClusterConfig config;

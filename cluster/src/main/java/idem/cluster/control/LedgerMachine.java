@@ -91,12 +91,6 @@ final class LedgerMachine extends BaseStateMachine {
         return CompletableFuture.completedFuture(counts ? APPLIED : Message.EMPTY);
     }
 
-    /** Readers take the ledger itself. They only need to learn from Ratis that it is up to date. */
-    @Override
-    public CompletableFuture<Message> query(Message request) {
-        return CompletableFuture.completedFuture(APPLIED);
-    }
-
     @Override
     public long takeSnapshot() throws IOException {
         TermIndex applied = getLastAppliedTermIndex();

@@ -24,7 +24,7 @@ final class RatisSettings {
         RaftConfigKeys.Rpc.setType(properties, new CarriedRpc.Type());
         RaftServerConfigKeys.setStorageDir(properties, List.of(folder.toFile()));
         elections(properties);
-        requests(properties);
+        RaftServerConfigKeys.RetryCache.setExpiryTime(properties, millis(5000));
         log(properties);
         return properties;
     }
@@ -41,12 +41,6 @@ final class RatisSettings {
         RaftServerConfigKeys.setStagingTimeout(properties, millis(3000));
         // By default a server shuts itself down after a pause of a minute.
         properties.setTimeDuration(RaftServerConfigKeys.CLOSE_THRESHOLD_KEY, TimeDuration.valueOf(365, TimeUnit.DAYS));
-    }
-
-    private static void requests(RaftProperties properties) {
-        RaftServerConfigKeys.Read.setOption(properties, RaftServerConfigKeys.Read.Option.LINEARIZABLE);
-        RaftServerConfigKeys.Read.setTimeout(properties, millis(2000));
-        RaftServerConfigKeys.RetryCache.setExpiryTime(properties, millis(5000));
     }
 
     private static void log(RaftProperties properties) {

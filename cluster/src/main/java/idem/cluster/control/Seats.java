@@ -44,8 +44,9 @@ public final class Seats implements AutoCloseable {
     private final Calls calls;
     private final Runnable onChange;
     private final Map<String, SeatFolder> held = new ConcurrentHashMap<>();
-    /** Calls into Ratis block, so each has a thread. */
-    private final ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor();
+    /** Calls into Ratis block. On a one-core node, virtual threads would queue them behind the store's work. */
+    private final ExecutorService threads = Executors.newCachedThreadPool(
+            Thread.ofPlatform().name("seat").daemon().factory());
 
     private volatile long ledAtNs = System.nanoTime();
     private volatile boolean everLed;
@@ -105,7 +106,7 @@ public final class Seats implements AutoCloseable {
     public void died(Address peer) {
         voters().forEach(voter -> voter.followed()
                 .filter(leader -> leader.address().equals(peer))
-                .ifPresent(leader -> later(() -> succeed(voter, leader))));
+                .ifPresent(leader -> threads.execute(() -> succeed(voter, leader))));
     }
 
     public CompletableFuture<Reply> deliver(Request.Raft call) {
@@ -173,15 +174,21 @@ public final class Seats implements AutoCloseable {
         }
     }
 
-    private Reply succeed(Voter voter, Leader dead) throws IOException, InterruptedException {
-        List<Seat> heirs = voter.seating().seats().stream()
+    private void succeed(Voter voter, Leader dead) {
+        int turn = voter.seating().seats().stream()
                 .filter(seat -> !seat.address().equals(dead.address()))
-                .toList();
-        if (heirs.contains(voter.seat())) {
-            Thread.sleep(TURN.multipliedBy(heirs.indexOf(voter.seat())));
-            voter.succeed(dead);
+                .toList()
+                .indexOf(voter.seat());
+        try {
+            if (turn >= 0) {
+                Thread.sleep(TURN.multipliedBy(turn));
+                voter.succeed(dead);
+            }
+        } catch (IOException e) {
+            LOG.debug("{} can't stand for election yet, and leaves it to the timeout", address, e);
+        } catch (InterruptedException e) {
+            Thread.currentThread().interrupt();
         }
-        return new Reply.Done();
     }
 
     private Stream<Voter> voters() {

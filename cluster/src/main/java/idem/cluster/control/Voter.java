@@ -52,6 +52,7 @@ public final class Voter implements AutoCloseable {
 
     private final Seat seat;
     private final Fence fence;
+    private final Calls calls;
     private final CarriedRpc rpc;
     private final LedgerMachine machine;
     private final RaftServer server;
@@ -66,6 +67,7 @@ public final class Voter implements AutoCloseable {
     Voter(Seat seat, Path folder, List<Seat> founders, Fence fence, Calls calls, Runnable onChange) throws IOException {
         this.seat = seat;
         this.fence = fence;
+        this.calls = calls;
         this.rpc = new CarriedRpc(seat, calls, fence, this::addressOf);
         this.machine = new LedgerMachine(onChange);
         this.server = RaftServer.newBuilder()
@@ -105,12 +107,27 @@ public final class Voter implements AutoCloseable {
     /** Completes once the entry has been committed in {@code term} and applied here. If it fails, it still may be. */
     public CompletableFuture<?> propose(long term, Entry entry) {
         byte[] proposal = LedgerMachine.PROPOSALS.encode(new LedgerMachine.Proposal(term, entry));
-        return submit(RaftClientRequest.writeRequestType(), Message.valueOf(ByteString.copyFrom(proposal)));
+        RaftClientRequest request = RaftClientRequest.newBuilder()
+                .setClientId(client)
+                .setServerId(server.getId())
+                .setGroupId(GROUP)
+                .setCallId(callIds.incrementAndGet())
+                .setType(RaftClientRequest.writeRequestType())
+                .setMessage(Message.valueOf(ByteString.copyFrom(proposal)))
+                .build();
+        return request(() -> server.submitClientRequestAsync(request)).thenAccept(reply -> {
+            if (!reply.getMessage().getContent().equals(LedgerMachine.APPLIED.getContent())) {
+                throw new IllegalStateException("term " + term + " is over");
+            }
+        });
     }
 
-    /** Completes once {@link #ledger} reflects everything that was committed before this call. */
-    public CompletableFuture<?> confirmLeadership() {
-        return submit(RaftClientRequest.readRequestType(), Message.EMPTY);
+    /** Completes if {@link #ledger} reflects everything that anyone had seen before this call. */
+    public CompletableFuture<?> confirmLeadership(long term) {
+        Seating seating = seating();
+        return leadingTerm() == term
+                ? LeaderCheck.of(seat, term, seating, calls)
+                : CompletableFuture.failedFuture(new IOException("term " + term + " is over"));
     }
 
     /** Returns the latest configuration in this seat's log. */
@@ -207,24 +224,9 @@ public final class Voter implements AutoCloseable {
         return logged != null || snapshot == null ? logged : snapshot.getTermIndex();
     }
 
-    private CompletableFuture<?> submit(RaftClientRequest.Type type, Message message) {
-        RaftClientRequest request = RaftClientRequest.newBuilder()
-                .setClientId(client)
-                .setServerId(server.getId())
-                .setGroupId(GROUP)
-                .setCallId(callIds.incrementAndGet())
-                .setType(type)
-                .setMessage(message)
-                .build();
-        return request(() -> server.submitClientRequestAsync(request)).thenAccept(reply -> {
-            if (!reply.getMessage().getContent().equals(LedgerMachine.APPLIED.getContent())) {
-                throw new IllegalStateException("the leadership that proposed this has ended");
-            }
-        });
-    }
-
     private CompletableFuture<RaftClientReply> request(Callable<CompletableFuture<RaftClientReply>> call) {
-        return Tasks.call(call, requests).thenCompose(reply -> reply).thenApply(reply -> {
+        CompletableFuture<CompletableFuture<RaftClientReply>> made = Tasks.call(call, requests);
+        return made.thenCompose(reply -> reply).thenApply(reply -> {
             if (!reply.isSuccess()) {
                 throw new CompletionException(reply.getException());
             }

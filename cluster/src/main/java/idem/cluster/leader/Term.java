@@ -24,7 +24,7 @@ record Term(Leader leader, Voter voter, Executor thread) {
 
     /** Completes on the control thread, with a ledger that holds everything committed before the call. */
     CompletableFuture<Ledger> read() {
-        return onThread(voter.confirmLeadership());
+        return onThread(voter.confirmLeadership(leader.term()));
     }
 
     private CompletableFuture<Ledger> onThread(CompletableFuture<?> step) {

@@ -27,7 +27,8 @@ public final class Reach {
         try (Transport transport = Transport.client(config)) {
             for (int pending = 0; pending > 0 || founders.hasNext(); pending--) {
                 for (; pending < ASKED_AT_ONCE && founders.hasNext(); pending++) {
-                    var _ = transport.request(founders.next(), Service.PING, new byte[0], TIMEOUT)
+                    var _ = transport
+                            .request(founders.next(), Service.PING, new byte[0], TIMEOUT)
                             .whenComplete((_, failure) -> outcomes.add(Optional.ofNullable(failure)));
                 }
                 Optional<Throwable> failure = outcomes.take();
@@ -42,7 +43,10 @@ public final class Reach {
         if (clearest instanceof TurnedAwayException objection) {
             throw new TurnedAwayException("turned away by " + objection.getMessage());
         }
-        String why = clearest instanceof IOException broken ? broken.getMessage() : config.founders().getFirst() + ": silent";
-        throw new IOException("no node of the cluster answers (" + why + "); start it with `idem cluster up` or `idem node`");
+        String why = clearest instanceof IOException broken
+                ? broken.getMessage()
+                : config.founders().getFirst() + ": silent";
+        throw new IOException(
+                "no node of the cluster answers (" + why + "); start it with `idem cluster up` or `idem node`");
     }
 }

@@ -31,7 +31,7 @@ public final class Calls {
 
     /** Answers all requests with {@code handler}, which runs on a network thread and must not block. */
     public void serve(Function<Request, CompletableFuture<Reply>> handler) {
-        for (Service service : List.of(Service.RAFT, Service.MEMBERSHIP)) {
+        for (Service service : List.of(Service.RAFT, Service.BULK_RAFT, Service.MEMBERSHIP, Service.CLIENT)) {
             transport.onRequest(
                     service, (_, body) -> handler.apply(REQUESTS.decode(body)).thenApply(REPLIES::encode));
         }
@@ -55,6 +55,11 @@ public final class Calls {
     }
 
     private static Service serviceOf(Request request) {
-        return request instanceof Request.Raft ? Service.RAFT : Service.MEMBERSHIP;
+        return switch (request) {
+            case Request.Raft raft -> raft.kind() == Request.Raft.Kind.SNAPSHOT ? Service.BULK_RAFT : Service.RAFT;
+            case Request.Survey _, Request.TakeSeat _ -> Service.RAFT;
+            case Request.Join _, Request.Heartbeat _, Request.Announce _, Request.WhoLeads _ -> Service.MEMBERSHIP;
+            case Request.ForLeader _, Request.Counters _ -> Service.CLIENT;
+        };
     }
 }

@@ -23,7 +23,7 @@ public sealed interface Reply {
 
     record Raft(byte[] body) implements Reply {}
 
-    /** @param report null if the node has no readable copy of the seat */
+    /** The report is null if the node has no readable copy of the seat. */
     record Surveyed(@Nullable SeatReport report) implements Reply {}
 
     record Counters(Map<String, Long> counters) implements Reply {}
@@ -53,7 +53,7 @@ public sealed interface Reply {
 
     record Submitted(long run) implements Reply {}
 
-    /** @param results those after the known ones, in the order saved; if there are very many, only the first of them */
+    /** The results are those after the known ones, in the order saved; if there are very many, only the first of them. */
     record Watched(RunStatus status, List<SavedResult> results) implements Reply {}
 
     record Status(ClusterStatus status) implements Reply {}

@@ -35,7 +35,7 @@ public sealed interface Request {
     /** A request that only the leader answers. Any other node replies with a {@link Reply.Redirect}. */
     sealed interface ForLeader extends Request {}
 
-    /** @param history the {@link idem.cluster.ledger.Roster#history} that the disk has been part of, or 0 if none */
+    /** Names the {@link idem.cluster.ledger.Roster#history} that the disk has been part of, or 0 if none. */
     record Join(Applicant who, long history) implements ForLeader {}
 
     /**

@@ -1,0 +1,127 @@
+package idem.cluster.node;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import idem.api.Program;
+import idem.api.Publisher;
+import idem.api.Wiring;
+import idem.cluster.net.Address;
+import idem.cluster.protocol.RunStatus;
+import idem.engine.run.Phase;
+import idem.engine.run.SavedResult;
+import idem.verifier.MemoryInput;
+import idem.verifier.ProgramSource;
+import idem.verifier.Verifier;
+import idem.verifier.program.CheckedProgram;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.api.parallel.Execution;
+import org.junit.jupiter.api.parallel.ExecutionMode;
+
+@Execution(ExecutionMode.CONCURRENT)
+class RunsTest {
+    private static final int STEPS = 40;
+    private static final byte[] JAR = {1, 2, 3};
+
+    @TempDir
+    Path root;
+
+    public interface Task {
+        void start();
+    }
+
+    /** Publishes a chain of values, each of which takes a while. */
+    public static final class Steps implements Program {
+        @Override
+        public void wire(Wiring wiring) {
+            Publisher results = wiring.publisher("step-*");
+            wiring.create("stepper", Task.class, () -> {
+                        long value = 1;
+                        for (int step = 0; step < STEPS; step++) {
+                            value = next(value);
+                            results.publish("step-" + step, Long.toString(value));
+                        }
+                    })
+                    .start();
+        }
+
+        static long next(long value) {
+            for (int i = 0; i < 10_000_000; i++) {
+                value = value * 31 + (value >>> 7) + i;
+            }
+            return value;
+        }
+    }
+
+    public static final class Endless implements Program {
+        @Override
+        public void wire(Wiring wiring) {
+            Publisher results = wiring.publisher("started");
+            wiring.create("spinner", Task.class, () -> {
+                        results.publish("started", "yes");
+                        for (long value = 1; value != 0; value = value * 3 | 1) {}
+                    })
+                    .start();
+        }
+    }
+
+    @Test
+    void aRunOutlivesItsLeaderAndThenAPowerCut() throws IOException {
+        try (var cluster = new InProcessCluster(root, 3)) {
+            long run = submit(cluster, Steps.class);
+            InProcessCluster.await(() -> !cluster.client.results(run).isEmpty());
+            List<Address> leader = List.of(cluster.client.status().leader().address());
+            cluster.kill(leader);
+            List<SavedResult> early = cluster.client.results(run);
+            cluster.start(leader);
+            cluster.awaitSettled(3);
+            cluster.kill(cluster.addresses());
+            cluster.start(cluster.addresses());
+
+            List<SavedResult> results = new ArrayList<>();
+            RunStatus end = cluster.client.await(run, results::add, _ -> {});
+            assertThat(end.phase()).as(end.error()).isEqualTo(Phase.FINISHED);
+            assertThat(cluster.client.outcome(end).succeeded()).isTrue();
+            assertThat(cluster.client.fetch(end.origin().jar())).isEqualTo(JAR);
+            assertThat(results)
+                    .hasSize(STEPS)
+                    .map(SavedResult::name)
+                    .startsWith(early.stream().map(SavedResult::name).toArray(String[]::new));
+            long value = 1;
+            for (SavedResult result : results) {
+                value = Steps.next(value);
+                assertThat(cluster.client.fetch(result.blob())).asString().isEqualTo(Long.toString(value));
+            }
+        }
+    }
+
+    @Test
+    void anEndlessRunSharesItsOneCoreAndCanBeCancelled() throws IOException {
+        try (var cluster = new InProcessCluster(root, 1)) {
+            long endless = submit(cluster, Endless.class);
+            InProcessCluster.await(() -> !cluster.client.results(endless).isEmpty());
+            assertThat(cluster.client.counters(endless).values())
+                    .singleElement()
+                    .matches(counters -> counters.get("shards") > 0);
+            assertThat(cluster.client
+                            .await(submit(cluster, Steps.class), _ -> {}, _ -> {})
+                            .results())
+                    .isEqualTo(STEPS);
+
+            cluster.client.cancel(endless);
+            RunStatus end = cluster.client.await(endless, _ -> {}, _ -> {});
+            assertThat(end.phase()).isEqualTo(Phase.CANCELLED);
+            assertThat(end.results()).isEqualTo(1);
+        }
+    }
+
+    private static long submit(InProcessCluster cluster, Class<? extends Program> program) {
+        CheckedProgram checked = Verifier.check(ProgramSource.ofClass(program), MemoryInput.EMPTY);
+        return cluster.client.submit(program.getSimpleName(), checked, JAR, Map.of());
+    }
+}
