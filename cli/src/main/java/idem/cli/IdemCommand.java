@@ -17,6 +17,13 @@ import picocli.CommandLine.ScopeType;
         subcommands = {
             CheckCommand.class,
             ReferenceCommand.class,
+            RunCommand.class,
+            ClusterCommand.class,
+            NodeCommand.class,
+            SubmitCommand.class,
+            StatusCommand.class,
+            ResultsCommand.class,
+            CancelCommand.class,
             GenerateCommand.class,
         })
 public final class IdemCommand {

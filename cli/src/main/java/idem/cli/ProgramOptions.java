@@ -1,6 +1,7 @@
 package idem.cli;
 
 import idem.api.Input;
+import idem.cluster.store.Sha256;
 import idem.verifier.FolderInput;
 import idem.verifier.MemoryInput;
 import idem.verifier.ProgramSource;
@@ -8,8 +9,11 @@ import idem.verifier.Verifier;
 import idem.verifier.program.CheckedProgram;
 import idem.workloads.Generator;
 import idem.workloads.Size;
+import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Map;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
@@ -37,6 +41,17 @@ final class ProgramOptions {
     /** Checks and wires the program. {@link Errors} reports whatever this throws. */
     CheckedProgram check() {
         return Verifier.check(source(), input());
+    }
+
+    /** Returns the jar's bytes, or none for an example. */
+    byte[] jarBytes() throws IOException {
+        return Examples.named(program).isPresent() ? new byte[0] : Files.readAllBytes(Path.of(program));
+    }
+
+    /** Returns the SHA-256 of each input file, by its name. */
+    Map<String, String> inputHashes() {
+        Input files = input();
+        return files.files().stream().collect(Collectors.toMap(file -> file, file -> Sha256.of(files.bytes(file))));
     }
 
     private ProgramSource source() {

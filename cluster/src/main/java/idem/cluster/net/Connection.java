@@ -65,28 +65,30 @@ final class Connection extends ChannelInboundHandlerAdapter {
         return peer;
     }
 
-    void send(Frame frame) {
+    /** Returns false if the frame was dropped for want of room, or because the connection has broken. */
+    boolean send(Frame frame) {
         Route to = route;
         Faults faults = links.faults();
         if (to != null && faults.cutTo().contains(to.address())) {
-            return;
+            return true;
         }
         if (!outbox.offer(frame, System.nanoTime() + (to == null ? 0 : faults.drawDelayNs()))) {
             links.counters().framesDropped.increment();
-        } else if (drainPending.compareAndSet(false, true)) {
+            return false;
+        }
+        if (drainPending.compareAndSet(false, true)) {
             onLoop(this::drain);
         }
+        return true;
     }
 
     void call(Service service, byte[] body, CompletableFuture<byte[]> answer) {
         long call = lastCall.incrementAndGet();
         calls.put(call, answer);
         answer.whenComplete((_, _) -> calls.remove(call));
-        IOException failed = failure;
-        if (failed != null) {
-            answer.completeExceptionally(failed);
-        } else {
-            send(Frame.ofCall(Frame.Kind.REQUEST, service, call, body));
+        if (!send(Frame.ofCall(Frame.Kind.REQUEST, service, call, body)) || failure != null) {
+            answer.completeExceptionally(Objects.requireNonNullElseGet(
+                    failure, () -> new IOException(route + ": too much is waiting to be sent")));
         }
     }
 

@@ -40,7 +40,10 @@ final class Outbox {
         if (closed) {
             return false;
         }
-        if (bytes > LINK_LIMIT_BYTES || (bytes > GUARANTEED_BYTES && nodeBytes.get() > NODE_LIMIT_BYTES)) {
+        // Answers get more room: one that is dropped leaves its caller waiting for a timeout.
+        boolean isAnswer = frame.kind() == Frame.Kind.REPLY || frame.kind() == Frame.Kind.FAILURE;
+        boolean full = bytes > LINK_LIMIT_BYTES || (bytes > GUARANTEED_BYTES && nodeBytes.get() > NODE_LIMIT_BYTES);
+        if (full && !(isAnswer && bytes < 2 * LINK_LIMIT_BYTES)) {
             overflowed = true;
             return false;
         }

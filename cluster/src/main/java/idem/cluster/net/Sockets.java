@@ -8,7 +8,6 @@ import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelHandler;
 import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
-import io.netty.channel.ConnectTimeoutException;
 import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
@@ -112,8 +111,7 @@ final class Sockets implements AutoCloseable {
     /** Tells a machine that answered "nothing listens here" from one that did not answer. */
     static boolean isRefusal(IOException cause) {
         return cause instanceof ConnectException
-                && !(cause instanceof ConnectTimeoutException)
-                && !String.valueOf(cause.getMessage()).contains("timed out");
+                && String.valueOf(cause.getMessage()).contains("refused");
     }
 
     private static InetSocketAddress resolve(Address address) throws UnknownHostException {

@@ -35,11 +35,19 @@ final class Scrubber implements Runnable {
             folder.dropAbandonedUploads();
             for (LastingCopy copy : folder.stock().lasting()) {
                 long startNs = System.nanoTime();
-                folder.verify(copy.sha256());
+                verify(copy);
                 Thread.sleep(Duration.ofNanos(REST_FACTOR * Math.min(System.nanoTime() - startNs, 1_000_000_000)));
             }
         } catch (IOException e) {
             log.report("a check of this node's blobs was cut short: " + e);
+        }
+    }
+
+    private void verify(LastingCopy copy) {
+        try {
+            folder.verify(copy.sha256());
+        } catch (IOException e) {
+            log.report("a blob could not be read; check this node's disk: " + e.getMessage());
         }
     }
 }

@@ -125,6 +125,9 @@ class TransportTest {
                 a.transport().send(Address.loopback(paused.getLocalPort()), Service.HOST, Label.NONE, body);
             }
             assertThat(a.transport().counters().get("net.framesDropped")).isPositive();
+            assertThat(a.transport()
+                            .request(Address.loopback(paused.getLocalPort()), Service.BLOBS, PING, Ends.PATIENCE))
+                    .isCompletedExceptionally();
             assertThat(Ends.echo(a.transport(), b.address(), PING)).isEqualTo(PING);
         }
     }

@@ -1,0 +1,23 @@
+package idem.cli;
+
+import idem.cluster.client.ClusterClient;
+import idem.cluster.protocol.RunStatus;
+import java.time.Duration;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+
+/** {@code idem cancel}. */
+@Command(name = "cancel", description = "Stop a run. The results that it has saved stay.")
+final class CancelCommand extends ClientCommand {
+    @Mixin
+    private RunOption run = new RunOption();
+
+    @Override
+    int call(ClusterClient client) {
+        long id = run.find(client).id();
+        client.cancel(id);
+        RunStatus status = client.watch(id, 0, Duration.ZERO).status();
+        json.print(StatusReport.line(status), StatusReport.json(status));
+        return ExitCode.DONE;
+    }
+}

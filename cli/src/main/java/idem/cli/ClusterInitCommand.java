@@ -1,0 +1,66 @@
+package idem.cli;
+
+import idem.cluster.net.Address;
+import idem.cluster.net.ClusterConfig;
+import idem.cluster.net.FreePorts;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+/** {@code idem cluster init}. */
+@Command(name = "init", description = "Write a new cluster's folder. Whoever can read it can use the cluster.")
+final class ClusterInitCommand extends Subcommand {
+    @Parameters(
+            paramLabel = "HOST:PORT",
+            description = "The first nodes. Five of them, from the front, form the control group.")
+    private List<String> addresses = new ArrayList<>();
+
+    @Mixin
+    private ClusterOption cluster = new ClusterOption();
+
+    @Option(
+            names = "--nodes",
+            paramLabel = "N",
+            description =
+                    "Instead of addresses: this many nodes on loopback (default: " + LocalOptions.USUAL_NODES + ").")
+    private @Nullable Integer nodes;
+
+    @Option(names = "--tls", description = "Use mutual TLS even on loopback. Elsewhere it is always used.")
+    private boolean tls;
+
+    @Override
+    public Integer call() {
+        Path folder = cluster.folder();
+        ClusterConfig config = Setup.attempt(() -> ClusterConfig.create(folder, founders(), tls));
+        stdout().println("wrote " + folder + " (nodes: " + config.founders().size()
+                + (config.credentials() == null ? ", loopback only)" : ", mutual TLS)"));
+        if (config.founders().stream().allMatch(Address::isLoopback)) {
+            stdout().println("start it with: idem cluster up --cluster " + folder);
+        } else {
+            stdout().println(
+                            "copy the folder to each machine, and start its node with the line below; leave out --found ever after");
+            stdout().println("  idem node --cluster " + folder + " --address HOST:PORT --data DIR --found");
+        }
+        return ExitCode.DONE;
+    }
+
+    private List<Address> founders() throws IOException {
+        if (addresses.isEmpty()) {
+            return FreePorts.onLoopback(LocalOptions.checkedCount(nodes == null ? LocalOptions.USUAL_NODES : nodes));
+        }
+        if (nodes != null) {
+            throw CommandException.badUsage("give either addresses or --nodes, not both");
+        }
+        return addresses.stream()
+                .flatMap(list -> Stream.of(list.split(",")))
+                .map(Address::parse)
+                .toList();
+    }
+}

@@ -1,0 +1,41 @@
+package idem.cli;
+
+import idem.cluster.client.ClusterClient;
+import idem.cluster.net.ClusterConfig;
+import idem.cluster.net.Reach;
+import idem.cluster.net.TurnedAwayException;
+import java.io.IOException;
+import java.nio.file.Path;
+import picocli.CommandLine.Option;
+
+/** {@code --cluster DIR}, the folder that says where a cluster is and lets its holder in. */
+final class ClusterOption {
+    @Option(
+            names = "--cluster",
+            paramLabel = "DIR",
+            defaultValue = "${env:IDEM_CLUSTER:-idem-cluster}",
+            description = "The cluster's folder (default: $IDEM_CLUSTER, or idem-cluster).")
+    private Path folder = Path.of("");
+
+    Path folder() {
+        return folder;
+    }
+
+    ClusterConfig load() {
+        return Setup.attempt(() -> ClusterConfig.load(folder));
+    }
+
+    /** Connects, or says at once why it can't. */
+    ClusterClient connect() throws IOException, InterruptedException {
+        ClusterConfig config = load();
+        ClusterClient client = Setup.attempt(() -> ClusterClient.connect(config));
+        try {
+            Reach.check(config);
+            return client;
+        } catch (IOException e) {
+            client.close();
+            String why = String.valueOf(e.getMessage());
+            throw e instanceof TurnedAwayException ? CommandException.badUsage(why) : CommandException.runFailed(why);
+        }
+    }
+}

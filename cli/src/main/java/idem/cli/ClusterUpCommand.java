@@ -1,0 +1,62 @@
+package idem.cli;
+
+import idem.cluster.local.Lifetime;
+import idem.cluster.local.LocalCluster;
+import idem.cluster.local.LocalNode;
+import idem.cluster.local.NodeOptions;
+import java.nio.file.Path;
+import java.time.Duration;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+/** {@code idem cluster up}. */
+@Command(
+        name = "up",
+        description = "Start whichever of a local cluster's nodes are not running, making the cluster if need be.")
+final class ClusterUpCommand extends Subcommand {
+    @Mixin
+    private ClusterOption cluster = new ClusterOption();
+
+    @Mixin
+    private LocalOptions local = new LocalOptions();
+
+    @Mixin
+    private JsonOption json = new JsonOption();
+
+    @Option(names = "--foreground", description = "Stay until Ctrl-C, and stop the nodes then.")
+    private boolean foreground;
+
+    @Override
+    public Integer call() throws InterruptedException {
+        Path folder = cluster.folder();
+        NodeOptions options = local.forEachOf(local.foundersIn(folder));
+        try (LocalCluster up = Setup.attempt(
+                () -> LocalCluster.start(folder, options, foreground ? Lifetime.TIED : Lifetime.DETACHED))) {
+            json.print(
+                    "the cluster in " + folder + " is up (nodes: " + up.nodes().size()
+                            + "); stop it with `idem cluster down`" + System.lineSeparator()
+                            + "each node counts as a machine, so results outlive the loss of a node, but not of this machine's disk",
+                    new Json()
+                            .put(
+                                    "nodes",
+                                    up.nodes().stream()
+                                            .map(ClusterUpCommand::describe)
+                                            .toList()));
+            while (foreground
+                    && up.nodes().stream().anyMatch(node -> node.process().isPresent())) {
+                Thread.sleep(Duration.ofSeconds(1));
+            }
+            up.leaveRunning();
+        }
+        return ExitCode.DONE;
+    }
+
+    private static Json describe(LocalNode node) {
+        return new Json()
+                .put("address", node.address())
+                .put("pid", node.process().map(ProcessHandle::pid).orElse(null))
+                .put("data", node.data())
+                .put("log", node.log());
+    }
+}

@@ -1,0 +1,112 @@
+package idem.cli;
+
+import idem.cluster.local.NodeOptions;
+import idem.cluster.net.ClusterConfig;
+import idem.cluster.net.Faults;
+import idem.cluster.net.FreePorts;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Option;
+
+/** The options of a command that starts nodes on this machine. */
+final class LocalOptions {
+    static final int USUAL_NODES = 3;
+
+    private static final int MOST_NODES = 1_000;
+    private static final Pattern SIZE = Pattern.compile("(\\d{1,6})(m|g|mib|gib)?", Pattern.CASE_INSENSITIVE);
+
+    @Option(
+            names = "--nodes",
+            paramLabel = "N",
+            description = "How many node processes (default: " + USUAL_NODES + ").")
+    private @Nullable Integer nodes;
+
+    @Option(
+            names = "--heap",
+            paramLabel = "SIZE",
+            description = "Each node's heap, such as 256m or 4g (default: a share of half the memory).")
+    private @Nullable String heap;
+
+    @Option(
+            names = "--cores",
+            paramLabel = "N",
+            description = "Each node's threads for programs (default: a share of the cores).")
+    private @Nullable Integer cores;
+
+    @Option(
+            names = "--node-jvm",
+            paramLabel = "OPTION",
+            description = "An option for the nodes' JVMs; may be repeated.")
+    private List<String> jvmOptions = new ArrayList<>();
+
+    @Option(names = "--delay", paramLabel = "MS", description = "Delay what nodes send each other, each way.")
+    private double delayMs;
+
+    @Option(names = "--jitter", paramLabel = "MS", description = "Add a random delay of up to this much.")
+    private double jitterMs;
+
+    @Option(
+            names = "--resets",
+            paramLabel = "RATE",
+            description = "Have each node break each of its connections this often a second.")
+    private double resetsPerSecond;
+
+    @Option(names = "--allow-faults", description = "Let a test inject faults into the nodes' links later.")
+    private boolean allowFaults;
+
+    static int checkedCount(int nodes) {
+        if (nodes < 1 || nodes > MOST_NODES) {
+            throw CommandException.badUsage("--nodes must be from 1 to " + MOST_NODES + ", not " + nodes);
+        }
+        return nodes;
+    }
+
+    int nodes() {
+        return checkedCount(nodes == null ? USUAL_NODES : nodes);
+    }
+
+    /** Writes a cluster's folder unless there is one, and returns how many founders it has. */
+    int foundersIn(Path folder) {
+        if (!ClusterConfig.existsIn(folder)) {
+            Setup.attempt(() -> ClusterConfig.create(folder, FreePorts.onLoopback(nodes()), false));
+        }
+        int founders =
+                Setup.attempt(() -> ClusterConfig.load(folder)).founders().size();
+        if (nodes != null && nodes != founders) {
+            throw CommandException.badUsage(folder + " describes " + founders + " nodes, not " + nodes
+                    + "; leave out --nodes, or choose another folder");
+        }
+        return founders;
+    }
+
+    NodeOptions forEachOf(int count) {
+        NodeOptions usual = NodeOptions.sharing(count);
+        return Setup.attempt(() -> {
+            Faults faults =
+                    Faults.NONE.withDelay(millis(delayMs), millis(jitterMs)).withResets(resetsPerSecond);
+            return new NodeOptions(
+                    heap == null ? usual.heapMiB() : mebibytes(heap),
+                    cores == null ? usual.cores() : cores,
+                    allowFaults || !faults.equals(Faults.NONE) ? faults : null,
+                    jvmOptions);
+        });
+    }
+
+    private static Duration millis(double ms) {
+        return Duration.ofNanos(Math.round(ms * 1e6));
+    }
+
+    private static int mebibytes(String size) {
+        Matcher parts = SIZE.matcher(size);
+        if (!parts.matches()) {
+            throw CommandException.badUsage("'" + size + "' is not a heap size; write one such as 256m or 4g");
+        }
+        return Integer.parseInt(parts.group(1)) * (size.toLowerCase(Locale.ROOT).contains("g") ? 1024 : 1);
+    }
+}

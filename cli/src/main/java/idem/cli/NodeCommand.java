@@ -1,0 +1,96 @@
+package idem.cli;
+
+import idem.cluster.net.Address;
+import idem.cluster.net.ClusterConfig;
+import idem.cluster.net.Reach;
+import idem.cluster.net.TurnedAwayException;
+import idem.cluster.node.Node;
+import idem.cluster.node.NodeSettings;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+/** {@code idem node}. */
+@Command(
+        name = "node",
+        description = {
+            "Be one node of a cluster, until killed. Any address may join a cluster that is up.",
+            "The heap is 70%% of the memory, unless IDEM_JAVA_OPTS has an -Xmx."
+        })
+final class NodeCommand extends Subcommand {
+    @Mixin
+    private ClusterOption cluster = new ClusterOption();
+
+    @Option(
+            names = "--address",
+            required = true,
+            paramLabel = "HOST:PORT",
+            description = "Where to listen, as the others reach it.")
+    private String address = "";
+
+    @Option(names = "--data", required = true, paramLabel = "DIR", description = "A folder for this node alone.")
+    private Path data = Path.of("");
+
+    @Option(
+            names = "--machine",
+            paramLabel = "NAME",
+            description = "Nodes with one name are taken to fail together (default: the address's host).")
+    private @Nullable String machine;
+
+    @Option(names = "--cores", paramLabel = "N", description = "Threads for programs (default: every core).")
+    private int cores = Runtime.getRuntime().availableProcessors();
+
+    @Option(
+            names = "--found",
+            description =
+                    "Begin the cluster. Only for the first start of a node that init named, never after a disk is lost.")
+    private boolean found;
+
+    @Option(names = "--allow-faults", description = "Let a test inject faults into this node's links.")
+    private boolean allowFaults;
+
+    @Override
+    public Integer call() throws IOException {
+        ClusterConfig config = cluster.load();
+        try (Node node = Setup.attempt(() -> start(config))) {
+            stderr().println("listening on " + address);
+            CompletableFuture<String> refusal = node.refusal();
+            Thread.startVirtualThread(() -> stopIfTurnedAway(config, refusal));
+            throw CommandException.badUsage(refusal.join());
+        }
+    }
+
+    private Node start(ClusterConfig config) throws IOException {
+        Address own = Address.parse(address);
+        NodeSettings settings =
+                new NodeSettings(config, own, machine == null ? own.host() : machine, data, cores, allowFaults);
+        if (found && !config.founders().contains(own)) {
+            throw CommandException.badUsage(
+                    own + " is not among the addresses given to `idem cluster init`; leave out --found to join");
+        }
+        if (found) {
+            Node.format(config, own, data);
+        }
+        return Node.start(settings);
+    }
+
+    private void stopIfTurnedAway(ClusterConfig config, CompletableFuture<String> refusal) {
+        List<Address> others = config.founders().stream()
+                .filter(founder -> !founder.equals(Address.parse(address)))
+                .toList();
+        try {
+            if (!others.isEmpty()) {
+                Reach.check(new ClusterConfig(config.id(), others, config.credentials()));
+            }
+        } catch (TurnedAwayException e) {
+            refusal.complete(e.getMessage());
+        } catch (IOException | InterruptedException e) {
+            stderr().println("no other node answers yet; waiting for them");
+        }
+    }
+}

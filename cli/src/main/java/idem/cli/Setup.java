@@ -1,0 +1,27 @@
+package idem.cli;
+
+import java.io.IOException;
+import java.nio.file.FileSystemException;
+import java.util.Objects;
+
+/** A step that can only fail because of what the user gave it: a path, a port, an address or credentials. */
+@FunctionalInterface
+interface Setup<T> {
+    T get() throws IOException, InterruptedException;
+
+    static <T> T attempt(Setup<T> step) {
+        try {
+            return step.get();
+        } catch (FileSystemException e) {
+            String reason =
+                    Objects.requireNonNullElse(e.getReason(), e.getClass().getSimpleName());
+            throw CommandException.badUsage(
+                    "can't use " + e.getFile() + " (" + reason + "); check the path and its permissions");
+        } catch (IOException | IllegalArgumentException e) {
+            throw CommandException.badUsage(String.valueOf(e.getMessage()));
+        } catch (InterruptedException e) {
+            Thread.currentThread().interrupt();
+            throw CommandException.runFailed("interrupted");
+        }
+    }
+}

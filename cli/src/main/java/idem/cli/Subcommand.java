@@ -1,0 +1,21 @@
+package idem.cli;
+
+import java.io.PrintWriter;
+import java.util.concurrent.Callable;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Spec;
+
+/** A command that writes to the streams that its command line was given. */
+abstract class Subcommand implements Callable<Integer> {
+    @Spec
+    @SuppressWarnings("NullAway.Init") // picocli sets it.
+    private CommandSpec command;
+
+    final PrintWriter stdout() {
+        return command.commandLine().getOut();
+    }
+
+    final PrintWriter stderr() {
+        return command.commandLine().getErr();
+    }
+}

@@ -1,0 +1,45 @@
+package idem.cli;
+
+import idem.cluster.client.ClusterClient;
+import java.io.IOException;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.ArgGroup;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+/** {@code idem submit}. */
+@Command(name = "submit", description = "Run a program on a cluster that is up. Ctrl-C stops the waiting, not the run.")
+final class SubmitCommand extends ClientCommand {
+    @Mixin
+    private ProgramOptions program = new ProgramOptions();
+
+    @ArgGroup(exclusive = false)
+    private @Nullable OutOption out;
+
+    @Option(names = "--detach", description = "Print the run's number once it is accepted, and don't wait.")
+    private boolean detach;
+
+    @Override
+    int call(ClusterClient client) throws IOException {
+        if (detach && out != null) {
+            throw CommandException.badUsage(
+                    "--detach does not wait for results; fetch them later with `idem results --out`");
+        }
+        Candidate candidate = Candidate.of(program);
+        if (out != null) {
+            out.prepare();
+        }
+        SubmittedRun run = candidate.submitTo(client);
+        if (detach) {
+            json.print(Long.toString(run.id()), new Json().put("run", run.id()));
+            return ExitCode.DONE;
+        }
+        stderr().println(candidate.name() + " is run " + run.id());
+        return run.follow(out, stderr())
+                .print(
+                        stderr(),
+                        json,
+                        out == null ? "the cluster" : out.folder().toString());
+    }
+}

@@ -1,0 +1,37 @@
+package idem.cli;
+
+import idem.verifier.outcome.Outcome;
+import java.io.PrintWriter;
+import java.util.Locale;
+
+/** How a run ended, reported in the same words by the reference and by a cluster. */
+record Summary(String name, Outcome outcome, int results, int recoveries, double seconds) {
+    /** Prints any failures and then the summary, and returns the exit code. */
+    int print(PrintWriter err, JsonOption json, String resultsAt) {
+        outcome.report().forEach(err::println);
+        json.print(
+                String.format(
+                        Locale.ROOT,
+                        "%s %s (results in %s: %,d, objects: %,d, requests: %,d, %s%.2f s)%nreceipt %s",
+                        name,
+                        outcome.succeeded() ? "is done" : "failed",
+                        resultsAt,
+                        results,
+                        outcome.objects(),
+                        outcome.requests(),
+                        recoveries == 0 ? "" : "recoveries: " + recoveries + ", ",
+                        seconds,
+                        outcome.receipt()),
+                new Json()
+                        .put("succeeded", outcome.succeeded())
+                        .put("seconds", seconds)
+                        .put("objects", outcome.objects())
+                        .put("requests", outcome.requests())
+                        .put("requests_by_method", outcome.requestsByMethod())
+                        .put("results", results)
+                        .put("recoveries", recoveries)
+                        .put("receipt", outcome.receipt())
+                        .put("report", outcome.report()));
+        return outcome.succeeded() ? ExitCode.DONE : ExitCode.RUN_FAILED;
+    }
+}

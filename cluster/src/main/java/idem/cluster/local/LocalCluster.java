@@ -1,0 +1,265 @@
+package idem.cluster.local;
+
+import idem.cluster.client.ClusterClient;
+import idem.cluster.client.ClusterException;
+import idem.cluster.ledger.NodeRecord;
+import idem.cluster.net.Address;
+import idem.cluster.net.ClusterConfig;
+import idem.cluster.net.FaultInjection;
+import idem.cluster.net.Faults;
+import idem.cluster.net.FreePorts;
+import idem.cluster.net.Transport;
+import idem.cluster.node.Node;
+import idem.cluster.protocol.ClusterStatus;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
+
+/**
+ * The founders of a cluster, as processes on this machine. It is thread-safe, and its methods block.
+ *
+ * {@snippet :
+ * try (LocalCluster cluster = LocalCluster.start(5, NodeOptions.sharing(5));
+ *         ClusterClient client = ClusterClient.connect(cluster.config())) {
+ *     cluster.node(2).wipe();
+ *     cluster.restart(cluster.node(2));
+ * }
+ * }
+ */
+public final class LocalCluster implements AutoCloseable {
+    private static final Duration START_TIMEOUT = Duration.ofSeconds(90);
+    private static final Duration POLL = Duration.ofMillis(10);
+
+    private final Path folder;
+    private final boolean temporary;
+    private final ClusterConfig config;
+    private final NodeOptions options;
+    private final Lifetime lifetime;
+    private final List<LocalNode> nodes = new ArrayList<>();
+    private final Transport transport;
+    private final Thread onExit = new Thread(this::stop, "idem-stop-nodes");
+    /** The nodes that closing kills: those that this object has started. */
+    private final Set<LocalNode> started = new HashSet<>();
+
+    private boolean stopped;
+
+    private LocalCluster(Path folder, boolean temporary, NodeOptions options, Lifetime lifetime) throws IOException {
+        this.folder = folder.toAbsolutePath();
+        this.temporary = temporary;
+        this.config = ClusterConfig.load(folder);
+        this.options = options;
+        this.lifetime = lifetime;
+        nodes.addAll(nodesIn(this.folder, config));
+        transport = Transport.client(config);
+        Runtime.getRuntime().addShutdownHook(onExit);
+    }
+
+    /** Starts a new cluster in a temporary folder, which closing deletes, and waits until every node has joined. */
+    public static LocalCluster start(int nodes, NodeOptions options) throws IOException, InterruptedException {
+        List<Address> addresses = FreePorts.onLoopback(nodes);
+        Path folder = Files.createTempDirectory("idem-");
+        ClusterConfig.create(folder, addresses, false);
+        return new LocalCluster(folder, true, options, Lifetime.TIED).startAll();
+    }
+
+    /** Starts those founders of an existing cluster folder that are not running, and waits until all have joined. */
+    public static LocalCluster start(Path folder, NodeOptions options, Lifetime lifetime)
+            throws IOException, InterruptedException {
+        return new LocalCluster(folder, false, options, lifetime).startAll();
+    }
+
+    /** Kills the nodes that were started from a folder, by any process, and returns how many there were. */
+    public static long stopAll(Path folder) throws IOException, InterruptedException {
+        List<LocalNode> nodes = nodesIn(folder, ClusterConfig.load(folder));
+        long running = nodes.stream().filter(node -> node.process().isPresent()).count();
+        kill(nodes);
+        return running;
+    }
+
+    public ClusterConfig config() {
+        return config;
+    }
+
+    /** Returns the folder that {@code --cluster} takes. */
+    public Path folder() {
+        return folder;
+    }
+
+    public List<LocalNode> nodes() {
+        return Collections.unmodifiableList(nodes);
+    }
+
+    public LocalNode node(int index) {
+        return nodes.get(index);
+    }
+
+    public LocalNode nodeAt(Address address) {
+        return nodes.get(config.founders().indexOf(address));
+    }
+
+    /** Kills a node if it is running, and starts it on whatever is in its folder. Returns once it listens. */
+    public void restart(LocalNode node) throws IOException, InterruptedException {
+        node.kill();
+        launch(node);
+        awaitListening(node);
+    }
+
+    /** Replaces the faults on a node's links. Like {@link #resetConnections}, it needs {@link NodeOptions#withFaults}. */
+    public CompletableFuture<?> inject(LocalNode node, Faults faults) {
+        return FaultInjection.set(transport, node.address(), faults);
+    }
+
+    public CompletableFuture<?> resetConnections(LocalNode node) {
+        return FaultInjection.resetConnections(transport, node.address());
+    }
+
+    /** Gives up the nodes that have been started, so that closing spares them. Only detached ones outlive this process. */
+    public synchronized void leaveRunning() {
+        started.clear();
+    }
+
+    @Override
+    public void close() {
+        stop();
+        transport.close();
+        try {
+            Runtime.getRuntime().removeShutdownHook(onExit);
+        } catch (IllegalStateException exiting) {
+            // The hook has started, and finds nothing left to do.
+        }
+    }
+
+    private LocalCluster startAll() throws IOException, InterruptedException {
+        try {
+            foundOnce();
+            List<LocalNode> down =
+                    nodes.stream().filter(node -> node.process().isEmpty()).toList();
+            // A thousand JVMs that start at once are all too slow to answer each other.
+            int atOnce = Math.max(Runtime.getRuntime().availableProcessors(), 5);
+            for (int i = 0; i < down.size() + atOnce; i++) {
+                if (i >= atOnce) {
+                    awaitListening(down.get(i - atOnce));
+                }
+                if (i < down.size()) {
+                    launch(down.get(i));
+                }
+            }
+            awaitJoined();
+            return this;
+        } catch (IOException | InterruptedException | RuntimeException e) {
+            close();
+            throw e;
+        }
+    }
+
+    /** The mark is outside the data folders, so that a node that has been wiped never founds the cluster again. */
+    private synchronized void foundOnce() throws IOException {
+        Path mark = folder.resolve("founded");
+        if (!Files.exists(mark)) {
+            for (LocalNode node : nodes) {
+                Node.format(config, node.address(), node.data());
+            }
+            Files.writeString(mark, "", StandardOpenOption.CREATE, StandardOpenOption.SYNC);
+        }
+    }
+
+    private synchronized void launch(LocalNode node) throws IOException {
+        if (stopped) {
+            throw new IOException("the cluster has been stopped");
+        }
+        started.add(node);
+        node.launch(folder, options, lifetime);
+    }
+
+    private void awaitListening(LocalNode node) throws IOException, InterruptedException {
+        long startNs = System.nanoTime();
+        while (!node.isListening()) {
+            pauseUnlessLate(startNs, "the node at " + node.address() + " did not open its port");
+        }
+        Faults faults = options.faults();
+        while (faults != null
+                && node.isListening()
+                && !inject(node, faults).handle((_, error) -> error == null).join()) {
+            pauseUnlessLate(startNs, "the node at " + node.address() + " did not answer");
+        }
+    }
+
+    private void awaitJoined() throws IOException, InterruptedException {
+        long startNs = System.nanoTime();
+        try (ClusterClient client = ClusterClient.connect(config, Duration.ofSeconds(1))) {
+            while (!haveAllJoined(client)) {
+                pauseUnlessLate(startNs, "the " + nodes.size() + " nodes did not all join");
+            }
+        }
+    }
+
+    private boolean haveAllJoined(ClusterClient client) throws IOException {
+        for (LocalNode node : nodes) {
+            var _ = node.isListening();
+        }
+        try {
+            ClusterStatus status = client.status();
+            Set<Address> live = status.live().stream().map(NodeRecord::address).collect(Collectors.toSet());
+            return status.settled() && live.containsAll(config.founders());
+        } catch (ClusterException noLeaderYet) {
+            return false;
+        }
+    }
+
+    private void pauseUnlessLate(long startNs, String what) throws IOException, InterruptedException {
+        if (System.nanoTime() - startNs > START_TIMEOUT.toNanos()) {
+            throw new IOException(what + " within " + START_TIMEOUT.toSeconds()
+                    + " s; see the nodes' logs in a cluster folder that you keep, or try fewer nodes");
+        }
+        Thread.sleep(POLL);
+    }
+
+    private synchronized void stop() {
+        stopped = true;
+        boolean interrupted = Thread.interrupted();
+        try {
+            kill(started);
+            if (temporary) {
+                NodeFiles.deleteTree(folder);
+            }
+        } catch (InterruptedException e) {
+            interrupted = true;
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        } finally {
+            if (interrupted) {
+                Thread.currentThread().interrupt();
+            }
+        }
+    }
+
+    private static void kill(Collection<LocalNode> nodes) throws InterruptedException {
+        nodes.forEach(LocalNode::signalKill);
+        for (LocalNode node : nodes) {
+            node.kill();
+        }
+    }
+
+    private static List<LocalNode> nodesIn(Path folder, ClusterConfig config) throws IOException {
+        List<LocalNode> nodes = new ArrayList<>();
+        for (Address address : config.founders()) {
+            if (!address.isLoopback()) {
+                throw new IOException(
+                        address + " is not on loopback; start and stop `idem node` on each machine instead");
+            }
+            nodes.add(new LocalNode(folder, nodes.size(), address));
+        }
+        return nodes;
+    }
+}

@@ -1,0 +1,150 @@
+package idem.cluster.local;
+
+import idem.cluster.net.Address;
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+
+/** One node of a {@link LocalCluster}, through all its lives. Its process is only ever addressed by its id. */
+public final class LocalNode {
+    private static final Path SETSID = Path.of("/usr/bin/setsid");
+
+    private final int index;
+    private final Address address;
+    private final NodeFiles files;
+    private @Nullable ProcessHandle process;
+    /** Keeps the pipe to a tied child open. */
+    private @Nullable Process child;
+
+    LocalNode(Path cluster, int index, Address address) throws IOException {
+        this.index = index;
+        this.address = address;
+        this.files = NodeFiles.of(cluster, index);
+        if (Files.exists(files.process())) {
+            process = find(Files.readString(files.process()));
+        }
+    }
+
+    public int index() {
+        return index;
+    }
+
+    public Address address() {
+        return address;
+    }
+
+    public Path data() {
+        return files.data();
+    }
+
+    /** Returns the file to which all of its lives have written. */
+    public Path log() {
+        return files.log();
+    }
+
+    /** Returns its process, if it has one that is running or paused. */
+    public synchronized Optional<ProcessHandle> process() {
+        return Optional.ofNullable(process).filter(LocalNode::isRunning);
+    }
+
+    /** Kills it without warning, and waits until it is dead. */
+    public synchronized void kill() throws InterruptedException {
+        signalKill();
+        while (process().isPresent()) {
+            Thread.sleep(2);
+        }
+        if (child != null) {
+            child.waitFor();
+        }
+    }
+
+    public void pause() throws IOException, InterruptedException {
+        signal("STOP");
+    }
+
+    public void resume() throws IOException, InterruptedException {
+        signal("CONT");
+    }
+
+    /** Kills it, and deletes its data folder. */
+    public synchronized void wipe() throws IOException, InterruptedException {
+        kill();
+        NodeFiles.deleteTree(files.data());
+    }
+
+    synchronized void signalKill() {
+        process().ifPresent(ProcessHandle::destroyForcibly);
+    }
+
+    synchronized void launch(Path cluster, NodeOptions options, Lifetime lifetime) throws IOException {
+        List<String> command = new ArrayList<>();
+        if (lifetime == Lifetime.DETACHED && Files.isExecutable(SETSID)) {
+            // In a session of its own, it is deaf to the terminal's Ctrl-C and hang-up.
+            command.add(SETSID.toString());
+        }
+        command.addAll(options.javaCommand());
+        command.addAll(List.of(NodeMain.class.getName(), cluster.toString(), Integer.toString(index)));
+        command.addAll(List.of(
+                Integer.toString(options.cores()), Boolean.toString(options.faults() != null), lifetime.name()));
+        Files.createDirectories(files.data());
+        Files.deleteIfExists(files.listening());
+        ProcessBuilder builder = new ProcessBuilder(command)
+                .redirectErrorStream(true)
+                .redirectOutput(ProcessBuilder.Redirect.appendTo(files.log().toFile()));
+        builder.environment().put("CLASSPATH", System.getProperty("java.class.path"));
+        builder.environment().putIfAbsent("MALLOC_ARENA_MAX", "2");
+        child = builder.start();
+        process = child.toHandle();
+        Files.writeString(files.process(), process.pid() + " " + startedMs(process));
+    }
+
+    /** Says whether it has opened its port yet, or throws if it never will. */
+    boolean isListening() throws IOException {
+        if (process().isEmpty()) {
+            List<String> lines = new String(Files.readAllBytes(files.log()), StandardCharsets.UTF_8)
+                    .lines()
+                    .filter(line -> !line.startsWith("\t"))
+                    .toList();
+            throw new IOException(
+                    "the node at " + address + " stopped" + (lines.isEmpty() ? "" : ": " + lines.getLast()));
+        }
+        return Files.exists(files.listening());
+    }
+
+    private void signal(String name) throws IOException, InterruptedException {
+        long pid = process()
+                .orElseThrow(() -> new IOException("the node at " + address + " is not running"))
+                .pid();
+        if (new ProcessBuilder("sh", "-c", "kill -" + name + " " + pid).start().waitFor() != 0) {
+            throw new IOException("could not send SIG" + name + " to process " + pid);
+        }
+    }
+
+    /** An orphan that nobody reaps stays in the process table, but no longer has a command. */
+    private static boolean isRunning(ProcessHandle process) {
+        return process.isAlive() && process.info().command().isPresent();
+    }
+
+    /** Ids are reused, so the start time must match too. It is worked out from the boot time, which can slip a little. */
+    private static @Nullable ProcessHandle find(String record) {
+        if (!record.matches("\\d{1,18} \\d{1,18}")) {
+            return null;
+        }
+        int space = record.indexOf(' ');
+        long startedMs = Long.parseLong(record.substring(space + 1));
+        return ProcessHandle.of(Long.parseLong(record.substring(0, space)))
+                .filter(process -> Math.abs(startedMs(process) - startedMs) < 5_000)
+                .filter(process -> process.info().commandLine().orElse("").contains(NodeMain.class.getName()))
+                .orElse(null);
+    }
+
+    private static long startedMs(ProcessHandle process) {
+        return process.info().startInstant().map(Instant::toEpochMilli).orElse(0L);
+    }
+}

@@ -1,0 +1,54 @@
+package idem.cluster.local;
+
+import idem.cluster.net.ClusterConfig;
+import idem.cluster.node.Node;
+import idem.cluster.node.NodeSettings;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+
+/**
+ * The process of one local node.
+ *
+ * <pre>
+ * arguments: CLUSTER_FOLDER INDEX CORES ALLOW_FAULTS LIFETIME
+ * </pre>
+ */
+public final class NodeMain {
+    private NodeMain() {}
+
+    public static void main(String[] arguments) {
+        if (Lifetime.valueOf(arguments[4]) == Lifetime.TIED) {
+            Thread.ofPlatform().name("idem-parent").daemon().start(NodeMain::haltWithParent);
+        }
+        try {
+            Path cluster = Path.of(arguments[0]);
+            ClusterConfig config = ClusterConfig.load(cluster);
+            int index = Integer.parseInt(arguments[1]);
+            NodeFiles files = NodeFiles.of(cluster, index);
+            Node node = Node.start(new NodeSettings(
+                    config,
+                    config.founders().get(index),
+                    "local-" + index,
+                    files.data(),
+                    Integer.parseInt(arguments[2]),
+                    Boolean.parseBoolean(arguments[3])));
+            Files.writeString(files.listening(), "");
+            System.err.println(node.refusal().join());
+        } catch (IOException e) {
+            System.err.println(e.getMessage());
+        }
+        Runtime.getRuntime().halt(1);
+    }
+
+    /** The parent holds the other end of standard input, and the system closes it however the parent dies. */
+    private static void haltWithParent() {
+        try {
+            System.in.transferTo(OutputStream.nullOutputStream());
+        } catch (IOException e) {
+            System.err.println("lost sight of the parent process: " + e.getMessage());
+        }
+        Runtime.getRuntime().halt(0);
+    }
+}

@@ -1,0 +1,74 @@
+package idem.cluster.local;
+
+import com.sun.management.OperatingSystemMXBean;
+import idem.cluster.net.Faults;
+import java.lang.management.ManagementFactory;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * How each node of a local cluster is started.
+ *
+ * @param faults inflicted on every node's links from its start, or null if nodes must not obey requests for faults
+ * @param jvmOptions added after the usual ones, which they override
+ */
+public record NodeOptions(int heapMiB, int cores, @Nullable Faults faults, List<String> jvmOptions) {
+    private static final int LEAST_HEAP_MIB = 32;
+    /** Below this, a collection is too short to be worth sharing among threads. */
+    private static final int PARALLEL_HEAP_MIB = 256;
+
+    public NodeOptions {
+        if (heapMiB < LEAST_HEAP_MIB || cores < 1) {
+            throw new IllegalArgumentException("a node needs at least " + LEAST_HEAP_MIB + " MiB of heap and one core");
+        }
+        jvmOptions = List.copyOf(jvmOptions);
+    }
+
+    /** Shares this machine's cores, and half of its memory, among some nodes. */
+    public static NodeOptions sharing(int nodes) {
+        long memoryMiB =
+                ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize() >> 20;
+        int cores = Math.max(1, Runtime.getRuntime().availableProcessors() / nodes);
+        return new NodeOptions(Math.clamp(memoryMiB / 2 / nodes, 64, 8192), cores, null, List.of());
+    }
+
+    public NodeOptions withHeapMiB(int mebibytes) {
+        return new NodeOptions(mebibytes, cores, faults, jvmOptions);
+    }
+
+    public NodeOptions withCores(int count) {
+        return new NodeOptions(heapMiB, count, faults, jvmOptions);
+    }
+
+    /** Pass {@link Faults#NONE} to start without faults, and inject some later. */
+    public NodeOptions withFaults(Faults initial) {
+        return new NodeOptions(heapMiB, cores, initial, jvmOptions);
+    }
+
+    public NodeOptions withJvmOptions(List<String> options) {
+        return new NodeOptions(heapMiB, cores, faults, options);
+    }
+
+    /** Returns the command that starts a JVM like this one, up to the name of the main class. */
+    List<String> javaCommand() {
+        List<String> command = new ArrayList<>(List.of(
+                Path.of(System.getProperty("java.home"), "bin", "java").toString(),
+                "-Xmx" + heapMiB + "m",
+                "-Xms" + Math.min(heapMiB / 4, 256 * cores) + "m",
+                "-XX:ActiveProcessorCount=" + cores,
+                "-XX:-OmitStackTraceInFastThrow",
+                // Making a method suspendable can take it over the size at which the JIT gives up.
+                "-XX:-DontCompileHugeMethods",
+                // A killed JVM would leave its statistics behind in the temporary folder.
+                "-XX:-UsePerfData",
+                "--sun-misc-unsafe-memory-access=allow",
+                "--enable-native-access=ALL-UNNAMED"));
+        if (jvmOptions.stream().noneMatch(option -> option.matches("-XX:\\+Use\\w+GC"))) {
+            command.add(cores > 1 && heapMiB >= PARALLEL_HEAP_MIB ? "-XX:+UseParallelGC" : "-XX:+UseSerialGC");
+        }
+        command.addAll(jvmOptions);
+        return command;
+    }
+}
