@@ -225,8 +225,7 @@ public final class Voter implements AutoCloseable {
     }
 
     private CompletableFuture<RaftClientReply> request(Callable<CompletableFuture<RaftClientReply>> call) {
-        CompletableFuture<CompletableFuture<RaftClientReply>> made = Tasks.call(call, requests);
-        return made.thenCompose(reply -> reply).thenApply(reply -> {
+        return Tasks.call(() -> call.call().minimalCompletionStage(), requests).thenCompose(reply -> reply).thenApply(reply -> {
             if (!reply.isSuccess()) {
                 throw new CompletionException(reply.getException());
             }

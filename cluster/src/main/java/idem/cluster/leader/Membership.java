@@ -96,7 +96,7 @@ final class Membership {
         }
         if (heartbeat.answered()) {
             detector.heard(node);
-            seats.heard(heartbeat.servingSeats());
+            seats.heard(node.address(), heartbeat.servingSeats());
         }
         return heartbeats.hold(heartbeat);
     }

@@ -29,9 +29,6 @@ import org.slf4j.LoggerFactory;
  * paused voter that woke could no longer help it.
  */
 final class SeatKeeper {
-    /** How long a seat may go unmentioned by its node's heartbeats. */
-    private static final long UNSERVED_MS = 2500;
-
     private static final long RETRY_MS = 300;
     private static final Duration TAKE_TIMEOUT = Duration.ofSeconds(10);
     private static final Logger LOG = LoggerFactory.getLogger(SeatKeeper.class);
@@ -39,8 +36,9 @@ final class SeatKeeper {
     private final Term term;
     private final Calls calls;
     private final AwakeClock clock;
-    private final Map<String, Long> servedAtMs = new HashMap<>();
-    private final Set<String> vouchedFor = new HashSet<>();
+    /** What each seat's node last said of it. */
+    private final Map<Seat, Boolean> serves = new HashMap<>();
+
     private final Set<Address> leaving = new HashSet<>();
     private List<Seat> seats;
     private boolean changing;
@@ -58,9 +56,12 @@ final class SeatKeeper {
         return seats.stream().map(Seat::address).distinct().toList();
     }
 
-    void heard(List<String> servingSeats) {
-        servingSeats.forEach(id -> servedAtMs.put(id, clock.millis()));
-        vouchedFor.addAll(servingSeats);
+    void heard(Address node, List<String> servingSeats) {
+        for (Seat seat : seats) {
+            if (seat.address().equals(node)) {
+                serves.put(seat, servingSeats.contains(seat.id()));
+            }
+        }
     }
 
     /** Gives up the seat at an address even if no spare can take it. */
@@ -71,7 +72,7 @@ final class SeatKeeper {
     boolean isSettled(Roster roster) {
         return !changing
                 && term.voter().committedSeating().isPresent()
-                && seats.stream().allMatch(seat -> vouchedFor.contains(seat.id()) && !isLost(seat, roster))
+                && seats.stream().allMatch(seat -> serves.containsKey(seat) && !isLost(seat, roster))
                 && (seats.size() >= Seat.MOST || spare(seats, roster).isEmpty());
     }
 
@@ -106,7 +107,7 @@ final class SeatKeeper {
         Seat own = term.voter().seat();
         List<Seat> others = serving.stream().filter(seat -> !seat.equals(own)).toList();
         Optional<Seat> heir = others.stream()
-                .filter(seat -> vouchedFor.contains(seat.id()) && !isDraining(seat, roster))
+                .filter(seat -> serves.containsKey(seat) && !isDraining(seat, roster))
                 .findAny();
         if (isDraining(own, roster) && heir.isPresent()) {
             changing = true;
@@ -139,10 +140,10 @@ final class SeatKeeper {
     }
 
     private boolean isLost(Seat seat, Roster roster) {
-        long unservedMs = clock.millis() - servedAtMs.computeIfAbsent(seat.id(), _ -> clock.millis());
-        boolean suspected =
-                roster.at(seat.address()).filter(node -> !node.isLive()).isPresent();
-        return !seat.equals(term.voter().seat()) && (suspected || unservedMs > UNSERVED_MS);
+        boolean absent = roster.at(seat.address())
+                .map(node -> !node.isLive())
+                .orElse(clock.millis() > FailureDetector.SILENCE_MS);
+        return !seat.equals(term.voter().seat()) && (absent || !serves.getOrDefault(seat, true));
     }
 
     private boolean isMisplaced(Seat seat, List<Seat> serving, Roster roster) {

@@ -1,0 +1,80 @@
+package idem.cluster.node;
+
+import idem.api.Program;
+import idem.api.Publisher;
+import idem.api.Wiring;
+import idem.verifier.MemoryInput;
+import idem.verifier.ProgramSource;
+import idem.verifier.Verifier;
+
+/** One node process with a small heap, which is the cluster's only voter, and hosts a harmless run throughout. */
+class MemoryGuardTest {
+    public interface Task {
+        void start();
+    }
+
+    /** Allocates far more than any of the others, and keeps nothing. */
+    public static final class Churner implements Program {
+        @Override
+        public void wire(Wiring wiring) {
+            Publisher results = wiring.publisher("started");
+            wiring.create("churner", Task.class, () -> {
+                        results.publish("started", "yes");
+                        long[][] recent = new long[16][];
+                        for (int i = 0; ; i = (i + 1) % recent.length) {
+                            recent[i] = new long[1000];
+                        }
+                    })
+                    .start();
+        }
+    }
+
+    public static final class Hoarder implements Program {
+        @Override
+        public void wire(Wiring wiring) {
+            wiring.create("hoarder", Task.class, () -> {
+                        List<long[]> hoard = new ArrayList<>();
+                        while (true) {
+                            long[] piece = new long[2000];
+                            for (int i = 1; i < piece.length; i++) {
+                                piece[i] = piece[i - 1] * 31 + hoard.size();
+                            }
+                            hoard.add(piece);
+                        }
+                    })
+                    .start();
+        }
+    }
+
+    public static final class Gulper implements Program {
+        @Override
+        public void wire(Wiring wiring) {
+            Publisher results = wiring.publisher("size");
+            wiring.create("gulper", Task.class, () -> results.publish("size", Arrays.toString(new long[1 << 28])))
+                    .start();
+        }
+    }
+
+    @Test
+    void aGreedyRunFailsAlone() throws Exception {
+        try (var cluster = LocalCluster.start(1, NodeOptions.sharing(1).withCores(2).withHeapMiB(256));
+                var client = ClusterClient.connect(cluster.config())) {
+            long harmless = submit(client, Churner.class);
+            InProcessCluster.await(() -> !client.results(harmless).isEmpty());
+            for (Class<? extends Program> greedy : List.of(Gulper.class, Hoarder.class)) {
+                RunStatus end = client.await(submit(client, greedy), _ -> {}, _ -> {});
+                assertThat(end.phase()).isEqualTo(Phase.FAILED);
+                assertThat(end.error()).contains("out of memory");
+            }
+            RunStatus after = client.watch(harmless, 1, Duration.ofSeconds(2)).status();
+            assertThat(after.phase()).as(after.error()).isEqualTo(Phase.RUNNING);
+            assertThat(client.fetch(client.results(harmless).getFirst().blob())).asString().isEqualTo("yes");
+            assertThat(client.status().live()).map(NodeRecord::node).containsExactly(0);
+        }
+    }
+
+    private static long submit(ClusterClient client, Class<? extends Program> program) {
+        CheckedProgram checked = Verifier.check(ProgramSource.ofClass(program), MemoryInput.EMPTY);
+        return client.submit(program.getSimpleName(), checked, new byte[1], Map.of());
+    }
+}
