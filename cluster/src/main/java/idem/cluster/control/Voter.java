@@ -225,12 +225,14 @@ public final class Voter implements AutoCloseable {
     }
 
     private CompletableFuture<RaftClientReply> request(Callable<CompletableFuture<RaftClientReply>> call) {
-        return Tasks.call(() -> call.call().minimalCompletionStage(), requests).thenCompose(reply -> reply).thenApply(reply -> {
-            if (!reply.isSuccess()) {
-                throw new CompletionException(reply.getException());
-            }
-            return reply;
-        });
+        return Tasks.call(() -> call.call().minimalCompletionStage(), requests)
+                .thenCompose(reply -> reply)
+                .thenApply(reply -> {
+                    if (!reply.isSuccess()) {
+                        throw new CompletionException(reply.getException());
+                    }
+                    return reply;
+                });
     }
 
     private Optional<Address> addressOf(RaftPeerId id) {

@@ -1,10 +1,10 @@
 package idem.cluster.node;
 
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -14,19 +14,23 @@ import org.slf4j.LoggerFactory;
 /**
  * Fails the run that fills the heap, before the node's other runs and its seat go short.
  *
- * <p>The JVM does not say whose objects are live, and the run that allocates most may keep nothing. So when several
- * runs could be to blame, each has the cores to itself for a moment, and the one under which the heap grows most fails.
+ * <p>An allocation fails in whichever thread makes the last one. So once the heap is tight, runs take turns on the cores,
+ * and a sudden appetite hurts only its owner. A steady one ends in a nearly full heap, and the JVM does not say whose
+ * objects those are: the run that allocates most may keep nothing. Then each suspect has one measured turn, and the one
+ * under which the heap grows most fails.
  */
 final class MemoryGuard implements AutoCloseable {
     private static final long POLL_MS = 10;
+    private static final long TURN_MS = 20;
     private static final long TRIAL_MS = 200;
-    /** A failed run needs a moment to let go of its memory, in which no other must be blamed for it. */
-    private static final long SETTLE_MS = 1000;
+    /** How long the others wait for a task that overruns its turn. */
+    private static final long OVERRUN_MS = 2000;
 
     private static final Logger LOG = LoggerFactory.getLogger(MemoryGuard.class);
 
     private final Map<RunWorkers, Consumer<String>> runs = new ConcurrentHashMap<>();
     private @Nullable Thread thread;
+    private int turns;
 
     /** The thread and the heap's reserve exist only while there are runs. */
     synchronized void watch(RunWorkers run, Consumer<String> fail) {
@@ -38,7 +42,7 @@ final class MemoryGuard implements AutoCloseable {
 
     void forget(RunWorkers run) {
         runs.remove(run);
-        run.release();
+        run.releaseForGood();
     }
 
     @Override
@@ -59,7 +63,8 @@ final class MemoryGuard implements AutoCloseable {
             try {
                 guard(heap);
             } catch (OutOfMemoryError e) {
-                heap.dropReserve();
+                // Whoever caused this is about to meet the same, or to be found in the next round.
+                Thread.yield();
             } catch (InterruptedException e) {
                 return;
             }
@@ -67,57 +72,66 @@ final class MemoryGuard implements AutoCloseable {
     }
 
     private void guard(Heap heap) throws InterruptedException {
-        for (RunWorkers run : runs.keySet()) {
-            if (run.isStarved()) {
-                fail(run, heap);
+        List<RunWorkers> all = List.copyOf(runs.keySet());
+        all.stream().filter(RunWorkers::isStarved).forEach(run -> fail(run, heap));
+        if (heap.seemsFull()) {
+            rest(all);
+            if (heap.isFull() && !all.isEmpty()) {
+                RunWorkers culprit = culprit(all, heap);
+                fail(culprit, heap);
+                // It lets go of its memory in tasks of its own, and no other run must be blamed meanwhile.
+                for (long ms = 0; ms < OVERRUN_MS && heap.isFull(); ms += TRIAL_MS) {
+                    Thread.sleep(TRIAL_MS);
+                }
             }
         }
-        if (heap.watch(POLL_MS)) {
-            heap.dropReserve();
-            List<RunWorkers> all = List.copyOf(runs.keySet());
-            try {
-                all.forEach(RunWorkers::hold);
-                Optional<RunWorkers> culprit = culprit(all, heap);
-                if (culprit.isPresent()) {
-                    fail(culprit.get(), heap);
-                    culprit.get().release();
-                    Thread.sleep(SETTLE_MS);
-                }
-            } finally {
-                all.forEach(RunWorkers::release);
-            }
+        if (all.size() > 1 && heap.isTight()) {
+            rest(all);
+            giveTurn(all.get(Math.floorMod(turns++, all.size())), TURN_MS, heap.maxBytes() / 32);
+            heap.watch(1);
+        } else {
+            all.forEach(RunWorkers::release);
+            heap.watch(POLL_MS);
         }
     }
 
-    private static Optional<RunWorkers> culprit(List<RunWorkers> all, Heap heap) throws InterruptedException {
+    private static RunWorkers culprit(List<RunWorkers> all, Heap heap) throws InterruptedException {
         // A run can't hold more than it has ever allocated.
         List<RunWorkers> suspects = all.stream()
                 .filter(run -> run.allocatedBytes() > heap.maxBytes() / (4L * all.size()))
                 .toList();
         if (suspects.size() <= 1) {
-            return suspects.stream()
-                    .findAny()
-                    .or(() -> all.stream().max(Comparator.comparingLong(RunWorkers::allocatedBytes)));
+            return Collections.max(all, Comparator.comparingLong(RunWorkers::allocatedBytes));
         }
-        Map<RunWorkers, Long> growth = new HashMap<>();
+        Map<RunWorkers, Long> change = new HashMap<>();
         long liveBytes = heap.liveBytes();
         for (RunWorkers suspect : suspects) {
-            runAlone(suspect, (heap.maxBytes() - liveBytes) / 4);
+            giveTurn(suspect, TRIAL_MS, (heap.maxBytes() - liveBytes) / 8);
             long before = liveBytes;
             liveBytes = heap.liveBytes();
-            growth.put(suspect, liveBytes - before);
+            // A great fall counts too: that run has just failed by itself, and dropped what it held.
+            change.put(suspect, Math.abs(liveBytes - before));
         }
-        return suspects.stream().max(Comparator.comparing(growth::get));
+        return Collections.max(suspects, Comparator.comparing(change::get));
     }
 
-    /** Lets a run work until its time is up, or until it has allocated as much as the heap can safely lose. */
-    private static void runAlone(RunWorkers run, long budgetBytes) throws InterruptedException {
+    /** Lets one run work until its time is up, it has allocated its budget, or it has nothing to do. */
+    private static void giveTurn(RunWorkers run, long millis, long budgetBytes) throws InterruptedException {
         long limitBytes = run.allocatedBytes() + budgetBytes;
+        long ms = 0;
         run.release();
-        for (long ms = 0; ms < TRIAL_MS && run.allocatedBytes() < limitBytes; ms++) {
+        do {
+            Thread.sleep(1);
+        } while (++ms < millis && run.allocatedBytes() < limitBytes && run.hasWork());
+        rest(List.of(run));
+    }
+
+    /** Takes runs off the cores. */
+    private static void rest(List<RunWorkers> some) throws InterruptedException {
+        some.forEach(RunWorkers::hold);
+        for (long ms = 0; ms < OVERRUN_MS && !some.stream().allMatch(RunWorkers::isResting); ms++) {
             Thread.sleep(1);
         }
-        run.hold();
     }
 
     private void fail(RunWorkers run, Heap heap) {
@@ -126,7 +140,7 @@ final class MemoryGuard implements AutoCloseable {
             String why = "the program ran a node out of memory (its heap is " + (heap.maxBytes() >> 20)
                     + " MiB); give the nodes larger heaps, add nodes, or make the program keep less";
             fail.accept(why);
-            runs.remove(run);
+            forget(run);
             LOG.warn("failing a run: {}", why);
         }
     }

@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.LongAdder;
 
 /** One run's share of the node's pool. It counts what the run allocates, and can keep the run off the cores. */
@@ -19,6 +20,8 @@ final class RunWorkers implements Executor {
 
     private final LongAdder allocated = new LongAdder();
     private final List<Runnable> heldBack = new ArrayList<>();
+    private final AtomicInteger unfinished = new AtomicInteger();
+    private boolean free;
     private volatile boolean held;
     private volatile boolean starved;
 
@@ -28,18 +31,25 @@ final class RunWorkers implements Executor {
 
     @Override
     public void execute(Runnable task) {
-        pool.execute(() -> {
-            if (!(held && holdBack(task))) {
-                run(task);
-            }
-        });
+        unfinished.incrementAndGet();
+        pool.execute(() -> run(task));
+    }
+
+    /** Says whether a task is on a core, or waiting for one. */
+    boolean hasWork() {
+        return unfinished.get() > 0;
+    }
+
+    /** Says whether none of the run's tasks is on a core. */
+    boolean isResting() {
+        return running.isEmpty();
     }
 
     long allocatedBytes() {
-        long unfinished = running.entrySet().stream()
+        long inProgress = running.entrySet().stream()
                 .mapToLong(task -> THREADS.getThreadAllocatedBytes(task.getKey().threadId()) - task.getValue())
                 .sum();
-        return allocated.sum() + unfinished;
+        return allocated.sum() + inProgress;
     }
 
     /** Says whether a task ended for lack of memory, and left its work half done. */
@@ -48,8 +58,14 @@ final class RunWorkers implements Executor {
     }
 
     /** Starts no more of the run's tasks until {@link #release}. */
-    void hold() {
-        held = true;
+    synchronized void hold() {
+        held = !free;
+    }
+
+    /** Lets a run that has stopped clear up, whatever the guard was in the middle of. */
+    synchronized void releaseForGood() {
+        free = true;
+        release();
     }
 
     synchronized void release() {
@@ -66,11 +82,14 @@ final class RunWorkers implements Executor {
         long before = THREADS.getCurrentThreadAllocatedBytes();
         try {
             running.put(Thread.currentThread(), before);
-            task.run();
+            if (!(held && holdBack(task))) {
+                task.run();
+            }
         } catch (OutOfMemoryError e) {
             starved = true;
         } finally {
             running.remove(Thread.currentThread());
+            unfinished.decrementAndGet();
             allocated.add(THREADS.getCurrentThreadAllocatedBytes() - before);
         }
     }

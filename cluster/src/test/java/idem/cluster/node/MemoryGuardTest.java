@@ -1,11 +1,26 @@
 package idem.cluster.node;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import idem.api.Program;
 import idem.api.Publisher;
 import idem.api.Wiring;
+import idem.cluster.client.ClusterClient;
+import idem.cluster.ledger.NodeRecord;
+import idem.cluster.local.LocalCluster;
+import idem.cluster.local.NodeOptions;
+import idem.cluster.protocol.RunStatus;
+import idem.engine.run.Phase;
 import idem.verifier.MemoryInput;
 import idem.verifier.ProgramSource;
 import idem.verifier.Verifier;
+import idem.verifier.program.CheckedProgram;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
 
 /** One node process with a small heap, which is the cluster's only voter, and hosts a harmless run throughout. */
 class MemoryGuardTest {
@@ -57,7 +72,8 @@ class MemoryGuardTest {
 
     @Test
     void aGreedyRunFailsAlone() throws Exception {
-        try (var cluster = LocalCluster.start(1, NodeOptions.sharing(1).withCores(2).withHeapMiB(256));
+        try (var cluster = LocalCluster.start(
+                        1, NodeOptions.sharing(1).withCores(2).withHeapMiB(256));
                 var client = ClusterClient.connect(cluster.config())) {
             long harmless = submit(client, Churner.class);
             InProcessCluster.await(() -> !client.results(harmless).isEmpty());
@@ -68,7 +84,9 @@ class MemoryGuardTest {
             }
             RunStatus after = client.watch(harmless, 1, Duration.ofSeconds(2)).status();
             assertThat(after.phase()).as(after.error()).isEqualTo(Phase.RUNNING);
-            assertThat(client.fetch(client.results(harmless).getFirst().blob())).asString().isEqualTo("yes");
+            assertThat(client.fetch(client.results(harmless).getFirst().blob()))
+                    .asString()
+                    .isEqualTo("yes");
             assertThat(client.status().live()).map(NodeRecord::node).containsExactly(0);
         }
     }
