@@ -14,6 +14,8 @@ final class FailureDetector {
     /** Counted from the last heartbeat, which may have come up to {@link Heartbeats#HOLD_MS} before the silence began. */
     static final long SILENCE_MS = 2200;
 
+    private static final long UNSEATED_GRACE_MS = 600;
+
     private static final class Watch {
         long heardAtMs;
         boolean alive;
@@ -35,6 +37,11 @@ final class FailureDetector {
         Watch watch = watch(node);
         watch.heardAtMs = clock.millis();
         watch.alive = true;
+    }
+
+    /** The election that unseated the last leader has already waited for it, so it gets little more time. */
+    void unseated(NodeRecord node) {
+        watch(node).heardAtMs = clock.millis() - SILENCE_MS + UNSEATED_GRACE_MS;
     }
 
     void refused(NodeRecord node) {

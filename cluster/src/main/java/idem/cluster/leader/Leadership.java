@@ -76,6 +76,11 @@ public final class Leadership implements Catalogue {
         };
     }
 
+    /** Takes note of who led before, as far as this node knows. */
+    public void succeeds(Leader predecessor) {
+        membership.unseated(predecessor.address());
+    }
+
     /** Takes note that no process listens at an address. */
     public void refused(Address address) {
         membership.refused(address);

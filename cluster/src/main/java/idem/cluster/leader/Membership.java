@@ -68,6 +68,10 @@ final class Membership {
         }
     }
 
+    void unseated(Address address) {
+        term.ledger().roster().at(address).ifPresent(detector::unseated);
+    }
+
     void refused(Address address) {
         term.ledger().roster().at(address).ifPresent(detector::refused);
     }

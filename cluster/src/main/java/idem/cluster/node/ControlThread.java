@@ -40,7 +40,7 @@ final class ControlThread implements AutoCloseable {
     private final Seats seats;
     private final Function<Leadership, Repairer> startRepair;
     private final RunPorts ports;
-    private final Consumer<Leader> onLeading;
+    private final Consumer<Leadership> onLeading;
     private volatile @Nullable Leadership leadership;
     private @Nullable Repairer repairer;
 
@@ -50,7 +50,7 @@ final class ControlThread implements AutoCloseable {
             Calls calls,
             RunPorts ports,
             Function<Leadership, Repairer> startRepair,
-            Consumer<Leader> onLeading)
+            Consumer<Leadership> onLeading)
             throws IOException {
         this.address = settings.address();
         this.calls = calls;
@@ -142,7 +142,7 @@ final class ControlThread implements AutoCloseable {
             Leadership begun = new Leadership(new Leader(term, address), voter, calls, ports, this::execute);
             leadership = begun;
             repairer = startRepair.apply(begun);
-            onLeading.accept(begun.leader());
+            onLeading.accept(begun);
         }
     }
 

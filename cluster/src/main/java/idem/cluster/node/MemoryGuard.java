@@ -6,6 +6,8 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -64,7 +66,7 @@ final class MemoryGuard implements AutoCloseable {
                 guard(heap);
             } catch (OutOfMemoryError e) {
                 // Whoever caused this is about to meet the same, or to be found in the next round.
-                Thread.yield();
+                LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(POLL_MS));
             } catch (InterruptedException e) {
                 return;
             }

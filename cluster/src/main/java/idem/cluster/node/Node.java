@@ -13,7 +13,6 @@ import idem.cluster.net.LinkListener;
 import idem.cluster.net.Service;
 import idem.cluster.net.Transport;
 import idem.cluster.protocol.Calls;
-import idem.cluster.protocol.Leader;
 import idem.cluster.protocol.Reply;
 import idem.cluster.protocol.Request;
 import idem.cluster.store.BlobStore;
@@ -78,7 +77,7 @@ public final class Node implements AutoCloseable {
         this.transport = transport;
         Calls calls = new Calls(transport);
         Events events = new Events();
-        this.control = new ControlThread(settings, data.control(), calls, events, this::repairFor, this::announce);
+        this.control = new ControlThread(settings, data.control(), calls, events, this::repairFor, this::beginLeading);
         DataFolder.Identity identity = data.identity();
         Applicant who = new Applicant(
                 transport.self().life(), identity.folder(), settings.address(), settings.machine(), settings.cores());
@@ -120,7 +119,7 @@ public final class Node implements AutoCloseable {
             case Request.Survey survey -> control.seats().survey(survey.seat());
             case Request.TakeSeat take -> control.seats().take(take.seat());
             case Request.Announce announce -> {
-                announce(announce.leader());
+                attendance.announce(announce.leader());
                 yield now(new Reply.Done());
             }
             case Request.Counters counters -> now(new Reply.Counters(counters(counters.run())));
@@ -154,8 +153,9 @@ public final class Node implements AutoCloseable {
         return new Repairer(transport, attendance.directory(), leadership);
     }
 
-    private void announce(Leader leader) {
-        attendance.announce(leader);
+    private void beginLeading(Leadership leadership) {
+        Optional.ofNullable(attendance.lastLeader()).ifPresent(leadership::succeeds);
+        attendance.announce(leadership.leader());
     }
 
     private void stopHosting() {
