@@ -1,8 +1,10 @@
 package idem.verifier.code;
 
+import idem.verifier.classes.Findings;
 import idem.verifier.classes.Hierarchy;
 import idem.verifier.classes.MalformedClassException;
 import idem.verifier.classes.Method;
+import idem.verifier.flow.FlowCheck;
 import idem.verifier.refusal.Refusal;
 import idem.verifier.refusal.RefusalCode;
 import idem.verifier.rewrite.Rewriter;
@@ -55,6 +57,12 @@ public final class CodeCheck {
         reachability.methods().forEach(platformUse::checkCode);
         reachability.instantiated().forEach(platformUse::checkInstantiated);
         outline.classes().forEach(platformUse::checkDeclaration);
+        FlowCheck.run(
+                hierarchy,
+                constructor,
+                reachability.methods(),
+                reachability.instantiated().keySet(),
+                findings);
 
         outline.prune(findings.offenders());
         for (ClassNode type : outline.classes()) {

@@ -1,8 +1,10 @@
 package idem.verifier.code;
 
+import idem.verifier.classes.Findings;
 import idem.verifier.classes.Hierarchy;
 import idem.verifier.classes.MalformedClassException;
 import idem.verifier.classes.Method;
+import idem.verifier.classes.Site;
 import idem.verifier.refusal.RefusalCode;
 import idem.verifier.rewrite.StableIdentity;
 import java.util.ArrayList;

@@ -1,7 +1,9 @@
 package idem.verifier.code;
 
+import idem.verifier.classes.Findings;
 import idem.verifier.classes.Hierarchy;
 import idem.verifier.classes.Method;
+import idem.verifier.classes.Site;
 import idem.verifier.rewrite.Lambdas;
 import java.util.ArrayDeque;
 import java.util.Deque;

@@ -1,6 +1,5 @@
-package idem.verifier.code;
+package idem.verifier.classes;
 
-import idem.verifier.classes.Method;
 import idem.verifier.refusal.Refusal;
 import idem.verifier.refusal.RefusalCode;
 import java.util.ArrayList;
@@ -12,18 +11,18 @@ import java.util.Map;
 import java.util.Set;
 
 /** The refusals so far, each once, and for each method the call by which it was first reached. */
-final class Findings {
+public final class Findings {
     private final Map<String, Refusal> refusals = new LinkedHashMap<>();
     private final Map<Method, Site> firstCallers = new HashMap<>();
 
     private final Set<Method> offenders = new HashSet<>();
 
-    void reached(Method method, Site caller) {
+    public void reached(Method method, Site caller) {
         firstCallers.put(method, caller);
     }
 
     /** Refuses an instruction, showing how the program gets to it. */
-    void refuse(RefusalCode code, Site site, String problem, String advice) {
+    public void refuse(RefusalCode code, Site site, String problem, String advice) {
         offenders.add(site.method());
         List<String> chain = new ArrayList<>();
         for (Site step = site; step != null; step = firstCallers.get(step.method())) {
@@ -32,16 +31,16 @@ final class Findings {
         add(new Refusal(code, site.location(), problem, chain, advice));
     }
 
-    void add(Refusal refusal) {
+    public void add(Refusal refusal) {
         refusals.putIfAbsent(refusal.location() + " " + refusal.problem(), refusal);
     }
 
     /** {@return the methods that hold a refused instruction} */
-    Set<Method> offenders() {
+    public Set<Method> offenders() {
         return offenders;
     }
 
-    List<Refusal> refusals() {
+    public List<Refusal> refusals() {
         return List.copyOf(refusals.values());
     }
 }

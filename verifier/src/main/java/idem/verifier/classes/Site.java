@@ -1,11 +1,11 @@
-package idem.verifier.code;
+package idem.verifier.classes;
 
-import idem.verifier.classes.Method;
 import org.objectweb.asm.tree.AbstractInsnNode;
 
 /** An instruction in a method, as one step of a call chain. */
-record Site(Method method, AbstractInsnNode instruction) {
-    String location() {
+public record Site(Method method, AbstractInsnNode instruction) {
+    /** {@return the source line, as {@code Book.java:12}} */
+    public String location() {
         return method.location(instruction);
     }
 

@@ -1,0 +1,40 @@
+package idem.verifier.flow;
+
+import java.util.List;
+
+/**
+ * An object that all active objects in a process can reach.
+ *
+ * @param origin the static or enum field that leads to it
+ * @param type its declared type, as an internal name or an array's descriptor
+ * @param contents the types of its elements, if it is an array or a container; none for a type that can't change
+ */
+record Shared(String origin, String type, Kind kind, List<Shared> contents) {
+    enum Kind {
+        MUTABLE,
+        /** A collection that throws when asked to change. Its elements may still be mutable. */
+        UNMODIFIABLE,
+        /** A private iterator or view, which writes through to what is shared. */
+        VIEW,
+        /** Nothing is known of what it holds. */
+        OPAQUE
+    }
+
+    static Shared anything(String origin) {
+        return new Shared(origin, "java/lang/Object", Kind.OPAQUE, List.of());
+    }
+
+    List<Shared> elements() {
+        return kind == Kind.OPAQUE ? List.of(anything(origin)) : contents;
+    }
+
+    Shared viewedAs(String viewType, boolean ofEntries) {
+        Kind viewKind = kind == Kind.UNMODIFIABLE ? kind : Kind.VIEW;
+        boolean holdsEntries = contents.size() == 1 && contents.getFirst().type.equals("java/util/Map$Entry");
+        return new Shared(
+                origin,
+                viewType,
+                viewKind,
+                ofEntries && !holdsEntries ? List.of(viewedAs("java/util/Map$Entry", false)) : elements());
+    }
+}
