@@ -14,6 +14,7 @@
   <modules>
     <module>api</module>
     <module>examples</module>
+    <module>corpus</module>
     <module>workloads</module>
     <module>verifier</module>
     <module>reference</module>
@@ -33,6 +34,7 @@
     <dependencies>
       <dependency><groupId>dev.idem</groupId><artifactId>idem-api</artifactId><version>${project.version}</version></dependency>
       <dependency><groupId>dev.idem</groupId><artifactId>idem-examples</artifactId><version>${project.version}</version></dependency>
+      <dependency><groupId>dev.idem</groupId><artifactId>idem-corpus</artifactId><version>${project.version}</version></dependency>
       <dependency><groupId>dev.idem</groupId><artifactId>idem-workloads</artifactId><version>${project.version}</version></dependency>
       <dependency><groupId>dev.idem</groupId><artifactId>idem-verifier</artifactId><version>${project.version}</version></dependency>
       <dependency><groupId>dev.idem</groupId><artifactId>idem-reference</artifactId><version>${project.version}</version></dependency>

@@ -8,6 +8,7 @@
   <dependencies>
     <dependency><groupId>dev.idem</groupId><artifactId>idem-verifier</artifactId></dependency>
     <dependency><groupId>dev.idem</groupId><artifactId>idem-examples</artifactId><scope>test</scope></dependency>
+    <dependency><groupId>dev.idem</groupId><artifactId>idem-corpus</artifactId><scope>test</scope></dependency>
     <dependency><groupId>dev.idem</groupId><artifactId>idem-workloads</artifactId><scope>test</scope></dependency>
   </dependencies>
 </project>

@@ -40,7 +40,7 @@ final class SharedTypes {
         if (declared.startsWith("[") && type.startsWith("[")) {
             Type left = Type.getType(declared.substring(1));
             Type right = Type.getType(type.substring(1));
-            return left.getSort() < Type.ARRAY || right.getSort() < Type.ARRAY
+            return (left.getSort() < Type.ARRAY || right.getSort() < Type.ARRAY)
                     ? left.equals(right)
                     : areRelated(left.getInternalName(), right.getInternalName());
         } else if (declared.startsWith("[") || type.startsWith("[")) {

@@ -1,0 +1,94 @@
+package idem.verifier.code;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import idem.api.Program;
+import idem.corpus.Corpus;
+import idem.corpus.Refused;
+import idem.corpus.Scenario;
+import idem.verifier.ProgramSource;
+import idem.verifier.refusal.Refusal;
+import idem.verifier.refusal.RefusalCode;
+import java.util.List;
+import java.util.Random;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+
+class CodeCheckTest {
+    @ParameterizedTest
+    @MethodSource("idem.corpus.Corpus#accepted")
+    void accepts(Class<? extends Scenario> scenario) {
+        assertThat(refusalsOf(scenario))
+                .map(Refusal::describe)
+                .as(scenario.getName())
+                .isEmpty();
+    }
+
+    @ParameterizedTest
+    @MethodSource("idem.corpus.Corpus#refused")
+    void refusesWithACodeALineAndAChain(Class<? extends Scenario> scenario) {
+        assertThat(refusalsOf(scenario)).as(scenario.getName()).anySatisfy(refusal -> {
+            assertThat(refusal.code().label())
+                    .isEqualTo(scenario.getAnnotation(Refused.class).value());
+            assertThat(refusal.location())
+                    .matches(scenario.getEnclosingClass().getSimpleName() + "\\.java:\\d+|Scenario\\.java:\\d+");
+            assertThat(refusal.chain()).isNotEmpty();
+        });
+    }
+
+    public static final class ThreeMistakes extends Scenario {
+        static int calls;
+
+        @Override
+        public Object compute() {
+            List.of(1).forEach(this::pause);
+            return calls++ + stamp();
+        }
+
+        private static long stamp() {
+            return System.nanoTime();
+        }
+    }
+
+    @Test
+    void reportsEveryMistakeInOnePass() {
+        List<Refusal> refusals = refusalsOf(ThreeMistakes.class);
+
+        assertThat(refusals)
+                .map(Refusal::code)
+                .containsExactly(RefusalCode.CLOCK, RefusalCode.STATIC_STATE, RefusalCode.CANNOT_WAIT);
+        assertThat(refusals.getFirst().chain())
+                .map(step -> step.substring(0, step.indexOf(' ')))
+                .containsExactly(
+                        "Scenario.wire",
+                        "Scenario$Reporter.start",
+                        "CodeCheckTest$ThreeMistakes.compute",
+                        "CodeCheckTest$ThreeMistakes.stamp");
+    }
+
+    @Test
+    void refusesCorruptClassesInsteadOfCrashing() {
+        Random random = new Random(1);
+        int malformed = 0;
+        for (Class<? extends Scenario> scenario : Corpus.accepted()) {
+            ProgramSource source = ProgramSource.ofClass(scenario);
+            for (int trial = 0; trial < 3; trial++) {
+                byte[] corrupt = source.classFile(scenario.getName());
+                corrupt[random.nextInt(corrupt.length)] = (byte) random.nextInt();
+                CheckedCode code = CodeCheck.check(
+                        scenario.getName(), name -> name.equals(scenario.getName()) ? corrupt : source.classFile(name));
+                if (!code.loadable()) {
+                    assertThat(code.refusals()).map(Refusal::code).contains(RefusalCode.MALFORMED_CLASS);
+                    malformed++;
+                }
+            }
+        }
+        assertThat(malformed).isPositive();
+    }
+
+    private static List<Refusal> refusalsOf(Class<? extends Program> program) {
+        return CodeCheck.check(program.getName(), ProgramSource.ofClass(program)::classFile)
+                .refusals();
+    }
+}
