@@ -117,7 +117,7 @@ final class BadWaits {
         }
     }
 
-    @Refused("capturing-spawn")
+    @Refused("leaked-reference")
     public static final class CapturingConstructor extends Scenario {
 
         @Override

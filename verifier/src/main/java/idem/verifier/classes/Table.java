@@ -5,7 +5,9 @@ import java.io.InputStream;
 import java.io.UncheckedIOException;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 
 /** Reads the tables of JDK members. A row is a line and the indented lines after it; {@code #} starts a comment. */
@@ -25,6 +27,16 @@ public final class Table {
             }
         } catch (IOException e) {
             throw new UncheckedIOException("can't read the table " + resource, e);
+        }
+        return rows;
+    }
+
+    /** {@return the words of each row, by its first word} */
+    public static Map<String, List<String>> byFirstWord(Class<?> reader, String resource) {
+        Map<String, List<String>> rows = new HashMap<>();
+        for (String row : rows(reader, resource)) {
+            List<String> words = List.of(row.split(" ", -1));
+            rows.put(words.getFirst(), words.subList(1, words.size()));
         }
         return rows;
     }

@@ -2,7 +2,6 @@ package idem.verifier.code;
 
 import idem.verifier.classes.Hierarchy;
 import idem.verifier.classes.Table;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -11,7 +10,7 @@ import org.objectweb.asm.Type;
 /** The members of the JDK and of Idem that are known to be deterministic. See {@code allowed.txt}. */
 final class AllowList {
     private static final List<String> EXCEPTION = List.of("+", "*");
-    private static final Map<String, List<String>> ROWS = read();
+    private static final Map<String, List<String>> ROWS = Table.byFirstWord(AllowList.class, "allowed.txt");
 
     private final Hierarchy hierarchy;
 
@@ -64,14 +63,5 @@ final class AllowList {
                         .contains(inPackage)
                 && hierarchy.isSubtype(type, "java/lang/Exception");
         return isEverydayException ? EXCEPTION : null;
-    }
-
-    private static Map<String, List<String>> read() {
-        Map<String, List<String>> rows = new HashMap<>();
-        for (String row : Table.rows(AllowList.class, "allowed.txt")) {
-            List<String> words = List.of(row.split(" ", -1));
-            rows.put(words.getFirst(), words.subList(1, words.size()));
-        }
-        return rows;
     }
 }

@@ -37,7 +37,6 @@ final class CallGraph {
     final Map<Site, Set<Method>> platformCallees = new LinkedHashMap<>();
     final Set<Callback> callbacks = new LinkedHashSet<>();
     final Set<Callback> childConstructors = new LinkedHashSet<>();
-    final Set<Site> capturingSpawns = new LinkedHashSet<>();
     final Set<String> activeClasses = new LinkedHashSet<>();
 
     private final Set<String> valueClasses = new LinkedHashSet<>();
@@ -218,16 +217,7 @@ final class CallGraph {
     }
 
     private void spawn(Site site, String constructor) {
-        ClassNode type =
-                constructor.equals(FOREIGN) || constructor.equals(REFERENCE) ? null : hierarchy.find(constructor);
-        if (type == null
-                || (type.access & Opcodes.ACC_SYNTHETIC) == 0
-                || !type.fields.isEmpty()
-                || !type.superName.equals(Hierarchy.OBJECT)) {
-            capturingSpawns.add(site);
-        }
-        Method apply =
-                type == null ? null : hierarchy.resolve(constructor, "apply", "(Ljava/lang/Object;)Ljava/lang/Object;");
+        Method apply = hierarchy.resolve(constructor, "apply", "(Ljava/lang/Object;)Ljava/lang/Object;");
         if (apply != null && bodies.containsKey(apply) && childConstructors.add(new Callback(apply, site))) {
             flow.watch(apply, activeClasses::add);
         }

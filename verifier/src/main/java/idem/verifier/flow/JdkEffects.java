@@ -3,7 +3,6 @@ package idem.verifier.flow;
 import idem.verifier.classes.Hierarchy;
 import idem.verifier.classes.Method;
 import idem.verifier.classes.Table;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -11,7 +10,7 @@ import org.objectweb.asm.Type;
 
 /** What the allowed parts of the JDK do with the objects that they are given. See {@code effects.txt}. */
 final class JdkEffects {
-    private static final Map<String, List<String>> ROWS = read();
+    private static final Map<String, List<String>> ROWS = Table.byFirstWord(JdkEffects.class, "effects.txt");
 
     private JdkEffects() {}
 
@@ -66,14 +65,5 @@ final class JdkEffects {
             }
         }
         return false;
-    }
-
-    private static Map<String, List<String>> read() {
-        Map<String, List<String>> rows = new HashMap<>();
-        for (String row : Table.rows(JdkEffects.class, "effects.txt")) {
-            List<String> words = List.of(row.split(" ", -1));
-            rows.put(words.getFirst(), words.subList(1, words.size()));
-        }
-        return rows;
     }
 }

@@ -42,8 +42,6 @@ public enum RefusalCode {
     STATIC_STATE,
     /** The code waits in a frame that can't be suspended. */
     CANNOT_WAIT,
-    /** A child's constructor could carry state from its parent. */
-    CAPTURING_SPAWN,
     /** A class or member that the code needs is not in the jar. */
     MISSING_CODE,
     /** A class file is corrupt, or is not what a Java compiler would produce. */

@@ -6,9 +6,12 @@ import idem.api.Program;
 import idem.corpus.Corpus;
 import idem.corpus.Refused;
 import idem.corpus.Scenario;
+import idem.verifier.MemoryInput;
 import idem.verifier.ProgramSource;
+import idem.verifier.Verifier;
 import idem.verifier.refusal.Refusal;
 import idem.verifier.refusal.RefusalCode;
+import idem.verifier.refusal.RefusedException;
 import java.util.List;
 import java.util.Random;
 import org.junit.jupiter.api.Test;
@@ -27,13 +30,13 @@ class CodeCheckTest {
 
     @ParameterizedTest
     @MethodSource("idem.corpus.Corpus#refused")
-    void refusesWithACodeALineAndAChain(Class<? extends Scenario> scenario) {
+    void refusesWithACodeALineAndAdvice(Class<? extends Scenario> scenario) {
         assertThat(refusalsOf(scenario)).as(scenario.getName()).anySatisfy(refusal -> {
             assertThat(refusal.code().label())
                     .isEqualTo(scenario.getAnnotation(Refused.class).value());
             assertThat(refusal.location())
                     .matches(scenario.getEnclosingClass().getSimpleName() + "\\.java:\\d+|Scenario\\.java:\\d+");
-            assertThat(refusal.chain()).isNotEmpty();
+            assertThat(refusal.advice()).isNotEmpty();
         });
     }
 
@@ -88,7 +91,11 @@ class CodeCheckTest {
     }
 
     private static List<Refusal> refusalsOf(Class<? extends Program> program) {
-        return CodeCheck.check(program.getName(), ProgramSource.ofClass(program)::classFile)
-                .refusals();
+        try {
+            Verifier.check(ProgramSource.ofClass(program), MemoryInput.EMPTY);
+            return List.of();
+        } catch (RefusedException e) {
+            return e.refusals();
+        }
     }
 }
