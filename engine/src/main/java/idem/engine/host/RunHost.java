@@ -14,6 +14,7 @@ import idem.engine.run.Report;
 import idem.engine.shard.Outlook;
 import idem.engine.shard.Surroundings;
 import idem.engine.wire.PacketKind;
+import java.lang.System.Logger.Level;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -29,6 +30,7 @@ import org.jspecify.annotations.Nullable;
 /** One node's part in one run. It is thread-safe and never blocks. */
 public final class RunHost implements AutoCloseable {
     private static final int MOST_EARLY_PACKETS = 16_384;
+    private static final System.Logger LOG = System.getLogger(RunHost.class.getName());
 
     private final int node;
     private final Network network;
@@ -242,6 +244,7 @@ public final class RunHost implements AutoCloseable {
 
     private void launch(Direction.Change change, Outlook next, List<BlobRef> packs) {
         ShardRunner runner = Objects.requireNonNull(runners.get(change.shard()));
+        LOG.log(Level.DEBUG, () -> "starts shard " + change.shard());
         if (change.checkpoint().isEmpty()) {
             shardsStarted++;
             launcher.start(change.shard(), runner, next, packs);
@@ -254,6 +257,7 @@ public final class RunHost implements AutoCloseable {
     private void dismiss(int shard) {
         ShardRunner runner = runners.remove(shard);
         if (runner != null) {
+            LOG.log(Level.DEBUG, () -> "stops shard " + shard);
             runner.dismiss();
             launcher.cancel(shard);
             relay.dismiss(shard);

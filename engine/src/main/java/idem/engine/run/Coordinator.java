@@ -5,6 +5,7 @@ import idem.engine.ports.Member;
 import idem.engine.ports.Network;
 import idem.engine.wire.RecordCodec;
 import idem.verifier.outcome.Outcome;
+import java.lang.System.Logger.Level;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -25,6 +26,8 @@ public final class Coordinator {
     private static final long LEAST_INTERVAL_NS = 1_500_000_000;
 
     private static final long USUAL_MAX_INTERVAL_NS = 2_500_000_000L;
+
+    private static final System.Logger LOG = System.getLogger(Coordinator.class.getName());
 
     private final Network network;
     private final Blobs blobs;
@@ -145,8 +148,7 @@ public final class Coordinator {
             placementReviewed = true;
             List<RunCommand.Move> moves = now.placement.improve(course, live);
             if (!moves.isEmpty()) {
-                attempt(() ->
-                        propose.apply(new RunCommand.Reassign(course.epoch(), RunCommand.Cause.PLACEMENT, moves)));
+                move(course, RunCommand.Cause.PLACEMENT, moves);
             }
         } else if (!checkpointWanted && (now.epoch.isUrgent() || nanoClock.getAsLong() - checkpointDueNs >= 0)) {
             callForCheckpoints(now);
@@ -154,6 +156,7 @@ public final class Coordinator {
     }
 
     private void callForCheckpoints(Known now) {
+        LOG.log(Level.DEBUG, () -> "epoch " + now.epoch.number() + " calls for checkpoints");
         checkpointWanted = true;
         announce(now, now.epoch.number());
     }
@@ -166,6 +169,7 @@ public final class Coordinator {
             checkpoints.forEach(c -> now.placement.measured(c.shard(), c.usage().load()));
             placementReviewed = false;
             long costNs = now.epoch.costNs(coresByNode);
+            LOG.log(Level.DEBUG, () -> now.epoch.describe(coresByNode));
             checkpointDueNs = nanoClock.getAsLong()
                     + Math.max(2 * costNs, Math.clamp(10 * costNs, LEAST_INTERVAL_NS, USUAL_MAX_INTERVAL_NS));
         }
@@ -193,8 +197,12 @@ public final class Coordinator {
 
     private void reassign(Known now, RunCommand.Cause cause, List<Integer> shards) {
         Course course = now.state.course();
-        attempt(() -> propose.apply(
-                new RunCommand.Reassign(course.epoch(), cause, now.placement.place(shards, course, live))));
+        move(course, cause, now.placement.place(shards, course, live));
+    }
+
+    private void move(Course course, RunCommand.Cause cause, List<RunCommand.Move> moves) {
+        LOG.log(Level.DEBUG, () -> "epoch " + course.epoch() + " moves " + moves.size() + " shards: " + cause);
+        attempt(() -> propose.apply(new RunCommand.Reassign(course.epoch(), cause, moves)));
     }
 
     private void save(int node, Report.Published published) {

@@ -1,9 +1,11 @@
 package idem.engine.run;
 
 import java.util.ArrayList;
+import java.util.DoubleSummaryStatistics;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
@@ -57,6 +59,28 @@ final class OpenEpoch {
 
     Census census() {
         return checkpoints.values().stream().map(Report.Checkpoint::census).reduce(Census.NOTHING, Census::plus);
+    }
+
+    /** Sums up the complete epoch, for the log. */
+    String describe(Map<Integer, Integer> coresByNode) {
+        Map<Integer, Double> shares = new HashMap<>();
+        long bytes = 0;
+        for (Report.Checkpoint checkpoint : checkpoints.values()) {
+            int node = course.shards().get(checkpoint.shard()).owner().node();
+            shares.merge(node, checkpoint.usage().load() / coresByNode.getOrDefault(node, 1), Double::sum);
+            bytes += checkpoint.layer().blob().size();
+        }
+        DoubleSummaryStatistics share =
+                shares.values().stream().mapToDouble(each -> each).summaryStatistics();
+        return String.format(
+                Locale.ROOT,
+                "epoch %d stored %d KiB, at a cost of %d ms; nodes were busy %.2f to %.2f of the time, %.2f on average",
+                number(),
+                bytes >> 10,
+                costNs(coresByNode) / 1_000_000,
+                share.getMin(),
+                share.getMax(),
+                share.getAverage());
     }
 
     /** Returns how long the checkpoints kept the worst-hit node or shard from running. */
