@@ -21,6 +21,7 @@
     <module>engine</module>
     <module>cluster</module>
     <module>cli</module>
+    <module>bench</module>
   </modules>
 
   <properties>

@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
 /** The options of a command that starts nodes on this machine. */
-final class LocalOptions {
+public final class LocalOptions {
     static final int USUAL_NODES = 3;
 
     private static final int MOST_NODES = 1_000;
@@ -67,7 +67,7 @@ final class LocalOptions {
         return nodes;
     }
 
-    int nodes() {
+    public int nodes() {
         return checkedCount(nodes == null ? USUAL_NODES : nodes);
     }
 
@@ -85,7 +85,7 @@ final class LocalOptions {
         return founders;
     }
 
-    NodeOptions forEachOf(int count) {
+    public NodeOptions forEachOf(int count) {
         NodeOptions usual = NodeOptions.sharing(count);
         return Setup.attempt(() -> {
             Faults faults =

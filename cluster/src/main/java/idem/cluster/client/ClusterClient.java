@@ -26,9 +26,11 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
@@ -54,6 +56,7 @@ public final class ClusterClient implements AutoCloseable {
     private final LeaderLine line;
     private final BlobClient blobs;
     private final Duration patience;
+    private final Map<Long, Layout> layouts = new ConcurrentHashMap<>();
 
     private ClusterClient(ClusterConfig config, Duration patience) throws IOException {
         this.transport = Transport.client(config);
@@ -176,6 +179,18 @@ public final class ClusterClient implements AutoCloseable {
             throw new ClusterException("run " + run.id() + " has no outcome, since it has not finished");
         }
         return RecordCodec.of(Outcome.class).decode(fetch(outcome));
+    }
+
+    /** Returns the node that runs a wired object, or nothing if the run has stopped or has not been placed yet. */
+    public Optional<NodeRecord> nodeOf(long run, String object) {
+        ClusterStatus cluster = status();
+        RunStatus status = watch(run, Integer.MAX_VALUE, Duration.ZERO).status();
+        if (status.phase() != Phase.RUNNING) {
+            return Optional.empty();
+        }
+        Layout layout = layouts.computeIfAbsent(run, _ -> Layout.inPlan(fetch(status.plan())));
+        int owner = status.owners().get(layout.shardOf(object));
+        return cluster.nodes().stream().filter(node -> node.node() == owner).findAny();
     }
 
     /** Stops a run, unless it has stopped already. What it has saved stays. */

@@ -10,7 +10,9 @@ import org.jspecify.annotations.Nullable;
 /**
  * Where a run stands.
  *
+ * @param plan its classes and layout, which are kept only while it runs
  * @param results how many have been saved
+ * @param rollbacks how many shards were started again in those recoveries
  * @param progress live counts, which are zero once the run has stopped
  * @param outcome set once it has finished
  * @param error why it failed, or empty
@@ -19,9 +21,11 @@ import org.jspecify.annotations.Nullable;
 public record RunStatus(
         long id,
         Origin origin,
+        BlobRef plan,
         Phase phase,
         int results,
         int recoveries,
+        long rollbacks,
         long committedEpoch,
         Progress progress,
         @Nullable BlobRef outcome,

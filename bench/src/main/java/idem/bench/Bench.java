@@ -1,0 +1,133 @@
+package idem.bench;
+
+import idem.bench.faults.Schedule;
+import idem.bench.history.Promises;
+import idem.bench.history.Violation;
+import idem.bench.history.Waits;
+import idem.bench.jobs.Job;
+import idem.bench.jobs.Workload;
+import idem.bench.trial.Report;
+import idem.bench.trial.Trial;
+import idem.cli.LocalOptions;
+import idem.cluster.local.LocalCluster;
+import idem.cluster.local.NodeOptions;
+import idem.cluster.net.Faults;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+import picocli.CommandLine.ScopeType;
+
+/** The entry point of {@code bench/run}. */
+@Command(
+        name = "bench/run",
+        description = "Runs a workload on new node processes, checks every byte, and prints its cost last.",
+        subcommands = {PlainCommand.class, CheckCommand.class})
+public final class Bench implements Callable<Integer> {
+    @Option(names = "--help", usageHelp = true, scope = ScopeType.INHERIT, description = "Show this help.")
+    boolean help;
+
+    @Parameters(arity = "0..1", paramLabel = "WORKLOAD", description = "${COMPLETION-CANDIDATES} (default: small).")
+    private Workload workload = Workload.SMALL;
+
+    @Mixin
+    private JobOptions input = new JobOptions();
+
+    @Mixin
+    private LocalOptions local = new LocalOptions();
+
+    @Mixin
+    private FaultOptions faults = new FaultOptions();
+
+    @Option(
+            names = "--usual-wait",
+            paramLabel = "SECONDS",
+            description = "What stalls are measured from (default, for the standard faults: run once without them).")
+    private @Nullable Double usualWaitSeconds;
+
+    @Option(names = "--timeline", paramLabel = "FILE", description = "Write the saved results and faults as CSV.")
+    private @Nullable Path timeline;
+
+    @Option(names = "--counters", description = "Keep asking the nodes for their counters, and print the last.")
+    private boolean counters;
+
+    @Option(names = "--patience", paramLabel = "SECONDS", description = "Give up after this long without a result.")
+    private long patienceSeconds = 600;
+
+    @Option(names = "--keep", description = "Keep the nodes' logs and data even if all went well.")
+    private boolean keep;
+
+    private Bench() {}
+
+    public static void main(String[] arguments) {
+        System.exit(new CommandLine(new Bench())
+                .setCaseInsensitiveEnumValuesAllowed(true)
+                .execute(arguments));
+    }
+
+    @Override
+    public Integer call() throws IOException, InterruptedException {
+        NodeOptions options = faults.allowedIn(local.forEachOf(local.nodes()));
+        Printout.line(
+                "%s, seed %d, on %d nodes of %d cores and %d MiB",
+                workload, input.seed(), local.nodes(), options.cores(), options.heapMiB());
+        Report report;
+        try (Workspace workspace = new Workspace()) {
+            Job job = input.prepare(workload, workspace.folder());
+            if (faults.areStandard() && usualWaitSeconds == null) {
+                Report calm = run(workspace, options, job, Schedule.NONE);
+                if (!keptPromises(calm, job)) {
+                    return 1;
+                }
+                usualWaitSeconds = new Waits(calm.history()).median();
+                Printout.line("without faults: %.2f s, usual wait %.3f s", calm.seconds(), usualWaitSeconds);
+            }
+            report = run(workspace, options, job, faults.schedule(job, input.seed()));
+            describe(report);
+            if (!keptPromises(report, job)) {
+                return 1;
+            }
+            if (!keep) {
+                workspace.discard();
+            }
+        }
+        Printout.line("every byte is right, and no promise was broken");
+        Printout.figures(
+                report.seconds(), report.cost().coreSeconds(), report.cost().peakMiB());
+        return 0;
+    }
+
+    private Report run(Workspace workspace, NodeOptions options, Job job, Schedule schedule)
+            throws IOException, InterruptedException {
+        try (LocalCluster cluster = workspace.startCluster(local.nodes(), options)) {
+            Faults links = Objects.requireNonNullElse(options.faults(), Faults.NONE);
+            return new Trial(cluster, links, workspace.folder(), Duration.ofSeconds(patienceSeconds), counters)
+                    .run(job, schedule);
+        }
+    }
+
+    private void describe(Report report) throws IOException {
+        if (timeline != null) {
+            Files.writeString(timeline, report.history().timeline());
+        }
+        Printout printout = new Printout(report);
+        printout.faults(usualWaitSeconds);
+        printout.counters();
+        printout.details();
+    }
+
+    private boolean keptPromises(Report report, Job job) throws IOException {
+        List<Violation> violations = Promises.brokenIn(report.history(), input.answer(workload, job));
+        violations.forEach(violation -> Printout.line("BROKEN %s", violation));
+        return violations.isEmpty();
+    }
+}

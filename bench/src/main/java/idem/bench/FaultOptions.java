@@ -1,0 +1,71 @@
+package idem.bench;
+
+import idem.bench.faults.LoseObjects;
+import idem.bench.faults.RandomFaults;
+import idem.bench.faults.Schedule;
+import idem.bench.faults.StandardFaults;
+import idem.bench.jobs.Job;
+import idem.cluster.local.NodeOptions;
+import idem.cluster.net.Faults;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.ArgGroup;
+import picocli.CommandLine.Option;
+
+/** The options that choose a schedule of faults. */
+final class FaultOptions {
+    enum Kind {
+        NONE,
+        STANDARD,
+        RANDOM
+    }
+
+    @Option(names = "--faults", paramLabel = "KIND", description = "none, standard or random (default: none).")
+    private Kind kind = Kind.NONE;
+
+    @Option(names = "--fault-seed", paramLabel = "SEED", description = "Draw the faults from this, not from --seed.")
+    private @Nullable Long faultSeed;
+
+    @Option(names = "--rounds", paramLabel = "N", description = "Stop random faults after this many rounds.")
+    private int rounds = Integer.MAX_VALUE;
+
+    @ArgGroup(exclusive = false)
+    private @Nullable Loss loss;
+
+    static final class Loss {
+        @Option(
+                names = "--lose",
+                required = true,
+                split = ",",
+                paramLabel = "OBJECT",
+                description = "Kill the nodes that run these objects, and wipe their disks.")
+        private List<String> objects = List.of();
+
+        @Option(names = "--after", required = true, paramLabel = "RESULT", description = "Do so once this is saved.")
+        private String result = "";
+    }
+
+    boolean areStandard() {
+        return kind == Kind.STANDARD;
+    }
+
+    Schedule schedule(Job job, long seed) {
+        if (loss != null && kind != Kind.NONE) {
+            throw new IllegalArgumentException("--lose is a schedule of its own; leave out --faults");
+        }
+        long drawn = faultSeed == null ? seed : faultSeed;
+        return switch (kind) {
+            case NONE -> loss == null ? Schedule.NONE : new LoseObjects(loss.objects, loss.result);
+            case STANDARD -> new StandardFaults(job, drawn);
+            case RANDOM -> new RandomFaults(job, drawn, rounds);
+        };
+    }
+
+    /** Adds what the faults need to the nodes' options. A delay that was asked for stands. */
+    NodeOptions allowedIn(NodeOptions options) {
+        if (options.faults() != null || (kind == Kind.NONE && loss == null)) {
+            return options;
+        }
+        return options.withFaults(kind == Kind.NONE ? Faults.NONE : StandardFaults.LINKS);
+    }
+}

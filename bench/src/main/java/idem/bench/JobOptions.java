@@ -1,0 +1,33 @@
+package idem.bench;
+
+import idem.bench.jobs.Answer;
+import idem.bench.jobs.Answers;
+import idem.bench.jobs.Job;
+import idem.bench.jobs.Workload;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.concurrent.ThreadLocalRandom;
+import picocli.CommandLine.Option;
+
+/** The options that turn a workload into an input. */
+final class JobOptions {
+    @Option(names = "--seed", description = "Fixes the main job's input and the faults (default: a fresh one).")
+    private long seed = ThreadLocalRandom.current().nextLong(2, 1_000_000_000);
+
+    @Option(names = "--set", paramLabel = "KEY=VALUE", description = "Change a row of settings.csv; may be repeated.")
+    private Map<String, String> changes = new LinkedHashMap<>();
+
+    long seed() {
+        return seed;
+    }
+
+    Job prepare(Workload workload, Path folder) throws IOException {
+        return workload.prepare(seed, changes, folder.resolve("input"));
+    }
+
+    Answer answer(Workload workload, Job job) throws IOException {
+        return workload.answer(seed, changes, job, Answers.inUsersCache());
+    }
+}

@@ -1,0 +1,83 @@
+package idem.bench;
+
+import idem.bench.history.Event;
+import idem.bench.history.History;
+import idem.bench.history.Waits;
+import idem.bench.trial.Cost;
+import idem.bench.trial.Report;
+import java.util.Arrays;
+import java.util.DoubleSummaryStatistics;
+import java.util.Locale;
+import java.util.LongSummaryStatistics;
+import org.jspecify.annotations.Nullable;
+
+/** A trial's report, in lines for people and then one for scripts. */
+@SuppressWarnings("AnnotateFormatMethod") // The annotation would be a dependency of its own.
+record Printout(Report report) {
+    /** Prints each fault with the longest wait after it, and with its stall if the wait without faults is known. */
+    void faults(@Nullable Double calmWaitSeconds) {
+        Waits waits = new Waits(report.history());
+        for (History.Entry entry : report.history().entries()) {
+            if (entry.event() instanceof Event.Struck(String fault)) {
+                double wait = waits.longestAfter(entry.seconds());
+                String stall = calmWaitSeconds == null ? "" : format(", stall %5.2f s", wait - calmWaitSeconds);
+                line("at %6.2f s: longest wait %5.2f s%s: %s", entry.seconds(), wait, stall, fault);
+            } else if (entry.event() instanceof Event.Unanswered(String why)) {
+                line("at %6.2f s: a client gave up: %s", entry.seconds(), why);
+            }
+        }
+    }
+
+    void counters() {
+        report.counters().forEach((node, counts) -> line("node %d: %s", node, counts));
+    }
+
+    void details() {
+        History history = report.history();
+        double[] saved = secondsOf(Event.Saved.class);
+        line(
+                "from the client's launch: accepted %.2f s, first result %.2f s, last %.2f s, end %.2f s",
+                secondsOf(Event.Accepted.class)[0],
+                saved.length == 0 ? Double.NaN : saved[0],
+                saved.length == 0 ? Double.NaN : saved[saved.length - 1],
+                secondsOf(Event.Ended.class)[0]);
+        line(
+                "results %d, read back %d times; epochs %d, recoveries %d, shards rolled back %d; usual wait %.3f s",
+                saved.length,
+                history.all(Event.Read.class).size(),
+                report.status().committedEpoch(),
+                report.status().recoveries(),
+                report.status().rollbacks(),
+                new Waits(history).median());
+        Cost cost = report.cost();
+        DoubleSummaryStatistics cores = Arrays.stream(cost.nodeCoreSeconds()).summaryStatistics();
+        LongSummaryStatistics peaks = Arrays.stream(cost.nodePeakMiB()).summaryStatistics();
+        line(
+                "a node's core-seconds: least %.1f, mean %.1f, most %.1f; its mean peak %.0f MiB; the client %.1f and %d MiB",
+                cores.getMin(),
+                cores.getAverage(),
+                cores.getMax(),
+                peaks.getAverage(),
+                cost.clientCoreSeconds(),
+                cost.clientPeakMiB());
+    }
+
+    static void figures(double seconds, double coreSeconds, long peakMiB) {
+        line("seconds=%.2f core_seconds=%.1f peak_mib=%d", seconds, coreSeconds, peakMiB);
+    }
+
+    static void line(String format, Object... values) {
+        System.out.println(format(format, values));
+    }
+
+    private static String format(String format, Object... values) {
+        return String.format(Locale.ROOT, format, values);
+    }
+
+    private double[] secondsOf(Class<? extends Event> kind) {
+        return report.history().entries().stream()
+                .filter(entry -> kind.isInstance(entry.event()))
+                .mapToDouble(History.Entry::seconds)
+                .toArray();
+    }
+}

@@ -1,0 +1,2 @@
+/** Faults inflicted on real node processes, and the schedules that choose them. */
+package idem.bench.faults;

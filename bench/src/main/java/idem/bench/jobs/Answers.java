@@ -1,0 +1,80 @@
+package idem.bench.jobs;
+
+import idem.engine.wire.RecordCodec;
+import idem.reference.Reference;
+import idem.verifier.outcome.Outcome;
+import idem.verifier.program.CheckedProgram;
+import idem.workloads.Expected;
+import idem.workloads.PlainLoop;
+import idem.workloads.Size;
+import java.io.IOException;
+import java.nio.file.DirectoryStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.ConcurrentHashMap;
+
+/** Works out right answers without the engine, and keeps each in a folder, under a hash of all that it depends on. */
+public record Answers(Path folder) {
+    private static final List<String> MAIN_JOB_METHODS =
+            List.of("Peril.event", "Region.strike", "Policy.assess", "Book.claim");
+    private static final RecordCodec<Answer> CODEC = RecordCodec.of(Answer.class);
+
+    private interface Judge {
+        Answer decide() throws IOException;
+    }
+
+    public static Answers inUsersCache() {
+        String cache = System.getenv("XDG_CACHE_HOME");
+        Path home = cache == null ? Path.of(System.getProperty("user.home"), ".cache") : Path.of(cache);
+        return new Answers(home.resolve("idem-bench"));
+    }
+
+    static Answer forSeedOne(Size size) {
+        Expected expected = Expected.forSeedOne(size);
+        return new Answer(null, expected.results(), expected.sha256(), MAIN_JOB_METHODS, expected.requests(), null);
+    }
+
+    Answer ofPlainLoop(Path input) throws IOException {
+        return kept("plain-" + Expected.sha256Of(filesIn(input)), () -> {
+            PlainLoop.Answer plain = PlainLoop.run(input, true);
+            return Answer.of(plain.results(), MAIN_JOB_METHODS, plain.requests(), null);
+        });
+    }
+
+    public Answer ofReference(Job job) throws IOException {
+        CheckedProgram program = job.check();
+        String key = Expected.sha256Of(program.classes()) + "-" + Expected.sha256Of(filesIn(job.input()));
+        return kept(job.name() + "-" + key, () -> {
+            Map<String, byte[]> results = new ConcurrentHashMap<>();
+            Outcome outcome = Reference.run(program, results::put);
+            return Answer.of(
+                    results, List.copyOf(outcome.requestsByMethod().keySet()), outcome.requests(), outcome.receipt());
+        });
+    }
+
+    /** Reads every file of a folder, by its name. */
+    public static Map<String, byte[]> filesIn(Path folder) throws IOException {
+        Map<String, byte[]> contents = new TreeMap<>();
+        try (DirectoryStream<Path> files = Files.newDirectoryStream(folder)) {
+            for (Path file : files) {
+                contents.put(String.valueOf(file.getFileName()), Files.readAllBytes(file));
+            }
+        }
+        return contents;
+    }
+
+    private Answer kept(String key, Judge judge) throws IOException {
+        Path file = Files.createDirectories(folder).resolve(key);
+        if (Files.exists(file)) {
+            return CODEC.decode(Files.readAllBytes(file));
+        }
+        Answer answer = judge.decide();
+        Path draft = Files.write(Files.createTempFile(folder, "draft-", ""), CODEC.encode(answer));
+        Files.move(draft, file, StandardCopyOption.ATOMIC_MOVE);
+        return answer;
+    }
+}

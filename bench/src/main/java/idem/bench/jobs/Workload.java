@@ -1,0 +1,103 @@
+package idem.bench.jobs;
+
+import idem.api.Program;
+import idem.examples.catloss.CatLoss;
+import idem.examples.fanout.Fanout;
+import idem.examples.firehose.Firehose;
+import idem.examples.stencil.Stencil;
+import idem.examples.tally.Tally;
+import idem.examples.tree.Tree;
+import idem.workloads.Generator;
+import idem.workloads.Size;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** What can be run by name. Each of the smaller programs is sized to take some seconds. */
+public enum Workload {
+    SMALL(Size.SMALL),
+    MEDIUM(Size.MEDIUM),
+    EVENING(Size.EVENING),
+    FLOOD(Size.FLOOD),
+    NIGHT(Size.NIGHT),
+    TENFOLD(Size.TENFOLD),
+    TREE(Tree.class, "root", "report", "below,30000000", "leaf,100"),
+    STENCIL(Stencil.class, "cell-0-0", "observer", "width,64", "height,64", "steps,2000", "report_every,50"),
+    TALLY(Tally.class, "till-0", "ledger", "senders,64", "requests,40000000", "state_mib,64", "reports,400"),
+    FANOUT(Fanout.class, "origin", "source", "holders,50000", "forwarders,1000", "value_bytes,100000", "work,0"),
+    FIREHOSE(Firehose.class, "producer", "consumer", "requests,10000000", "futures,10000000");
+
+    private static final String SETTINGS = "settings.csv";
+
+    private final Class<? extends Program> program;
+    private final @Nullable Size size;
+    private final String busyObject;
+    private final String publisher;
+    private final String settings;
+
+    Workload(Size size) {
+        this.program = CatLoss.class;
+        this.size = size;
+        this.busyObject = "book-0";
+        this.publisher = "group";
+        this.settings = "";
+    }
+
+    Workload(Class<? extends Program> program, String busyObject, String publisher, String... settings) {
+        this.program = program;
+        this.size = null;
+        this.busyObject = busyObject;
+        this.publisher = publisher;
+        this.settings = "key,value\n" + String.join("\n", settings) + "\n";
+    }
+
+    /** Writes the input into {@code folder}, with {@code changes} to its settings. Only the main job uses the seed. */
+    public Job prepare(long seed, Map<String, String> changes, Path folder) throws IOException {
+        Path file = Files.createDirectories(folder).resolve(SETTINGS);
+        if (size == null) {
+            Files.writeString(file, settings);
+        } else {
+            Generator.write(size, seed, folder);
+        }
+        List<String> lines = new ArrayList<>(Files.readAllLines(file));
+        changes.forEach((key, value) -> {
+            lines.removeIf(line -> line.startsWith(key + ","));
+            lines.add(key + "," + value);
+        });
+        Files.write(file, lines);
+        return new Job(program, folder, size == null ? busyObject : largestBook(folder), publisher);
+    }
+
+    /** Finds the right answer to a job that {@link #prepare} made from the same arguments. It can take minutes. */
+    public Answer answer(long seed, Map<String, String> changes, Job job, Answers answers) throws IOException {
+        if (size == null) {
+            return answers.ofReference(job);
+        }
+        return seed == 1 && changes.isEmpty() ? Answers.forSeedOne(size) : answers.ofPlainLoop(job.input());
+    }
+
+    @Override
+    public String toString() {
+        return name().toLowerCase(Locale.ROOT);
+    }
+
+    /** The book with the most policies stands for the busiest, whose claims are not known until the run is over. */
+    private static String largestBook(Path input) throws IOException {
+        try (Stream<String> rows = Files.lines(input.resolve("policies.csv"))) {
+            Map<String, Long> policiesByBook = rows.skip(1)
+                    .collect(Collectors.groupingBy(row -> row.split(",", 3)[1], TreeMap::new, Collectors.counting()));
+            return "book-"
+                    + Collections.max(policiesByBook.entrySet(), Map.Entry.comparingByValue())
+                            .getKey();
+        }
+    }
+}

@@ -1,0 +1,2 @@
+/** Named workloads, their inputs, and their right answers. */
+package idem.bench.jobs;

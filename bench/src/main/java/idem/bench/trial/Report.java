@@ -1,0 +1,16 @@
+package idem.bench.trial;
+
+import idem.bench.history.History;
+import idem.cluster.protocol.RunStatus;
+import java.util.Map;
+import java.util.SortedMap;
+
+/**
+ * How a trial went.
+ *
+ * @param seconds from the start of submission, the check included, to the last saved result
+ * @param status the last that the cluster gave
+ * @param counters the last that each node gave while the run was going, by its number, if they were asked for
+ */
+public record Report(
+        History history, double seconds, Cost cost, RunStatus status, SortedMap<Integer, Map<String, Long>> counters) {}

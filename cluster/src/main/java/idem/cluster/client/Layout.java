@@ -1,0 +1,22 @@
+package idem.cluster.client;
+
+import idem.engine.plan.Plan;
+import idem.engine.wire.RecordCodec;
+import java.util.List;
+
+/** Which shard each wired object of a run is in. That never changes, though the node that runs the shard may. */
+record Layout(List<String> names, int[] shardOf) {
+    static Layout inPlan(byte[] encoded) {
+        Plan plan = RecordCodec.of(Plan.class).decode(encoded);
+        return new Layout(plan.names(), plan.shardOf());
+    }
+
+    int shardOf(String object) {
+        int id = names.indexOf(object);
+        if (id < 0) {
+            throw new ClusterException("the run has no object named " + object + "; its wiring made " + names.size()
+                    + ", such as " + String.join(", ", names.subList(0, Math.min(3, names.size()))));
+        }
+        return shardOf[id];
+    }
+}
