@@ -18,6 +18,7 @@ import java.util.SplittableRandom;
  * anything goes, including the loss of the control group's majority and the death of every node at once.
  */
 public record RandomFaults(Job job, long seed, int rounds) implements Schedule {
+    private static final List<Fault> KINDS = List.of(Fault.values());
     private static final int MOST_AT_ONCE = 3;
     private static final Duration REPAIR = Duration.ofSeconds(3);
 
@@ -28,7 +29,7 @@ public record RandomFaults(Job job, long seed, int rounds) implements Schedule {
         for (int round = 0; round < rounds && saboteur.sleep(upTo(2_000, random)); round++) {
             boolean harmedDisk = false;
             for (int left = 1 + random.nextInt(MOST_AT_ONCE); left > 0; left--) {
-                Fault fault = Fault.values()[random.nextInt(Fault.values().length)];
+                Fault fault = KINDS.get(random.nextInt(KINDS.size()));
                 strike(saboteur, harmedDisk && fault.harmsDisk() ? Fault.KILL : fault, random);
                 harmedDisk |= fault.harmsDisk();
                 saboteur.sleep(upTo(1_500, random));
