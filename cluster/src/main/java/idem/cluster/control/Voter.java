@@ -53,6 +53,7 @@ public final class Voter implements AutoCloseable {
     private final Seat seat;
     private final Fence fence;
     private final Calls calls;
+    private final WatchedThreads threads = new WatchedThreads();
     private final CarriedRpc rpc;
     private final LedgerMachine machine;
     private final RaftServer server;
@@ -77,6 +78,7 @@ public final class Voter implements AutoCloseable {
                 .setProperties(RatisSettings.forSeatIn(folder))
                 .setParameters(rpc.asParameters())
                 .setStateMachine(machine)
+                .setThreadGroup(threads)
                 .build();
         try {
             this.division = server.getDivision(GROUP);
@@ -174,9 +176,9 @@ public final class Voter implements AutoCloseable {
         return fence;
     }
 
-    /** Ratis stops by itself when its disk fails or a thread of its own dies. */
+    /** Ratis stops by itself when its disk fails, but limps on without a thread that ran out of memory. */
     boolean isAlive() {
-        return division.getInfo().isAlive();
+        return division.getInfo().isAlive() && !threads.lostOne();
     }
 
     byte[] deliver(Request.Raft call) throws IOException {

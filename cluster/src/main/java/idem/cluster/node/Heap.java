@@ -16,8 +16,11 @@ import org.jspecify.annotations.Nullable;
  * the guard, and leaves the node's other threads something to live on while the guard acts.
  */
 final class Heap {
-    private static final double TIGHT = 0.5;
-    private static final double NEARLY_FULL = 0.85;
+    private static final double TIGHT = 0.33;
+    /** About the size of the old generation. With more than that alive, every collection is a full one. */
+    private static final double NEARLY_FULL = 0.75;
+
+    private static final double OLD_NEARLY_FULL = 0.9;
     private static final int RESERVE_CHUNK_BYTES = 256 << 10;
     private static final long MOST_RESERVE_BYTES = 32 << 20;
 
@@ -51,11 +54,11 @@ final class Heap {
 
     /** Young garbage can fill the heap of a healthy run between two collections, but not its old generation. */
     boolean seemsFull() {
-        return usedBytes() > NEARLY_FULL * maxBytes && oldExceeds(NEARLY_FULL);
+        return usedBytes() > NEARLY_FULL * maxBytes && oldExceeds(OLD_NEARLY_FULL);
     }
 
-    boolean isFull() {
-        return liveBytes() > NEARLY_FULL * maxBytes;
+    boolean isFull(long liveBytes) {
+        return liveBytes > NEARLY_FULL * maxBytes;
     }
 
     /** Collects everything, and returns what is left. */

@@ -1,10 +1,11 @@
 package idem.cluster.node;
 
+import java.time.Duration;
 import java.util.Collections;
-import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
@@ -18,7 +19,7 @@ import org.slf4j.LoggerFactory;
  *
  * <p>An allocation fails in whichever thread makes the last one. So once the heap is tight, runs take turns on the cores,
  * and a sudden appetite hurts only its owner. A steady one ends in a nearly full heap, and the JVM does not say whose
- * objects those are: the run that allocates most may keep nothing. Then each suspect has one measured turn, and the one
+ * objects those are: the run that allocates most may keep nothing. Then each run has measured turns, and the one
  * under which the heap grows most fails.
  */
 final class MemoryGuard implements AutoCloseable {
@@ -27,6 +28,9 @@ final class MemoryGuard implements AutoCloseable {
     private static final long TRIAL_MS = 200;
     /** How long the others wait for a task that overruns its turn. */
     private static final long OVERRUN_MS = 2000;
+
+    /** How long the heap may stay full, though no run is seen to add to it, before the likeliest is blamed. */
+    private static final Duration PATIENCE = Duration.ofSeconds(5);
 
     private static final Logger LOG = LoggerFactory.getLogger(MemoryGuard.class);
 
@@ -78,11 +82,11 @@ final class MemoryGuard implements AutoCloseable {
         all.stream().filter(RunWorkers::isStarved).forEach(run -> fail(run, heap));
         if (heap.seemsFull()) {
             rest(all);
-            if (heap.isFull() && !all.isEmpty()) {
-                RunWorkers culprit = culprit(all, heap);
-                fail(culprit, heap);
+            Optional<RunWorkers> culprit = culprit(all, heap);
+            if (culprit.isPresent()) {
+                fail(culprit.get(), heap);
                 // It lets go of its memory in tasks of its own, and no other run must be blamed meanwhile.
-                for (long ms = 0; ms < OVERRUN_MS && heap.isFull(); ms += TRIAL_MS) {
+                for (long ms = 0; ms < OVERRUN_MS && heap.isFull(heap.liveBytes()); ms += TRIAL_MS) {
                     Thread.sleep(TRIAL_MS);
                 }
             }
@@ -97,24 +101,28 @@ final class MemoryGuard implements AutoCloseable {
         }
     }
 
-    private static RunWorkers culprit(List<RunWorkers> all, Heap heap) throws InterruptedException {
-        // A run can't hold more than it has ever allocated.
-        List<RunWorkers> suspects = all.stream()
-                .filter(run -> run.allocatedBytes() > heap.maxBytes() / (4L * all.size()))
-                .toList();
-        if (suspects.size() <= 1) {
-            return Collections.max(all, Comparator.comparingLong(RunWorkers::allocatedBytes));
-        }
-        Map<RunWorkers, Long> change = new HashMap<>();
+    /**
+     * Gives measured turns for as long as the heap stays full. What fills it may be on its way out, such as a checkpoint
+     * being written or the remains of a failed run, so a run is blamed at once only if it adds to it.
+     */
+    private static Optional<RunWorkers> culprit(List<RunWorkers> all, Heap heap) throws InterruptedException {
+        Map<RunWorkers, Long> growth = new HashMap<>();
         long liveBytes = heap.liveBytes();
-        for (RunWorkers suspect : suspects) {
-            giveTurn(suspect, TRIAL_MS, (heap.maxBytes() - liveBytes) / 8);
-            long before = liveBytes;
-            liveBytes = heap.liveBytes();
-            // A great fall counts too: that run has just failed by itself, and dropped what it held.
-            change.put(suspect, Math.abs(liveBytes - before));
+        long deadlineNs = System.nanoTime() + PATIENCE.toNanos();
+        while (heap.isFull(liveBytes) && !all.isEmpty()) {
+            for (RunWorkers run : all) {
+                giveTurn(run, TRIAL_MS, (heap.maxBytes() - liveBytes) / 8);
+                long before = liveBytes;
+                liveBytes = heap.liveBytes();
+                growth.merge(run, liveBytes - before, Long::sum);
+            }
+            var most = Collections.max(growth.entrySet(), Map.Entry.comparingByValue());
+            boolean clear = most.getValue() > heap.maxBytes() / 64;
+            if (heap.isFull(liveBytes) && (clear || System.nanoTime() - deadlineNs > 0)) {
+                return Optional.of(most.getKey());
+            }
         }
-        return Collections.max(suspects, Comparator.comparing(change::get));
+        return Optional.empty();
     }
 
     /** Lets one run work until its time is up, it has allocated its budget, or it has nothing to do. */

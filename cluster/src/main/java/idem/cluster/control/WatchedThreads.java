@@ -1,0 +1,22 @@
+package idem.cluster.control;
+
+/** A group of threads that remembers whether one of them has died of an error. */
+final class WatchedThreads extends ThreadGroup {
+    private volatile boolean lostOne;
+
+    WatchedThreads() {
+        super("ratis");
+    }
+
+    boolean lostOne() {
+        return lostOne;
+    }
+
+    @Override
+    public void uncaughtException(Thread thread, Throwable thrown) {
+        if (thrown instanceof Error) {
+            lostOne = true;
+        }
+        super.uncaughtException(thread, thrown);
+    }
+}
