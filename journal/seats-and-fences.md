@@ -39,3 +39,6 @@ seats, with at most one damaged disk.
 
 A paused leader was slow to leave the list because its successor gave it the same grace as everyone. It now gets 0.6 s;
 that was not measured again. The leader used 132 MiB, and a node with no seat 86 MiB.
+
+With 48 nodes, idle, in the 10 s that began 8 s after they had joined, the leader used 0.15 of a core and another node
+0.02. That includes the JIT compiler's warm-up, and was not broken down. Larger clusters have not been measured.
