@@ -16,7 +16,8 @@ import org.jspecify.annotations.Nullable;
  */
 public final class RawFields {
     private static final Lookup TRUSTED = makeTrustedLookup();
-    private static final MethodHandle ALLOCATE = unsafe("allocateInstance", Object.class, Class.class);
+    // Not final, so that C2 can't inline through it: see journal/jit-crash-on-allocation.md.
+    private static MethodHandle allocator = unsafe("allocateInstance", Object.class, Class.class);
     private static final MethodHandle OFFSET = unsafe("objectFieldOffset", long.class, Field.class);
     private static final MethodHandle STATIC_OFFSET = unsafe("staticFieldOffset", long.class, Field.class);
     private static final MethodHandle STATIC_BASE = unsafe("staticFieldBase", Object.class, Field.class);
@@ -42,7 +43,7 @@ public final class RawFields {
     /** Makes an instance whose fields are all zero, without running a constructor. */
     public static Object allocate(Class<?> type) {
         try {
-            return (Object) ALLOCATE.invokeExact(type);
+            return (Object) allocator.invokeExact(type);
         } catch (Throwable e) {
             throw unchecked(e);
         }
