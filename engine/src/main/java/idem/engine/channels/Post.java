@@ -128,6 +128,8 @@ public final class Post {
     /** Drops an outbox that will never be written to or replayed again, and has its inbox dropped too. */
     void forget(Outbox outbox) {
         outboxes.remove(outbox.channel);
+        // Its last request may have left the sender held back, and no credit could find it any more.
+        outbox.credit(outbox.position);
         forgottenImbalance += outbox.channel.digest(outbox.position, outbox.hash);
         if (outbox.receiverShard == shard) {
             forgetInbox(outbox.channel);

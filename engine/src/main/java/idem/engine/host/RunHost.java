@@ -24,6 +24,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Function;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
@@ -66,6 +67,19 @@ public final class RunHost implements AutoCloseable {
             Executor workers,
             LongSupplier nanoClock,
             HostSettings settings) {
+        this(node, plan, network, blobs, workers, nanoClock, settings, LoadedProgram::new);
+    }
+
+    /** Makes a host that has {@code loader} load its plan, so that hosts in one process can share the work. */
+    public RunHost(
+            int node,
+            BlobRef plan,
+            Network network,
+            Blobs blobs,
+            Executor workers,
+            LongSupplier nanoClock,
+            HostSettings settings,
+            Function<byte[], LoadedProgram> loader) {
         this.node = node;
         this.network = network;
         this.blobs = blobs;
@@ -75,8 +89,7 @@ public final class RunHost implements AutoCloseable {
         reporter = new Reporter(network, nanoClock);
         planFetch = blobs.get(plan);
         world = planFetch.thenApplyAsync(
-                bytes ->
-                        new Surroundings(new LoadedProgram(bytes), network, blobs, relay, nanoClock, settings.tuning()),
+                bytes -> new Surroundings(loader.apply(bytes), network, blobs, relay, nanoClock, settings.tuning()),
                 workers);
         launcher = new Launcher(world, blobs, nanoClock);
     }
@@ -297,7 +310,9 @@ public final class RunHost implements AutoCloseable {
 
         @Override
         public boolean isBacklogFull() {
-            return backlogBytes.get() > settings.backlogBytes();
+            // No epoch commits after the end, and a shard restored then must still run to find what its objects await.
+            return backlogBytes.get() > settings.backlogBytes()
+                    && !outlook.standing().ended();
         }
 
         @Override
