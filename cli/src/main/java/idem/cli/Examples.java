@@ -9,6 +9,7 @@ import idem.examples.oasis.Oasis;
 import idem.examples.racy.Racy;
 import idem.examples.stencil.Stencil;
 import idem.examples.tally.Tally;
+import idem.examples.tangle.Tangle;
 import idem.examples.tree.Tree;
 import java.util.Iterator;
 import java.util.List;
@@ -26,6 +27,7 @@ final class Examples implements Iterable<String> {
             Stencil.class,
             Tree.class,
             Firehose.class,
+            Tangle.class,
             Racy.class);
 
     static Optional<Class<? extends Program>> named(String name) {

@@ -24,6 +24,7 @@ import picocli.CommandLine.ScopeType;
             StatusCommand.class,
             ResultsCommand.class,
             CancelCommand.class,
+            SimulateCommand.class,
             GenerateCommand.class,
         })
 public final class IdemCommand {

@@ -12,6 +12,7 @@ import idem.workloads.Size;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -32,6 +33,19 @@ final class ProgramOptions {
             paramLabel = "DIR",
             description = "The folder of files that the program reads. For catloss, the default is size small, seed 1.")
     private @Nullable Path input;
+
+    @Option(
+            names = "--set",
+            paramLabel = "KEY=VALUE",
+            description = "A row of an example's settings.csv, in place of an input folder.")
+    private Map<String, String> settings = new LinkedHashMap<>();
+
+    /** Returns these options as they could be typed again. */
+    String asTyped() {
+        StringBuilder typed = new StringBuilder(program).append(input == null ? "" : " --input " + input);
+        settings.forEach((key, value) -> typed.append(" --set " + key + "=" + value));
+        return typed.toString();
+    }
 
     /** Returns the example's name, or the jar's without its folder. */
     String name() {
@@ -67,6 +81,14 @@ final class ProgramOptions {
     }
 
     private Input input() {
+        if (!settings.isEmpty()) {
+            if (input != null) {
+                throw CommandException.badUsage("--set can't be used with --input; edit the folder's settings.csv");
+            }
+            StringBuilder rows = new StringBuilder("key,value\n");
+            settings.forEach((key, value) -> rows.append(key + "," + value + "\n"));
+            return MemoryInput.ofText(Map.of("settings.csv", rows.toString()));
+        }
         if (input != null) {
             return new FolderInput(input);
         }

@@ -22,6 +22,7 @@ class ModuleRulesTest {
     void eachModuleSeesOnlyThoseBeforeIt() {
         seesOnly("api");
         seesOnly("verifier", "api");
+        seesOnly("testkit", "api", "verifier", "reference", "engine");
         seesOnly("cluster", "api", "verifier", "engine");
     }
 

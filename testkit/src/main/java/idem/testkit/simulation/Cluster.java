@@ -1,0 +1,90 @@
+package idem.testkit.simulation;
+
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+
+/** The simulated machines and all that joins them, with one run submitted. */
+final class Cluster {
+    final Timeline timeline = new Timeline();
+    final Coverage coverage = new Coverage();
+    final Dice dice;
+    final Conditions conditions;
+    final Layout layout;
+    final Wires wires;
+    final Storage storage;
+    final ControlLog log;
+    final List<Machine> machines = new ArrayList<>();
+    /** Every node that there has been, by number. */
+    final List<Node> nodes = new ArrayList<>();
+    /** Healthy nodes that the failure detector is for now wrong about. */
+    final List<Node> slandered = new ArrayList<>();
+    /** The numbers of the nodes that any leader has ever given up. */
+    final Set<Integer> suspected = new HashSet<>();
+
+    private int disks;
+
+    Cluster(Subject subject, Conditions conditions, Dice dice) {
+        this.dice = dice;
+        this.conditions = conditions;
+        layout = subject.inShards(conditions.shards());
+        wires = new Wires(timeline, dice, conditions.latencyNs());
+        storage = new Storage(this);
+        while (machines.size() < conditions.machines()) {
+            addMachine();
+        }
+        log = new ControlLog(this, layout.submitTo(storage));
+        machines.forEach(this::boot);
+        log.watch();
+        storage.repair();
+    }
+
+    Machine addMachine() {
+        machines.add(new Machine(machines.size(), new Disk(disks++)));
+        return machines.getLast();
+    }
+
+    List<Node> running() {
+        return nodes.stream().filter(node -> !node.isDead()).toList();
+    }
+
+    void boot(Machine machine) {
+        if (machine.node == null) {
+            machine.node = new Node(nodes.size(), machine, this);
+            nodes.add(machine.node);
+        }
+    }
+
+    void crash(Machine machine) {
+        if (machine.node != null) {
+            machine.node.kill();
+            machine.node = null;
+            machine.disk.losePower();
+        }
+    }
+
+    /** Takes the copy of a machine's disk that {@link #spoilDisk} may later go back to. */
+    void backUp(Machine machine) {
+        machine.disk.backUp();
+        log.voterOn(machine).ifPresent(Voter::backUp);
+    }
+
+    /** Empties the disk of a machine that is down, or puts its backup in its place, if the cluster can bear that. */
+    void spoilDisk(Machine machine, boolean empty) {
+        Optional<Voter> voter = log.voterOn(machine);
+        if (!storage.canSpare(machine.disk)
+                || (voter.isPresent()
+                        && log.voters.stream().filter(Voter::mayVote).count() <= log.majority())) {
+            return;
+        }
+        coverage.count(empty ? "disks wiped" : "disks reverted");
+        if (empty) {
+            machine.disk = new Disk(disks++);
+        } else {
+            machine.disk.revertToBackup();
+        }
+        voter.ifPresent(stale -> stale.forget(empty));
+    }
+}

@@ -1,0 +1,39 @@
+package idem.testkit.simulation;
+
+import idem.engine.ports.Member;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+
+/** A model of a leader's failure detector. A node that it has given up is taken back if it is heard again. */
+final class Detector {
+    private final Node leader;
+    private final Cluster cluster;
+    private final Map<Node, Long> heardNs = new LinkedHashMap<>();
+
+    Detector(Node leader, Cluster cluster) {
+        this.leader = leader;
+        this.cluster = cluster;
+        cluster.running().forEach(node -> heardNs.put(node, cluster.timeline.nowNs()));
+    }
+
+    List<Member> members() {
+        long nowNs = cluster.timeline.nowNs();
+        for (Machine machine : cluster.machines) {
+            if (machine.node != null && machine.isResponsive() && cluster.wires.reaches(machine, leader.machine)) {
+                heardNs.put(machine.node, nowNs);
+            }
+        }
+        List<Member> members = new ArrayList<>();
+        heardNs.forEach((node, lastNs) -> {
+            if (nowNs - lastNs > cluster.conditions.suspicionNs() || cluster.slandered.contains(node)) {
+                cluster.suspected.add(node.number);
+            } else {
+                boolean voter = node.machine.index < cluster.log.voters.size();
+                members.add(new Member(node.number, node.cores, voter, node.draining));
+            }
+        });
+        return members;
+    }
+}

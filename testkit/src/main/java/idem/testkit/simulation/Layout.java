@@ -1,0 +1,35 @@
+package idem.testkit.simulation;
+
+import idem.engine.plan.LoadedProgram;
+import idem.engine.plan.Submission;
+import idem.engine.run.RunState;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+
+/** A program cut into shards, as many schedules share it. */
+final class Layout {
+    /** Loading costs more than a schedule does. Two loaders still make state cross from one to the other. */
+    private static final int LOADERS = 2;
+
+    private final Submission submission;
+    private final String planSha256;
+    private final Map<Integer, LoadedProgram> loaded = new ConcurrentHashMap<>();
+
+    Layout(Submission submission) {
+        this.submission = submission;
+        planSha256 = Storage.sha256(submission.plan());
+    }
+
+    RunState submitTo(Storage storage) {
+        return RunState.submitted(
+                storage.preload(planSha256, submission.plan()),
+                submission.packs().stream()
+                        .map(pack -> storage.preload(Storage.sha256(pack), pack))
+                        .toList(),
+                submission.shards());
+    }
+
+    LoadedProgram loadedOn(int node) {
+        return loaded.computeIfAbsent(node % LOADERS, _ -> new LoadedProgram(submission.plan()));
+    }
+}

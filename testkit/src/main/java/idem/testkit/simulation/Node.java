@@ -1,0 +1,152 @@
+package idem.testkit.simulation;
+
+import idem.engine.host.RunHost;
+import idem.engine.ports.Network;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Deque;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** One life of one process: a production host, with the clock, workers and network that it is handed. */
+final class Node implements Network {
+    static final long TICK_NS = 20 * Timeline.MS;
+
+    final int number;
+    final Machine machine;
+    final int cores;
+    final RunHost host;
+    final NodeBlobs blobs;
+    boolean draining;
+
+    private final Cluster cluster;
+    private final Timeline timeline;
+    private final Dice dice;
+    private final Deque<Runnable> tasks = new ArrayDeque<>();
+    private final List<Runnable> heldUp = new ArrayList<>();
+    /** Like {@link System#nanoTime}, each process's clock starts anywhere. */
+    private final long originNs;
+
+    private long clockNs;
+    private int busyWorkers;
+    private boolean working;
+    private int pauses;
+    private boolean dead;
+    private @Nullable Leader believedLeader;
+
+    Node(int number, Machine machine, Cluster cluster) {
+        this.number = number;
+        this.machine = machine;
+        this.cluster = cluster;
+        timeline = cluster.timeline;
+        dice = cluster.dice;
+        cores = dice.between(1, 3);
+        originNs = dice.anyLong();
+        blobs = new NodeBlobs(this, cluster);
+        host = new RunHost(
+                number,
+                cluster.log.state().plan(),
+                this,
+                blobs,
+                this::execute,
+                this::nanoTime,
+                cluster.conditions.settings(),
+                _ -> cluster.layout.loadedOn(number));
+        post(dice.upTo(TICK_NS), this::tick);
+    }
+
+    /** Does something in this process later: not while it is paused, and never once it is dead. */
+    void post(long delayNs, Runnable action) {
+        timeline.after(delayNs, () -> {
+            if (isPaused()) {
+                heldUp.add(action);
+            } else if (!dead) {
+                action.run();
+            }
+        });
+    }
+
+    long nanoTime() {
+        clockNs = Math.max(clockNs, timeline.nowNs()) + (working ? dice.upTo(cluster.conditions.clockStepNs()) : 1);
+        return originNs + clockNs;
+    }
+
+    @Override
+    public void toHost(int node, byte[] packet) {
+        timeline.witness(Arrays.hashCode(packet));
+        Node receiver = cluster.nodes.get(node);
+        cluster.wires.send(machine, receiver, () -> receiver.host.receive(number, packet));
+    }
+
+    @Override
+    public void toCoordinator(byte[] packet) {
+        timeline.witness(Arrays.hashCode(packet));
+        Leader leader = believedLeader;
+        if (leader != null) {
+            cluster.wires.send(machine, leader.node, () -> leader.receive(number, packet));
+        }
+    }
+
+    void pause() {
+        pauses++;
+    }
+
+    void resume() {
+        if (--pauses == 0) {
+            heldUp.forEach(action -> post(0, action));
+            heldUp.clear();
+        }
+    }
+
+    boolean isPaused() {
+        return pauses > 0;
+    }
+
+    /** The host is not even closed: nothing of this process runs again. */
+    void kill() {
+        dead = true;
+    }
+
+    boolean isDead() {
+        return dead;
+    }
+
+    private void tick() {
+        Leader leader = cluster.log.leader();
+        if (leader != null
+                && !leader.equals(believedLeader)
+                && cluster.wires.canAsk(machine, leader.node.machine)
+                && dice.oneIn(4)) {
+            believedLeader = leader;
+            host.connectionReset(leader.node.number);
+        }
+        host.tick();
+        post(TICK_NS, this::tick);
+    }
+
+    private void execute(Runnable task) {
+        tasks.addLast(task);
+        if (busyWorkers < cores) {
+            busyWorkers++;
+            awaitWorker();
+        }
+    }
+
+    private void awaitWorker() {
+        long aheadNs = Math.max(0, clockNs - timeline.nowNs());
+        post(aheadNs + dice.upTo(cluster.conditions.workerDelayNs()), this::work);
+    }
+
+    private void work() {
+        Runnable task = tasks.pollFirst();
+        if (task == null) {
+            busyWorkers--;
+            return;
+        }
+        working = true;
+        task.run();
+        working = false;
+        awaitWorker();
+    }
+}

@@ -1,0 +1,34 @@
+package idem.testkit.simulation;
+
+import idem.engine.run.RunCommand;
+import idem.engine.run.RunState;
+import idem.engine.run.SavedResult;
+import idem.verifier.outcome.Outcome;
+import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** Checks P2 against the modelled disks. */
+record SavedForGood(Storage storage) implements Checker {
+    @Override
+    public void committed(RunState before, @Nullable RunCommand command, RunState after, Consumer<String> breach) {
+        List<SavedResult> earlier = before.results();
+        List<SavedResult> now = after.results();
+        if (now.size() < earlier.size() || !now.subList(0, earlier.size()).equals(earlier)) {
+            breach.accept("of " + earlier.size() + " saved results, some have been lost or changed");
+            return;
+        }
+        for (SavedResult result : now.subList(earlier.size(), now.size())) {
+            if (!storage.hasBeenOnQuorum(result.blob())) {
+                breach.accept(result.name() + " counts as saved, but has not been synced on a quorum");
+            }
+        }
+    }
+
+    @Override
+    public void stopped(RunState last, @Nullable Outcome outcome, Consumer<String> breach) {
+        last.results().stream()
+                .filter(result -> storage.read(result.blob()) == null)
+                .forEach(result -> breach.accept("the saved result " + result.name() + " is on no disk"));
+    }
+}

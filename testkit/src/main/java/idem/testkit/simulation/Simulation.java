@@ -1,0 +1,121 @@
+package idem.testkit.simulation;
+
+import idem.engine.ports.BlobRef;
+import idem.engine.run.Phase;
+import idem.engine.run.RunCommand;
+import idem.engine.run.RunState;
+import idem.engine.wire.RecordCodec;
+import idem.testkit.simulation.Violation.Promise;
+import idem.verifier.outcome.Outcome;
+import java.util.EnumMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** One run of a program under one schedule of faults, with a checker for each promise. */
+public final class Simulation {
+    private static final int MOST_VIOLATIONS = 3;
+
+    final Cluster cluster;
+    private final long seed;
+    private final Faults faults;
+    private final Watchdog watchdog;
+    private final Map<Promise, Checker> checkers = new EnumMap<>(Promise.class);
+    private final Set<Violation> violations = new LinkedHashSet<>();
+    private RunState seen;
+
+    Simulation(Subject subject, Conditions conditions, long seed) {
+        this.seed = seed;
+        cluster = new Cluster(subject, conditions, new Dice(~seed));
+        faults = new Faults(cluster);
+        watchdog = new Watchdog(cluster, faults, subject.outcome().requests());
+        checkers.put(Promise.P1, new SameAnswer(subject));
+        checkers.put(Promise.P2, new SavedForGood(cluster.storage));
+        checkers.put(Promise.P3, new ExactlyOnce(subject.outcome()));
+        checkers.put(Promise.P5, new HonestStop(cluster.storage));
+        checkers.put(Promise.LOCAL_RECOVERY, new LocalRecovery(cluster));
+        seen = cluster.log.state();
+        cluster.log.observe(this::committed);
+    }
+
+    /** Runs the schedule that {@code seed} stands for, on the calling thread. */
+    public static Verdict run(Subject subject, long seed) {
+        return new Simulation(subject, Conditions.draw(new Dice(seed)), seed).finish();
+    }
+
+    /** Runs until {@code condition} holds, and says whether it did so before the run stopped or was stuck. */
+    boolean runUntil(BooleanSupplier condition) {
+        while (seen.phase() == Phase.RUNNING && !watchdog.isStuck()) {
+            if (condition.getAsBoolean()) {
+                return true;
+            }
+            cluster.timeline.step();
+        }
+        return false;
+    }
+
+    Verdict finish() {
+        var _ = runUntil(() -> false);
+        if (seen.phase() == Phase.RUNNING) {
+            breach(Promise.PROGRESS)
+                    .accept("the run is stuck in epoch " + seen.course().epoch());
+        } else {
+            Outcome outcome = outcome();
+            checkers.forEach((promise, checker) -> checker.stopped(seen, outcome, breach(promise)));
+        }
+        Coverage coverage = cluster.coverage;
+        coverage.count("runs " + seen.phase().name().toLowerCase(Locale.ROOT));
+        coverage.add("virtual seconds", cluster.timeline.nowNs() / Timeline.SECOND);
+        cluster.nodes.forEach(node -> coverage.add(
+                "shards restored from a checkpoint", node.host.counters().getOrDefault("shards_restored", 0L)));
+        return new Verdict(seed, List.copyOf(violations), coverage, cluster.timeline.trace());
+    }
+
+    private @Nullable Outcome outcome() {
+        BlobRef blob = seen.outcome();
+        byte[] encoded = blob == null ? null : cluster.storage.read(blob);
+        if (blob != null && encoded == null) {
+            breach(Promise.P2).accept("the run's outcome is on no disk");
+        }
+        return encoded == null ? null : RecordCodec.of(Outcome.class).decode(encoded);
+    }
+
+    private void committed(Entry entry) {
+        RunState before = seen;
+        seen = entry.state;
+        checkers.forEach((promise, checker) -> checker.committed(before, entry.command, entry.state, breach(promise)));
+        if (entry.command != null && seen.course().epoch() != before.course().epoch()) {
+            cluster.coverage.count(describe(entry.command));
+            faults.epochEnded();
+        }
+    }
+
+    private static String describe(RunCommand endOfEpoch) {
+        if (endOfEpoch instanceof RunCommand.Reassign reassign) {
+            return switch (reassign.cause()) {
+                case PLACEMENT -> "placements";
+                case LOST_NODE -> "recoveries from a lost node";
+                case LOST_CHECKPOINT -> "recoveries from a lost checkpoint";
+            };
+        }
+        boolean stalled =
+                endOfEpoch instanceof RunCommand.Commit commit && commit.verdict() == RunCommand.Verdict.STALLED;
+        return stalled ? "epochs committed, widening a stall" : "epochs committed";
+    }
+
+    private Consumer<String> breach(Promise promise) {
+        return detail -> {
+            if (violations.stream()
+                            .filter(violation -> violation.promise() == promise)
+                            .count()
+                    < MOST_VIOLATIONS) {
+                violations.add(new Violation(promise, detail));
+            }
+        };
+    }
+}

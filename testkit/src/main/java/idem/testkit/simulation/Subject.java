@@ -1,0 +1,40 @@
+package idem.testkit.simulation;
+
+import idem.engine.plan.Submission;
+import idem.reference.Reference;
+import idem.verifier.outcome.Outcome;
+import idem.verifier.program.CheckedProgram;
+import java.util.Collections;
+import java.util.Map;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Supplier;
+
+/** A program that has passed the check, with the reference's answer. Any number of schedules may share it at once. */
+public final class Subject {
+    private final CheckedProgram program;
+    private final SortedMap<String, byte[]> results = new TreeMap<>();
+    private final Outcome outcome;
+    private final Map<Integer, Layout> layouts = new ConcurrentHashMap<>();
+
+    /** Runs the reference. That uses up a checked program, so {@code check} is asked for two. */
+    public Subject(Supplier<CheckedProgram> check) {
+        program = check.get();
+        outcome = Reference.run(check.get(), results::put);
+    }
+
+    /** Returns what the reference published, by name. */
+    public SortedMap<String, byte[]> results() {
+        return Collections.unmodifiableSortedMap(results);
+    }
+
+    /** Returns how the reference's run ended. */
+    public Outcome outcome() {
+        return outcome;
+    }
+
+    Layout inShards(int shards) {
+        return layouts.computeIfAbsent(shards, _ -> new Layout(Submission.inShards(program, shards)));
+    }
+}

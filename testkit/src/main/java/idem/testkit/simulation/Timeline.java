@@ -1,0 +1,46 @@
+package idem.testkit.simulation;
+
+import java.util.PriorityQueue;
+
+/** Virtual time, and the events that are due. */
+final class Timeline {
+    static final long MS = 1_000_000;
+    static final long SECOND = 1000 * MS;
+
+    private final PriorityQueue<Event> events = new PriorityQueue<>();
+    private long nowNs;
+    private long scheduled;
+    private long trace;
+
+    private record Event(long dueNs, long number, Runnable action) implements Comparable<Event> {
+        @Override
+        public int compareTo(Event other) {
+            return dueNs != other.dueNs ? Long.compare(dueNs, other.dueNs) : Long.compare(number, other.number);
+        }
+    }
+
+    long nowNs() {
+        return nowNs;
+    }
+
+    void after(long delayNs, Runnable action) {
+        events.add(new Event(nowNs + delayNs, scheduled++, action));
+    }
+
+    void step() {
+        Event event = events.remove();
+        nowNs = event.dueNs();
+        witness(nowNs);
+        event.action().run();
+    }
+
+    /** Adds a fact to the trace. */
+    void witness(long fact) {
+        trace = Long.rotateLeft((trace ^ fact) * 0x9E3779B97F4A7C15L, 29);
+    }
+
+    /** Returns a hash of the time of every event and the bytes of every packet so far. */
+    long trace() {
+        return trace;
+    }
+}

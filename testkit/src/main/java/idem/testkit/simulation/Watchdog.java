@@ -1,0 +1,39 @@
+package idem.testkit.simulation;
+
+/** Decides that a run is stuck: for a long time no fault has struck, and it has got no further than it had been. */
+final class Watchdog {
+    private static final long PATIENCE_NS = 600 * Timeline.SECOND;
+    private static final long LOOK_EVERY_NS = 5 * Timeline.SECOND;
+
+    private final Cluster cluster;
+    private final Faults faults;
+    private final long requestsInAll;
+    private int faultsLeft;
+    private int recoveries;
+    private long furthest;
+    private long movedNs;
+
+    Watchdog(Cluster cluster, Faults faults, long requestsInAll) {
+        this.cluster = cluster;
+        this.faults = faults;
+        this.requestsInAll = requestsInAll;
+        look();
+    }
+
+    boolean isStuck() {
+        return cluster.timeline.nowNs() - movedNs > PATIENCE_NS;
+    }
+
+    private void look() {
+        Leader leader = cluster.log.leader();
+        long served = leader == null ? 0 : Math.min(leader.requestsServed(), requestsInAll);
+        if (faults.left() != faultsLeft || served > furthest) {
+            movedNs = cluster.timeline.nowNs();
+        }
+        // A recovery may have put the count back.
+        furthest = cluster.log.state().recoveries() == recoveries ? Math.max(furthest, served) : served;
+        recoveries = cluster.log.state().recoveries();
+        faultsLeft = faults.left();
+        cluster.timeline.after(LOOK_EVERY_NS, this::look);
+    }
+}

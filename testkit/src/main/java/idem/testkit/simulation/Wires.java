@@ -1,0 +1,84 @@
+package idem.testkit.simulation;
+
+import java.util.HashMap;
+import java.util.Map;
+
+/** A model of the network. Packets keep their order and all arrive, except while a fault says otherwise. */
+final class Wires {
+    private static final int STRAGGLER_FACTOR = 40;
+
+    private final Timeline timeline;
+    private final Dice dice;
+    private final long latencyNs;
+    private final Map<Integer, Wire> wires = new HashMap<>();
+    private Weather weather = Weather.FAIR;
+
+    /** The chances that a packet is lost, is repeated, and is held up while others pass it. */
+    record Weather(double loss, double duplication, double reordering) {
+        static final Weather FAIR = new Weather(0, 0, 0);
+    }
+
+    private static final class Wire {
+        int cuts;
+        int connection;
+        long lastDueNs;
+    }
+
+    Wires(Timeline timeline, Dice dice, long latencyNs) {
+        this.timeline = timeline;
+        this.dice = dice;
+        this.latencyNs = latencyNs;
+    }
+
+    void send(Machine from, Node to, Runnable arrival) {
+        Wire wire = wire(from, to.machine);
+        if (wire.cuts > 0 || dice.chance(weather.loss())) {
+            return;
+        }
+        int connection = wire.connection;
+        Runnable delivery = () -> {
+            if (wire.connection == connection) {
+                arrival.run();
+            }
+        };
+        if (dice.chance(weather.duplication())) {
+            to.post(dice.upTo(STRAGGLER_FACTOR * latencyNs), delivery);
+        }
+        if (dice.chance(weather.reordering())) {
+            to.post(dice.upTo(STRAGGLER_FACTOR * latencyNs), delivery);
+        } else {
+            wire.lastDueNs = Math.max(wire.lastDueNs, timeline.nowNs() + dice.upTo(latencyNs));
+            to.post(wire.lastDueNs - timeline.nowNs(), delivery);
+        }
+    }
+
+    boolean reaches(Machine from, Machine to) {
+        return wire(from, to).cuts == 0;
+    }
+
+    /** Says whether {@code from} would get an answer if it asked {@code to} now. */
+    boolean canAsk(Machine from, Machine to) {
+        return to.isResponsive() && reaches(from, to) && reaches(to, from);
+    }
+
+    void cut(Machine from, Machine to) {
+        wire(from, to).cuts++;
+    }
+
+    void mend(Machine from, Machine to) {
+        wire(from, to).cuts--;
+    }
+
+    /** Loses whatever is on its way. */
+    void reset(Machine from, Machine to) {
+        wire(from, to).connection++;
+    }
+
+    void setWeather(Weather next) {
+        weather = next;
+    }
+
+    private Wire wire(Machine from, Machine to) {
+        return wires.computeIfAbsent(from.index * 1009 + to.index, _ -> new Wire());
+    }
+}
