@@ -5,7 +5,7 @@ import idem.examples.common.Scramble;
 /**
  * What all the objects of one tangle have in common. Each of the odds is one in so many, or zero for never.
  *
- * @param burstOdds that one round has enough requests on an edge to fill its window
+ * @param burstOdds that a round has enough requests to fill the windows of its edges
  * @param bulkOdds that a note is large
  * @param troubleOdds that an object does, late in the run, something that halts it or can deadlock
  */
@@ -18,7 +18,7 @@ public record Habits(
         int waitOdds,
         int publishOdds,
         int troubleOdds) {
-    static final int BURST = 40;
+    static final int BURST = 12;
     private static final int RANKS_PER_ROUND = 64;
 
     static Habits of(long seed) {
@@ -26,7 +26,7 @@ public record Habits(
         return new Habits(
                 seed,
                 10 + dice.below(40),
-                dice.oneIn(3) ? 10 + dice.below(40) : 0,
+                dice.oneIn(3) ? 6 + dice.below(20) : 0,
                 dice.oneIn(3) ? 30 + dice.below(200) : 0,
                 dice.oneIn(4) ? 0 : 3 + dice.below(20),
                 1 + dice.below(12),
@@ -41,6 +41,7 @@ public record Habits(
     /** Says how many requests one player sends to an object in a round. Both ends work it out. */
     int requests(int from, int to, int round) {
         var dice = new Dice(seed + Scramble.mix(rank(round, from) * RANKS_PER_ROUND + to));
-        return dice.oneIn(burstOdds) ? BURST : dice.below(4);
+        // Senders that overfill each other's windows in a cycle stall the run, so a burst is on most edges at once.
+        return new Dice(seed + round).oneIn(burstOdds) && !dice.oneIn(6) ? BURST : dice.below(4);
     }
 }

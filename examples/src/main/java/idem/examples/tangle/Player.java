@@ -11,7 +11,7 @@ import java.util.List;
 
 /** Plays the rounds, either all in one long method, or one request at a time through {@link #nextSender}. */
 final class Player extends Reactor implements Playing, Selective {
-    private static final int BURST_WORDS = 400;
+    private static final int BURST_WORDS = 1000;
     /** The rank of a request that is answered with the future in the request after it, which is its own. */
     private static final long KNOT = Long.MAX_VALUE;
 
@@ -114,7 +114,7 @@ final class Player extends Reactor implements Playing, Selective {
             return;
         }
         for (int left = requests; left > 0; left--) {
-            Note note = note(Habits.rank(round, 1 + id), requests == Habits.BURST ? BURST_WORDS : 0);
+            Note note = note(Habits.rank(round, 1 + id), requests == Habits.BURST ? BURST_WORDS * (1 + round / 10) : 0);
             if (dice.oneIn(2)) {
                 peer.tell(round, note);
             } else {

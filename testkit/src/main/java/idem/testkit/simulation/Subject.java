@@ -6,7 +6,7 @@ import idem.verifier.outcome.Outcome;
 import idem.verifier.program.CheckedProgram;
 import java.util.Collections;
 import java.util.Map;
-import java.util.SortedMap;
+import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Supplier;
@@ -14,7 +14,7 @@ import java.util.function.Supplier;
 /** A program that has passed the check, with the reference's answer. Any number of schedules may share it at once. */
 public final class Subject {
     private final CheckedProgram program;
-    private final SortedMap<String, byte[]> results = new TreeMap<>();
+    private final NavigableMap<String, byte[]> results = new TreeMap<>();
     private final Outcome outcome;
     private final Map<Integer, Layout> layouts = new ConcurrentHashMap<>();
 
@@ -25,8 +25,8 @@ public final class Subject {
     }
 
     /** Returns what the reference published, by name. */
-    public SortedMap<String, byte[]> results() {
-        return Collections.unmodifiableSortedMap(results);
+    public NavigableMap<String, byte[]> results() {
+        return Collections.unmodifiableNavigableMap(results);
     }
 
     /** Returns how the reference's run ended. */
