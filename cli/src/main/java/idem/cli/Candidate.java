@@ -1,6 +1,8 @@
 package idem.cli;
 
+import idem.cli.manifest.Provenance;
 import idem.cluster.client.ClusterClient;
+import idem.cluster.store.Sha256;
 import idem.verifier.program.CheckedProgram;
 import java.io.IOException;
 import java.util.Map;
@@ -18,6 +20,16 @@ record Candidate(String name, CheckedProgram program, byte[] jar, Map<String, St
         CompletableFuture<Map<String, String>> hashes = CompletableFuture.supplyAsync(options::inputHashes);
         CheckedProgram program = options.check();
         return new Candidate(options.name(), program, options.jarBytes(), hashes.join(), System.nanoTime() - startNs);
+    }
+
+    /** Says what a run of this program in this process is made from. */
+    Provenance provenance() {
+        return new Provenance(
+                name,
+                Sha256.of(jar),
+                Sha256.ofAll(program.classes().values()),
+                Runtime.version().toString(),
+                inputHashes);
     }
 
     SubmittedRun submitTo(ClusterClient client) {

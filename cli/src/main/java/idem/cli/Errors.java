@@ -2,6 +2,7 @@ package idem.cli;
 
 import idem.api.InvalidInputException;
 import idem.cluster.client.ClusterException;
+import idem.reference.RunAbortedException;
 import idem.verifier.BadProgramException;
 import idem.verifier.refusal.RefusedException;
 import java.io.IOException;
@@ -67,7 +68,8 @@ final class Errors {
             case CommandException known -> known;
             case InvalidInputException _, BadProgramException _ ->
                 CommandException.badUsage(String.valueOf(cause.getMessage()));
-            case ClusterException _ -> CommandException.runFailed(String.valueOf(cause.getMessage()));
+            case ClusterException _, RunAbortedException _ ->
+                CommandException.runFailed(String.valueOf(cause.getMessage()));
             case IOException _ ->
                 CommandException.runFailed("a file or connection failed ("
                         + cause.getClass().getSimpleName() + ": " + cause.getMessage() + ")");

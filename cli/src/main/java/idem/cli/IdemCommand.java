@@ -23,6 +23,7 @@ import picocli.CommandLine.ScopeType;
             SubmitCommand.class,
             StatusCommand.class,
             ResultsCommand.class,
+            VerifyCommand.class,
             CancelCommand.class,
             SimulateCommand.class,
             GenerateCommand.class,

@@ -1,8 +1,13 @@
 package idem.cli;
 
+import idem.cli.manifest.Account;
+import idem.cli.manifest.Manifest;
+import idem.cluster.store.Sha256;
 import idem.reference.Reference;
-import idem.reference.RunAbortedException;
 import idem.verifier.outcome.Outcome;
+import java.io.IOException;
+import java.util.Map;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -18,6 +23,9 @@ final class ReferenceCommand extends Subcommand {
     private OutOption out = new OutOption();
 
     @Mixin
+    private ManifestOption manifest = new ManifestOption();
+
+    @Mixin
     private JsonOption json = new JsonOption();
 
     @Option(
@@ -26,26 +34,25 @@ final class ReferenceCommand extends Subcommand {
             description = "Delay objects at random, which must change nothing.")
     private @Nullable Long perturbation;
 
-    private int results;
+    private final Map<String, String> resultHashes = new TreeMap<>();
 
     @Override
-    public Integer call() {
+    public Integer call() throws IOException {
         long startNs = System.nanoTime();
-        Outcome outcome = run(new Reference(program.check()));
+        Candidate candidate = Candidate.of(program);
+        Outcome outcome = run(new Reference(candidate.program()));
         double seconds = (System.nanoTime() - startNs) / 1e9;
-        return new Summary(program.name(), outcome, results, 0, seconds)
+        manifest.save(() -> new Manifest(candidate.provenance(), resultHashes, Account.of(outcome)));
+        return new Summary(program.name(), outcome, resultHashes.size(), 0, seconds)
                 .print(stderr(), json, out.folder().toString());
     }
 
     private Outcome run(Reference reference) {
+        manifest.prepare(out);
         out.prepare();
-        try {
-            return (perturbation == null ? reference : reference.perturbed(perturbation)).run((name, content) -> {
-                out.write(name, content);
-                results++;
-            });
-        } catch (RunAbortedException e) {
-            throw CommandException.runFailed(String.valueOf(e.getMessage()));
-        }
+        return (perturbation == null ? reference : reference.perturbed(perturbation)).run((name, content) -> {
+            out.write(name, content);
+            resultHashes.put(name, Sha256.of(content));
+        });
     }
 }

@@ -1,5 +1,6 @@
 package idem.cli;
 
+import idem.cli.manifest.Manifest;
 import idem.cluster.client.ClusterClient;
 import idem.cluster.protocol.RunStatus;
 import idem.engine.run.SavedResult;
@@ -20,13 +21,19 @@ final class ResultsCommand extends ClientCommand {
     @ArgGroup(exclusive = false)
     private @Nullable OutOption out;
 
+    @Mixin
+    private ManifestOption manifest = new ManifestOption();
+
     @Override
     int call(ClusterClient client) {
         RunStatus status = run.find(client);
         List<SavedResult> results = client.results(status.id());
+        manifest.prepare(out);
         if (out != null) {
             fetch(client, results, out);
         }
+        manifest.save(
+                () -> Manifest.of(status.origin(), results, status.outcome() == null ? null : client.outcome(status)));
         String listing = results.stream()
                 .map(result -> String.format(
                         Locale.ROOT,

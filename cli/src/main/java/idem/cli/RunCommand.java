@@ -23,6 +23,9 @@ final class RunCommand extends Subcommand {
     private OutOption out = new OutOption();
 
     @Mixin
+    private ManifestOption manifest = new ManifestOption();
+
+    @Mixin
     private LocalOptions local = new LocalOptions();
 
     @Mixin
@@ -39,12 +42,13 @@ final class RunCommand extends Subcommand {
         NodeOptions options = local.forEachOf(local.nodes());
         // A program that is refused should not have to wait for a cluster.
         Candidate candidate = Candidate.of(program);
+        manifest.prepare(out);
         out.prepare();
         try (LocalCluster cluster = Setup.attempt(() -> start(options));
                 ClusterClient client = ClusterClient.connect(cluster.config())) {
             return candidate
                     .submitTo(client)
-                    .follow(out, stderr())
+                    .follow(out, manifest, stderr())
                     .print(stderr(), json, out.folder().toString());
         }
     }

@@ -17,16 +17,20 @@ final class SubmitCommand extends ClientCommand {
     @ArgGroup(exclusive = false)
     private @Nullable OutOption out;
 
+    @Mixin
+    private ManifestOption manifest = new ManifestOption();
+
     @Option(names = "--detach", description = "Print the run's number once it is accepted, and don't wait.")
     private boolean detach;
 
     @Override
     int call(ClusterClient client) throws IOException {
-        if (detach && out != null) {
+        if (detach && (out != null || manifest.isNamed())) {
             throw CommandException.badUsage(
-                    "--detach does not wait for results; fetch them later with `idem results --out`");
+                    "--detach does not wait for results; fetch them later with `idem results` and its --out and --manifest");
         }
         Candidate candidate = Candidate.of(program);
+        manifest.prepare(out);
         if (out != null) {
             out.prepare();
         }
@@ -36,7 +40,7 @@ final class SubmitCommand extends ClientCommand {
             return ExitCode.DONE;
         }
         stderr().println(candidate.name() + " is run " + run.id());
-        return run.follow(out, stderr())
+        return run.follow(out, manifest, stderr())
                 .print(
                         stderr(),
                         json,

@@ -1,8 +1,14 @@
 package idem.cli;
 
+import idem.cli.manifest.Manifest;
 import idem.cluster.client.ClusterClient;
 import idem.cluster.protocol.RunStatus;
+import idem.engine.run.Phase;
+import idem.engine.run.SavedResult;
+import idem.verifier.outcome.Outcome;
 import java.io.PrintWriter;
+import java.util.ArrayList;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** A run that this process has submitted, and can follow to its end. */
@@ -24,8 +30,14 @@ final class SubmittedRun {
         return id;
     }
 
-    /** Waits for the end, and fetches each result into {@code out}, if there is one, as soon as it is saved. */
+    /** Follows the run, and writes no manifest. */
     Summary follow(@Nullable OutOption out, PrintWriter err) {
+        return follow(out, new ManifestOption(), err);
+    }
+
+    /** Waits for the end, and fetches each result into {@code out}, if there is one, as soon as it is saved. */
+    Summary follow(@Nullable OutOption out, ManifestOption manifest, PrintWriter err) {
+        List<SavedResult> saved = new ArrayList<>();
         RunStatus status;
         long endNs;
         try (ProgressBar bar = new ProgressBar(err, startNs);
@@ -34,6 +46,7 @@ final class SubmittedRun {
                     id,
                     result -> {
                         lastSavedNs = System.nanoTime();
+                        saved.add(result);
                         if (out != null) {
                             downloads.start(result, out);
                         }
@@ -42,13 +55,15 @@ final class SubmittedRun {
             endNs = status.results() > 0 ? lastSavedNs : System.nanoTime();
             downloads.awaitAll();
         }
+        Outcome outcome = status.phase() == Phase.FINISHED ? client.outcome(status) : null;
+        manifest.save(() -> Manifest.of(status.origin(), saved, outcome));
         String kept = status.results() == 0 ? "" : " (" + status.results() + " saved results stand)";
-        return switch (status.phase()) {
-            case FINISHED, RUNNING ->
-                new Summary(
-                        name, client.outcome(status), status.results(), status.recoveries(), (endNs - startNs) / 1e9);
-            case FAILED -> throw CommandException.runFailed("run " + id + " failed: " + status.error() + kept);
-            case CANCELLED -> throw CommandException.runFailed("run " + id + " was cancelled" + kept);
-        };
+        if (status.phase() == Phase.FAILED) {
+            throw CommandException.runFailed("run " + id + " failed: " + status.error() + kept);
+        }
+        if (outcome == null) {
+            throw CommandException.runFailed("run " + id + " was cancelled" + kept);
+        }
+        return new Summary(name, outcome, status.results(), status.recoveries(), (endNs - startNs) / 1e9);
     }
 }

@@ -3,7 +3,7 @@ package idem.reference;
 import idem.reference.Reference.Served;
 import idem.verifier.outcome.Children;
 import idem.verifier.outcome.History;
-import java.util.Arrays;
+import idem.verifier.outcome.Milestones;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -35,7 +35,7 @@ final class Chronicle {
     private final @Nullable Consumer<Served> tracer;
     private final @Nullable ChildSums childSums;
     private Children share = Children.NONE;
-    private long[] milestones = {};
+    private byte[] milestones = {};
     private long served;
     private long hash;
 
@@ -51,16 +51,16 @@ final class Chronicle {
     }
 
     void began(Request request) {
+        long before = hash;
         served++;
         request.type().served().increment();
         add(request.sender() * 65_536 + request.type().number(), request.arguments());
-        if (Long.bitCount(served) == 1) {
-            milestones = Arrays.copyOf(milestones, milestones.length + 1);
-            milestones[milestones.length - 1] = hash;
+        if (childSums == null && Milestones.isAt(served)) {
+            milestones = Milestones.append(milestones, hash);
         }
         if (tracer != null) {
             tracer.accept(new Served(
-                    served, request.senderName(), request.type().method().getName(), hash));
+                    served, request.senderName(), request.type().method().getName(), before, hash));
         }
     }
 

@@ -20,9 +20,10 @@ public final class Reference {
      * One request, as an object began to serve it.
      *
      * @param number its place in the object's history, from 1
-     * @param hash the history's hash once the request had been added
+     * @param hashBefore the history's hash until then, which includes the reply to the request before
+     * @param hash the same once this request had been added
      */
-    public record Served(long number, String sender, String method, long hash) {}
+    public record Served(long number, String sender, String method, long hashBefore, long hash) {}
 
     private final CheckedProgram program;
     private final Map<Long, Consumer<Served>> tracers = new HashMap<>();

@@ -56,8 +56,13 @@ class ReceiptTest {
                 5L << 32 | 19,
                 7);
         assertThat(trace)
-                .containsExactly(new Served(1, "right", "add", afterFirst), new Served(2, "left", "add", afterSecond));
-        assertThat(adder.milestones()).containsExactly(afterFirst, afterSecond);
+                .containsExactly(
+                        new Served(1, "right", "add", 0, afterFirst),
+                        new Served(2, "left", "add", fold(65_536, 4, -2, 5L << 32 | 19, 4), afterSecond));
+        assertThat(adder.milestones())
+                .containsExactly(
+                        (byte) (afterFirst >> 56), (byte) (afterFirst >> 48), (byte) (afterSecond >> 56), (byte)
+                                (afterSecond >> 48));
         assertThat(adder.hash()).isEqualTo(atEnd);
     }
 

@@ -11,6 +11,7 @@ import idem.cluster.protocol.Reply;
 import idem.cluster.protocol.Request;
 import idem.cluster.protocol.RunStatus;
 import idem.cluster.store.BlobClient;
+import idem.cluster.store.Sha256;
 import idem.engine.plan.Submission;
 import idem.engine.ports.BlobRef;
 import idem.engine.run.Phase;
@@ -119,6 +120,7 @@ public final class ClusterClient implements AutoCloseable {
         Origin origin = new Origin(
                 name,
                 transfer(storedJar, bytes, "store the program"),
+                Sha256.ofAll(program.classes().values()),
                 new TreeMap<>(inputHashes),
                 Runtime.version().toString(),
                 System.currentTimeMillis());

@@ -67,6 +67,7 @@ final class RunDesk {
                 new Origin(
                         origin.name(),
                         ledger.locate(origin.jar()),
+                        origin.codeSha256(),
                         origin.inputHashes(),
                         origin.jdk(),
                         origin.submittedAtMillis()),

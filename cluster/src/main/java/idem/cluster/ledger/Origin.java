@@ -7,7 +7,14 @@ import java.util.Map;
  * What a run was made from, kept so that its results can be checked against the reference later.
  *
  * @param jar the program as it was submitted
+ * @param codeSha256 of the classes that passed the check, which covers libraries outside the jar too
  * @param inputHashes the SHA-256 of each input file, by its name
  * @param submittedAtMillis by the client's wall clock; it is only ever shown
  */
-public record Origin(String name, BlobRef jar, Map<String, String> inputHashes, String jdk, long submittedAtMillis) {}
+public record Origin(
+        String name,
+        BlobRef jar,
+        String codeSha256,
+        Map<String, String> inputHashes,
+        String jdk,
+        long submittedAtMillis) {}

@@ -16,6 +16,13 @@ public final class Sha256 {
         return HexFormat.of().formatHex(digest().digest(content));
     }
 
+    /** Hashes the hashes of {@code contents}, in order. */
+    public static String ofAll(Iterable<byte[]> contents) {
+        MessageDigest all = digest();
+        contents.forEach(content -> all.update(digest().digest(content)));
+        return HexFormat.of().formatHex(all.digest());
+    }
+
     static String of(Path file) throws IOException {
         MessageDigest digest = digest();
         byte[] buffer = new byte[32 << 10];

@@ -44,8 +44,8 @@ class LedgerTest {
     void aRepeatedSubmissionMakesOneRunWhoseBlobsFollowRepair() {
         BlobRef plan = new BlobRef("aa", 1, List.of(0, 1, 2));
         BlobRef jar = new BlobRef("bb", 1, List.of(0, 1, 2));
-        Entry submit =
-                new Entry.Submit("t", new Origin("p", jar, Map.of(), "25", 0), RunState.submitted(plan, List.of(), 1));
+        Entry submit = new Entry.Submit(
+                "t", new Origin("p", jar, "", Map.of(), "25", 0), RunState.submitted(plan, List.of(), 1));
         Ledger ledger = Ledger.EMPTY.apply(submit).apply(submit).apply(new Entry.Move("aa", List.of(1, 2, 3)));
         assertThat(ledger.runs()).hasSize(1);
         assertThat(ledger.lastingBlobs()).containsExactly(new BlobRef("aa", 1, List.of(1, 2, 3)), jar);

@@ -9,8 +9,8 @@ import idem.engine.frames.Strand;
 import idem.engine.futures.Cell;
 import idem.engine.futures.FutureName;
 import idem.verifier.outcome.Failure;
+import idem.verifier.outcome.Milestones;
 import idem.verifier.program.ObjectIds;
-import java.util.Arrays;
 import java.util.Set;
 import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
@@ -20,7 +20,8 @@ final class ActiveObject implements Caller, Runnable {
     static final long NOT_CHOSEN = -2;
     static final long NOBODY = -3;
 
-    private static final long[] NO_MILESTONES = {};
+    private static final byte[] NO_MILESTONES = {};
+    private static final long[] NO_COUNTS = {};
 
     final long id;
     private final Population population;
@@ -59,7 +60,7 @@ final class ActiveObject implements Caller, Runnable {
 
     long served;
     long history;
-    long[] milestones = NO_MILESTONES;
+    byte[] milestones = NO_MILESTONES;
     long futures;
     long children;
     int identities;
@@ -69,7 +70,7 @@ final class ActiveObject implements Caller, Runnable {
 
     // The rest is not checkpointed. A restored object is woken, and finds it out again.
 
-    long[] servedByMethod = NO_MILESTONES;
+    long[] servedByMethod = NO_COUNTS;
 
     @Nullable
     MergeTree merge;
@@ -108,8 +109,7 @@ final class ActiveObject implements Caller, Runnable {
     void beginRequest(long sender, int method, int[] words, int from, int to) {
         history = Fold.words(Fold.of(history, (sender << 16) + method), words, from, to);
         servedByMethod[method]++;
-        long count = ++served;
-        if ((count & (count - 1)) == 0) {
+        if (Milestones.isAt(++served)) {
             addMilestone();
         }
     }
@@ -124,8 +124,7 @@ final class ActiveObject implements Caller, Runnable {
 
     private void addMilestone() {
         if (!ObjectIds.isChild(id)) {
-            milestones = Arrays.copyOf(milestones, milestones.length + 1);
-            milestones[milestones.length - 1] = history;
+            milestones = Milestones.append(milestones, history);
         }
     }
 }

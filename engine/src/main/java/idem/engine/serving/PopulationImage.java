@@ -63,7 +63,7 @@ public final class PopulationImage {
         out.writeBoolean(object.released);
         out.writeLong(object.served);
         out.writeLong(object.history);
-        out.writeLongs(object.milestones);
+        out.writeBytes(object.milestones);
         out.writeLong(object.futures);
         out.writeLong(object.children);
         out.writeInt(object.identities);
@@ -88,7 +88,7 @@ public final class PopulationImage {
         object.released = in.readBoolean();
         object.served = in.readLong();
         object.history = in.readLong();
-        object.milestones = in.readLongs();
+        object.milestones = in.readBytes();
         object.futures = in.readLong();
         object.children = in.readLong();
         object.identities = in.readInt();

@@ -5,6 +5,6 @@ package idem.verifier.outcome;
  *
  * @param served how many requests it began to serve
  * @param hash over those requests, its replies and its results, in order
- * @param milestones the hash as it stood once request 1, 2, 4, 8 and so on had been added, to locate a difference
+ * @param milestones samples of the hash along the way, as {@link Milestones} takes them
  */
-public record History(String name, long served, long hash, long[] milestones) {}
+public record History(String name, long served, long hash, byte[] milestones) {}

@@ -1,0 +1,36 @@
+package idem.cli.manifest;
+
+import idem.cluster.ledger.Origin;
+import idem.engine.run.SavedResult;
+import idem.verifier.outcome.Outcome;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The record of a run. It holds nothing that depends on where or when the run took place, so a cluster's manifest is
+ * the reference's, byte for byte.
+ *
+ * @param results the SHA-256 of each, by its name
+ * @param account null if the run had not finished: it was cancelled, was stopped by an error, or was still going
+ */
+public record Manifest(
+        Provenance provenance,
+        Map<String, String> results,
+        @Nullable Account account) {
+    public Manifest {
+        results = new TreeMap<>(results);
+    }
+
+    /** Describes a run by what a cluster keeps of it. */
+    public static Manifest of(Origin origin, List<SavedResult> saved, @Nullable Outcome outcome) {
+        Map<String, String> results = new TreeMap<>();
+        saved.forEach(result -> results.put(result.name(), result.blob().sha256()));
+        return new Manifest(
+                new Provenance(
+                        origin.name(), origin.jar().sha256(), origin.codeSha256(), origin.jdk(), origin.inputHashes()),
+                results,
+                outcome == null ? null : Account.of(outcome));
+    }
+}

@@ -1,0 +1,66 @@
+package idem.reference;
+
+import idem.api.Input;
+import idem.api.Program;
+import idem.verifier.FolderInput;
+import idem.verifier.MemoryInput;
+import idem.verifier.ProgramSource;
+import idem.verifier.Verifier;
+import idem.verifier.outcome.Outcome;
+import idem.verifier.program.CheckedProgram;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.NoSuchElementException;
+import java.util.SortedMap;
+import java.util.TreeMap;
+
+/**
+ * A run on the reference from a {@code main} method or a test, which is how a program is debugged.
+ *
+ * {@snippet :
+ * System.out.print(Rehearsal.of(Storms.class, Path.of("input")).text("losses.csv"));
+ * }
+ *
+ * The program is checked and rewritten as for any run, and keeps its line numbers and the names of its variables. It
+ * needs no JVM flags, and nothing has a time limit, so a debugger may hold any thread for as long as it likes.
+ *
+ * @param results by name
+ */
+public record Rehearsal(SortedMap<String, byte[]> results, Outcome outcome) {
+    private static final Duration NO_LIMIT = Duration.ofNanos(Long.MAX_VALUE);
+
+    /** Runs a program that reads no input. */
+    public static Rehearsal of(Class<? extends Program> program) {
+        return of(program, MemoryInput.EMPTY);
+    }
+
+    /** Runs a program on the files in a folder. */
+    public static Rehearsal of(Class<? extends Program> program, Path input) {
+        return of(program, new FolderInput(input));
+    }
+
+    /**
+     * Runs a program until nothing can move. It throws what {@link Verifier#check} and {@link Reference#run} throw.
+     * Objects that halt or are left waiting are reported in the {@linkplain #outcome outcome}.
+     */
+    public static Rehearsal of(Class<? extends Program> program, Input input) {
+        CheckedProgram checked = Verifier.check(ProgramSource.ofClass(program), input, NO_LIMIT);
+        SortedMap<String, byte[]> results = new TreeMap<>();
+        return new Rehearsal(results, Reference.run(checked, results::put));
+    }
+
+    /**
+     * Returns a result, read as UTF-8.
+     *
+     * @throws NoSuchElementException if it was not published, with any failures and waits that may be the reason
+     */
+    public String text(String name) {
+        byte[] content = results.get(name);
+        if (content == null) {
+            throw new NoSuchElementException(name + " is not among the results " + results.keySet()
+                    + (outcome.succeeded() ? "" : "; the run failed:\n" + String.join("\n", outcome.report())));
+        }
+        return new String(content, StandardCharsets.UTF_8);
+    }
+}
