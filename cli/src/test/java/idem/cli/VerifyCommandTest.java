@@ -71,8 +71,13 @@ class VerifyCommandTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"1, request 1", "7, request 7", "9, one of requests 9 to 10", "70, one of requests 65 to 80",
-        "100, one of requests 97 to 100"})
+    @CsvSource({
+        "1, request 1",
+        "7, request 7",
+        "9, one of requests 9 to 10",
+        "70, one of requests 65 to 80",
+        "100, one of requests 97 to 100"
+    })
     void aChangedRequestIsFoundAtTheObjectUpstream(int changed, String where) throws IOException {
         writeNumbers(changed, 999);
         assertThat(differences())
@@ -118,7 +123,8 @@ class VerifyCommandTest {
 
     @Test
     void anotherProgramIsNotTheRecordedOne() {
-        assertThat(Invocation.of("verify", "hello", "--input", input, "--out", out).out())
+        assertThat(Invocation.of("verify", "hello", "--input", input, "--out", out)
+                        .out())
                 .contains("the program hello is not the pipeline.jar", "object number 1 is \"sum\"");
     }
 
