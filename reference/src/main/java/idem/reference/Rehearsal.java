@@ -11,23 +11,23 @@ import idem.verifier.program.CheckedProgram;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.NavigableMap;
 import java.util.NoSuchElementException;
-import java.util.SortedMap;
 import java.util.TreeMap;
 
 /**
  * A run on the reference from a {@code main} method or a test, which is how a program is debugged.
  *
- * {@snippet :
+ * <pre>{@code
  * System.out.print(Rehearsal.of(Storms.class, Path.of("input")).text("losses.csv"));
- * }
+ * }</pre>
  *
  * The program is checked and rewritten as for any run, and keeps its line numbers and the names of its variables. It
  * needs no JVM flags, and nothing has a time limit, so a debugger may hold any thread for as long as it likes.
  *
  * @param results by name
  */
-public record Rehearsal(SortedMap<String, byte[]> results, Outcome outcome) {
+public record Rehearsal(NavigableMap<String, byte[]> results, Outcome outcome) {
     private static final Duration NO_LIMIT = Duration.ofNanos(Long.MAX_VALUE);
 
     /** Runs a program that reads no input. */
@@ -46,7 +46,7 @@ public record Rehearsal(SortedMap<String, byte[]> results, Outcome outcome) {
      */
     public static Rehearsal of(Class<? extends Program> program, Input input) {
         CheckedProgram checked = Verifier.check(ProgramSource.ofClass(program), input, NO_LIMIT);
-        SortedMap<String, byte[]> results = new TreeMap<>();
+        NavigableMap<String, byte[]> results = new TreeMap<>();
         return new Rehearsal(results, Reference.run(checked, results::put));
     }
 
