@@ -1,0 +1,72 @@
+package idem.engine.insight;
+
+import java.util.HashMap;
+import java.util.Map;
+
+/** Adds up objects, or glances, in memory that does not grow with their number. */
+public final class Tally {
+    private static final int MOST_CAUSES = 4096;
+
+    private final Map<String, ClassView> classes = new HashMap<>();
+    private final Podium<ObjectView> busiest = new Podium<>(ObjectView.BUSIEST_FIRST);
+    private final Podium<ObjectView> deepest = new Podium<>(ObjectView.DEEPEST_FIRST);
+    private final Map<Stoppage.Place, Stoppage> stoppages = new HashMap<>();
+    private final Map<String, Long> waitersByCause = new HashMap<>();
+
+    public void add(ObjectView object) {
+        add(ClassView.of(object));
+        busiest.offer(object);
+        if (object.queued() > 0) {
+            deepest.offer(object);
+        }
+        if (object.doing().isWaiting()) {
+            addWaiters(object.cause(), 1);
+        }
+        if (object.doing().isWaiting() || object.doing() == Doing.HALTED) {
+            add(new Stoppage(1, object.queued(), object));
+        }
+    }
+
+    public void add(Glance glance) {
+        glance.classes().forEach(this::add);
+        glance.busiest().forEach(busiest::offer);
+        glance.deepest().forEach(deepest::offer);
+        glance.stoppages().forEach(this::add);
+        glance.awaited().forEach(awaited -> addWaiters(awaited.what(), awaited.waiters()));
+    }
+
+    /** Credits a class with time. */
+    public void addCores(String type, double cores) {
+        add(new ClassView(type, 0, 0, 0, 0, cores, 0, 0));
+    }
+
+    public Glance glance() {
+        var awaited = new Podium<>(Awaited.MOST_FIRST);
+        waitersByCause.forEach((what, waiters) -> awaited.offer(new Awaited(what, waiters)));
+        return new Glance(
+                classes.values().stream().sorted(ClassView.BUSIEST_FIRST).toList(),
+                busiest.ranking(),
+                deepest.ranking(),
+                stoppages.values().stream().sorted(Stoppage.WORST_FIRST).toList(),
+                awaited.ranking());
+    }
+
+    private void add(ClassView view) {
+        classes.merge(view.type(), view, ClassView::plus);
+    }
+
+    private void add(Stoppage stoppage) {
+        stoppages.merge(stoppage.place(), stoppage, Stoppage::plus);
+    }
+
+    private void addWaiters(String cause, long waiters) {
+        if (waitersByCause.size() == MOST_CAUSES && !waitersByCause.containsKey(cause)) {
+            // As in Misra and Gries's count of frequent items: what many wait for outlasts any number of rare causes.
+            waitersByCause.replaceAll((_, count) -> count - 1);
+            waitersByCause.values().removeIf(count -> count == 0);
+        }
+        if (waitersByCause.size() < MOST_CAUSES || waitersByCause.containsKey(cause)) {
+            waitersByCause.merge(cause, waiters, Long::sum);
+        }
+    }
+}
