@@ -5,7 +5,7 @@ import picocli.CommandLine.Command;
 /** {@code idem cluster}, which only groups its subcommands. */
 @Command(
         name = "cluster",
-        description = "Make, start or stop a cluster that stays.",
+        description = "Make, start, stop, grow or shrink a cluster that stays.",
         synopsisSubcommandLabel = "COMMAND",
-        subcommands = {ClusterInitCommand.class, ClusterUpCommand.class, ClusterDownCommand.class})
+        subcommands = {ClusterInitCommand.class, ClusterUpCommand.class, ClusterDownCommand.class, ClusterAddCommand.class, ClusterDrainCommand.class, ClusterRemoveCommand.class})
 final class ClusterCommand {}

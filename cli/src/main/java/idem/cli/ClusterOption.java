@@ -6,6 +6,7 @@ import idem.cluster.net.Reach;
 import idem.cluster.net.TurnedAwayException;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
 import picocli.CommandLine.Option;
 
 /** {@code --cluster DIR}, the folder that says where a cluster is and lets its holder in. */
@@ -25,10 +26,10 @@ final class ClusterOption {
         return Setup.attempt(() -> ClusterConfig.load(folder));
     }
 
-    /** Connects, or says at once why it can't. */
-    ClusterClient connect() throws IOException, InterruptedException {
+    /** Connects, or says at once why it can't. Later calls wait for a leader for as long as {@code patience}. */
+    ClusterClient connect(Duration patience) throws IOException, InterruptedException {
         ClusterConfig config = load();
-        ClusterClient client = Setup.attempt(() -> ClusterClient.connect(config));
+        ClusterClient client = Setup.attempt(() -> ClusterClient.connect(config, patience));
         try {
             Reach.check(config);
             return client;

@@ -52,7 +52,7 @@ final class ClusterUpCommand extends Subcommand {
         return ExitCode.DONE;
     }
 
-    private static Json describe(LocalNode node) {
+    static Json describe(LocalNode node) {
         return new Json()
                 .put("address", node.address())
                 .put("pid", node.process().map(ProcessHandle::pid).orElse(null))

@@ -22,6 +22,7 @@ import picocli.CommandLine.ScopeType;
             NodeCommand.class,
             SubmitCommand.class,
             StatusCommand.class,
+            DashboardCommand.class,
             ResultsCommand.class,
             VerifyCommand.class,
             CancelCommand.class,

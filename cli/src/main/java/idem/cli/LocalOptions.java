@@ -24,7 +24,7 @@ public final class LocalOptions {
     @Option(
             names = "--nodes",
             paramLabel = "N",
-            description = "How many node processes (default: " + USUAL_NODES + ").")
+            description = "How many node processes (default: " + USUAL_NODES + ", or 1 to add).")
     private @Nullable Integer nodes;
 
     @Option(

@@ -63,7 +63,7 @@ final class ResultsCommand extends ClientCommand {
         }
     }
 
-    private static Json describe(SavedResult result) {
+    static Json describe(SavedResult result) {
         return new Json()
                 .put("name", result.name())
                 .put("bytes", result.blob().size())

@@ -8,8 +8,12 @@ import picocli.CommandLine.Parameters;
 
 /** {@code [RUN]}, the number that {@code submit} printed. */
 final class RunOption {
-    @Parameters(index = "0", arity = "0..1", paramLabel = "RUN", description = "A run's number (default: the latest).")
+    @Parameters(index = "0", arity = "0..1", paramLabel = "RUN", description = "A run's number (default: the latest; for status, all).")
     private @Nullable Long id;
+
+    boolean isGiven() {
+        return id != null;
+    }
 
     RunStatus find(ClusterClient client) {
         return client.status().runs().stream()

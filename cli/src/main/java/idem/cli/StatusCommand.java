@@ -1,16 +1,29 @@
 package idem.cli;
 
 import idem.cluster.client.ClusterClient;
+import idem.cluster.client.Inspection;
 import idem.cluster.ledger.NodeRecord;
 import idem.cluster.protocol.RunStatus;
+import idem.engine.run.Phase;
+import java.time.Duration;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
 /** {@code idem status}. */
-@Command(name = "status", description = "Show a cluster's nodes and runs.")
+@Command(
+        name = "status",
+        description = {
+            "Show each node's health, and why each run, or only RUN, is slow or stuck: what limits it,",
+            "its busiest classes and objects, who waits for what at which line, and its deepest queues.",
+            "Cores are averages over the last five seconds. docs/operations.md explains each column."
+        })
 final class StatusCommand extends ClientCommand {
+    /** Longer than an election, and short enough that "no leader" is an answer rather than a hang. */
+    static final Duration PATIENCE = Duration.ofSeconds(10);
+
     @Mixin
     private RunOption run = new RunOption();
 
@@ -18,14 +31,41 @@ final class StatusCommand extends ClientCommand {
     private @Nullable String object;
 
     @Override
+    Duration patience() {
+        return PATIENCE;
+    }
+
+    @Override
     int call(ClusterClient client) {
-        if (object == null) {
-            StatusReport report = new StatusReport(client.status());
-            json.print(report.text(), report.json());
-        } else {
+        if (object != null) {
             locate(client, object);
+        } else if (run.isGiven()) {
+            showOne(client, run.find(client).id());
+        } else {
+            showAll(client);
         }
         return ExitCode.DONE;
+    }
+
+    private void showAll(ClusterClient client) {
+        Inspection inspection = client.inspect(_ -> true);
+        var report = new StatusReport(inspection, inspection.status().runs());
+        json.print(report.text(), report.json());
+    }
+
+    private void showOne(ClusterClient client, long id) {
+        Inspection inspection = client.inspect(other -> other == id);
+        RunStatus status = inspection.status().runs().stream()
+                .filter(other -> other.id() == id)
+                .findAny()
+                .orElseThrow();
+        var report = new StatusReport(inspection, List.of(status));
+        if (status.phase() == Phase.FINISHED) {
+            var ending = new Ending(client.outcome(status));
+            json.print(report.text() + ending.text(), report.json().put("ending", ending.json()));
+        } else {
+            json.print(report.text(), report.json());
+        }
     }
 
     private void locate(ClusterClient client, String name) {

@@ -1,47 +1,55 @@
 package idem.cli;
 
-import idem.cluster.ledger.NodeRecord;
+import idem.cluster.client.Inspection;
+import idem.cluster.client.RunInspection;
 import idem.cluster.protocol.ClusterStatus;
 import idem.cluster.protocol.RunStatus;
 import idem.engine.run.Phase;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
-/** A cluster's status, for people and for scripts. */
-record StatusReport(ClusterStatus status) {
-    /** In a larger cluster, the text lists only the voters and the nodes that need attention. */
-    private static final int MOST_NODES_LISTED = 20;
+/**
+ * A cluster's status, for people and for scripts.
+ *
+ * @param runs those to report on
+ */
+record StatusReport(Inspection inspection, List<RunStatus> runs) {
+    private static final int MOST_NODES_LISTED = 12;
+    private static final int MOST_STOPPED_RUNS_LISTED = 10;
 
     String text() {
-        List<NodeRecord> nodes = status.nodes().stream()
-                .filter(node -> !node.standing().isRetired())
+        ClusterStatus status = inspection.status();
+        List<NodeReport> nodes = nodes().filter(report -> !report.node().standing().isRetired())
+                .sorted(NodeReport.MOST_NOTABLE_FIRST)
                 .toList();
         List<String> lines = new ArrayList<>();
         lines.add(status.live().size() + " of " + nodes.size() + " nodes are live"
                 + (status.settled() ? "" : "; the control group is short of a voter, or changing"));
-        nodes.stream()
-                .filter(node -> nodes.size() <= MOST_NODES_LISTED
-                        || !node.isLive()
-                        || !role(node).equals("worker"))
-                .forEach(node -> lines.add(String.format(
-                        Locale.ROOT,
-                        "  %-21s %-9s %-6s on %s, cores: %d",
-                        node.address(),
-                        node.draining() ? "draining" : word(node.standing()),
-                        role(node),
-                        node.who().machine(),
-                        node.who().cores())));
-        status.runs().forEach(run -> lines.add(line(run)));
-        return String.join(System.lineSeparator(), lines);
+        lines.addAll(NodeReport.table(nodes).lines(MOST_NODES_LISTED));
+        List<RunStatus> stopped =
+                runs.stream().filter(run -> run.phase() != Phase.RUNNING).toList();
+        if (!stopped.isEmpty()) {
+            lines.add("");
+        }
+        stopped.stream()
+                .skip(Math.max(0, stopped.size() - MOST_STOPPED_RUNS_LISTED))
+                .forEach(run -> lines.add(line(run)));
+        for (RunInspection run : inspection.runs()) {
+            lines.add("");
+            lines.addAll(new RunReport(run).lines());
+        }
+        return lines.stream().map(Table::printable).collect(Collectors.joining(System.lineSeparator()));
     }
 
     Json json() {
         return new Json()
-                .put("leader", status.leader().address())
-                .put("settled", status.settled())
-                .put("nodes", status.nodes().stream().map(this::json).toList())
-                .put("runs", status.runs().stream().map(StatusReport::json).toList());
+                .put("leader", inspection.status().leader().address())
+                .put("settled", inspection.status().settled())
+                .put("nodes", nodes().map(NodeReport::json).toList())
+                .put("runs", runs.stream().map(this::jsonInDetail).toList());
     }
 
     static String line(RunStatus run) {
@@ -69,6 +77,7 @@ record StatusReport(ClusterStatus status) {
                 .put("run", run.id())
                 .put("name", run.origin().name())
                 .put("phase", word(run.phase()))
+                .put("submitted_ms", run.origin().submittedAtMillis())
                 .put("objects", run.progress().objects())
                 .put("requests", run.progress().requests())
                 .put("results", run.results())
@@ -80,22 +89,15 @@ record StatusReport(ClusterStatus status) {
         return constant.name().toLowerCase(Locale.ROOT);
     }
 
-    private Json json(NodeRecord node) {
-        return new Json()
-                .put("node", node.node())
-                .put("disk", node.disk())
-                .put("address", node.address())
-                .put("machine", node.who().machine())
-                .put("cores", node.who().cores())
-                .put("standing", word(node.standing()))
-                .put("draining", node.draining())
-                .put("role", role(node));
+    private Stream<NodeReport> nodes() {
+        return inspection.status().nodes().stream().map(node -> NodeReport.of(node, inspection));
     }
 
-    private String role(NodeRecord node) {
-        if (node.standing().isRetired() || !status.voters().contains(node.address())) {
-            return "worker";
-        }
-        return node.address().equals(status.leader().address()) ? "leader" : "voter";
+    private Json jsonInDetail(RunStatus run) {
+        return inspection.runs().stream()
+                .filter(running -> running.status().id() == run.id())
+                .findAny()
+                .map(running -> new RunReport(running).json())
+                .orElseGet(() -> json(run));
     }
 }

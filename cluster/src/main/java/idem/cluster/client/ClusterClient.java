@@ -36,6 +36,7 @@ import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.function.Consumer;
+import java.util.function.LongPredicate;
 import java.util.stream.Stream;
 
 /**
@@ -44,7 +45,8 @@ import java.util.stream.Stream;
  * that has been seen is seen by every later call. It is thread-safe.
  */
 public final class ClusterClient implements AutoCloseable {
-    private static final Duration USUAL_PATIENCE = Duration.ofSeconds(60);
+    public static final Duration USUAL_PATIENCE = Duration.ofSeconds(60);
+
     private static final Duration WATCH_WAIT = Duration.ofMillis(500);
     private static final Duration POLL = Duration.ofMillis(20);
     /** How often a slow transfer looks for nodes that have come or gone. */
@@ -205,6 +207,11 @@ public final class ClusterClient implements AutoCloseable {
         line.ask(new Request.Drain(node, draining), Reply.Done.class);
     }
 
+    /** Waits until a draining node runs nothing, and every saved result that it holds has copies on nodes that stay. */
+    public void awaitDrained(Address node) {
+        line.ask(new Request.Drained(node), Reply.Done.class);
+    }
+
     /** Takes a node out for good, and counts its disk as lost. A live node is drained first, and this waits for that. */
     public void remove(Address node) {
         line.ask(new Request.Remove(node), Reply.Done.class);
@@ -222,6 +229,11 @@ public final class ClusterClient implements AutoCloseable {
             }
         });
         return counters;
+    }
+
+    /** Asks all live nodes at once how they are, and what they are doing for those of {@code runs} that are running. */
+    public Inspection inspect(LongPredicate runs) {
+        return Inspection.gather(status(), runs, calls);
     }
 
     @Override

@@ -67,6 +67,7 @@ public final class Leadership implements Catalogue {
             case Request.Watch watch -> runs.watch(watch);
             case Request.Cancel cancel -> runs.cancel(cancel.run());
             case Request.Drain drain -> nodes.drain(drain.node(), drain.draining());
+            case Request.Drained drained -> nodes.drained(drained.node());
             case Request.Remove remove -> nodes.remove(remove.node());
             case Request.Status _ -> term.read().thenApply(this::status);
             case Request.Locate locate ->

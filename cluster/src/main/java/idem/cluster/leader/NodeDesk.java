@@ -6,6 +6,7 @@ import idem.cluster.ledger.NodeRecord;
 import idem.cluster.ledger.RunRecord;
 import idem.cluster.net.Address;
 import idem.cluster.protocol.Reply;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -27,6 +28,19 @@ final class NodeDesk {
                         .at(address)
                         .map(node -> commit(new Entry.Drain(node.disk(), draining)))
                         .orElseGet(() -> CompletableFuture.completedFuture(noSuchNode(address))));
+    }
+
+    CompletableFuture<Reply> drained(Address address) {
+        return term.read().thenApply(ledger -> {
+            NodeRecord node = ledger.roster().at(address).orElse(null);
+            if (node == null) {
+                return noSuchNode(address);
+            }
+            if (!node.draining()) {
+                return new Reply.Refused(address + " is not draining any more");
+            }
+            return dependant(node, ledger).<Reply>map(Reply.NotYet::new).orElseGet(Reply.Done::new);
+        });
     }
 
     /** A node that is down goes at once, on the operator's word. A live one goes when nothing depends on it. */
@@ -61,25 +75,27 @@ final class NodeDesk {
                 .map(seating ->
                         seating.seats().stream().anyMatch(seat -> seat.address().equals(node.address())))
                 .orElse(true);
-        if (votes) {
-            return Optional.of("it is still a voter");
-        }
+        return votes ? Optional.of("it is still a voter") : dependant(node, ledger);
+    }
+
+    /** Names something that would be rolled back, or left short of copies, if every draining node stopped now. */
+    private static Optional<String> dependant(NodeRecord node, Ledger ledger) {
         for (RunRecord run : ledger.running()) {
             if (run.state().course().shards().stream()
                     .anyMatch(shard -> shard.owner().node() == node.node())) {
                 return Optional.of("it still runs shards of run " + run.id());
             }
         }
-        Set<Integer> others = ledger.roster().disks().stream()
-                .filter(other -> other.isLive() && other.disk() != node.disk())
-                .map(NodeRecord::disk)
-                .collect(Collectors.toSet());
+        Map<Integer, String> staying = ledger.roster().disks().stream()
+                .filter(other -> other.isLive() && !other.draining())
+                .collect(Collectors.toMap(NodeRecord::disk, other -> other.who().machine()));
         // Only a majority of a blob's holders is sure to have it, so one other holder may not be enough.
+        int needed = Math.clamp(Set.copyOf(staying.values()).size(), 1, 2);
         return ledger.lastingBlobs().stream()
                 .filter(blob -> blob.holders().contains(node.disk()))
-                .filter(blob -> blob.holders().stream().filter(others::contains).count() < Math.min(2, others.size()))
+                .filter(blob -> blob.holders().stream().filter(staying::containsKey).count() < needed)
                 .findAny()
-                .map(blob -> "too few other live nodes hold blob " + blob.sha256());
+                .map(blob -> "too few of the nodes that stay hold blob " + blob.sha256());
     }
 
     private CompletableFuture<Reply> commit(Entry entry) {

@@ -27,7 +27,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
 
 /**
- * The founders of a cluster, as processes on this machine. It is thread-safe, and its methods block.
+ * The nodes of a cluster, as processes on this machine. It is thread-safe, and its methods block.
  *
  * {@snippet :
  * try (LocalCluster cluster = LocalCluster.start(5, NodeOptions.sharing(5));
@@ -60,7 +60,7 @@ public final class LocalCluster implements AutoCloseable {
         this.config = ClusterConfig.load(folder);
         this.options = options;
         this.lifetime = lifetime;
-        nodes.addAll(nodesIn(this.folder, config));
+        nodes.addAll(LocalRoll.nodesIn(this.folder, config));
         transport = Transport.client(config);
         Runtime.getRuntime().addShutdownHook(onExit);
     }
@@ -73,7 +73,7 @@ public final class LocalCluster implements AutoCloseable {
         return new LocalCluster(folder, true, options, Lifetime.TIED).startAll();
     }
 
-    /** Starts those founders of an existing cluster folder that are not running, and waits until all have joined. */
+    /** Starts those nodes of an existing cluster folder that are not running, and waits until all have joined. */
     public static LocalCluster start(Path folder, NodeOptions options, Lifetime lifetime)
             throws IOException, InterruptedException {
         return new LocalCluster(folder, false, options, lifetime).startAll();
@@ -81,7 +81,7 @@ public final class LocalCluster implements AutoCloseable {
 
     /** Kills the nodes that were started from a folder, by any process, and returns how many there were. */
     public static long stopAll(Path folder) throws IOException, InterruptedException {
-        List<LocalNode> nodes = nodesIn(folder, ClusterConfig.load(folder));
+        List<LocalNode> nodes = LocalRoll.nodesIn(folder, ClusterConfig.load(folder));
         long running = nodes.stream().filter(node -> node.process().isPresent()).count();
         kill(nodes);
         return running;
@@ -105,7 +105,7 @@ public final class LocalCluster implements AutoCloseable {
     }
 
     public LocalNode nodeAt(Address address) {
-        return nodes.get(config.founders().indexOf(address));
+        return nodes.stream().filter(node -> node.address().equals(address)).findAny().orElseThrow();
     }
 
     /** Kills a node if it is running, and starts it on whatever is in its folder. Returns once it listens. */
@@ -167,7 +167,7 @@ public final class LocalCluster implements AutoCloseable {
     private synchronized void foundOnce() throws IOException {
         Path mark = folder.resolve("founded");
         if (!Files.exists(mark)) {
-            for (LocalNode node : nodes) {
+            for (LocalNode node : nodes.subList(0, config.founders().size())) {
                 Node.format(config, node.address(), node.data());
             }
             Files.writeString(mark, "", StandardOpenOption.CREATE, StandardOpenOption.SYNC);
@@ -211,7 +211,7 @@ public final class LocalCluster implements AutoCloseable {
         try {
             ClusterStatus status = client.status();
             Set<Address> live = status.live().stream().map(NodeRecord::address).collect(Collectors.toSet());
-            return status.settled() && live.containsAll(config.founders());
+            return status.settled() && nodes.stream().map(LocalNode::address).allMatch(live::contains);
         } catch (ClusterException noLeaderYet) {
             return false;
         }
@@ -249,17 +249,5 @@ public final class LocalCluster implements AutoCloseable {
         for (LocalNode node : nodes) {
             node.kill();
         }
-    }
-
-    private static List<LocalNode> nodesIn(Path folder, ClusterConfig config) throws IOException {
-        List<LocalNode> nodes = new ArrayList<>();
-        for (Address address : config.founders()) {
-            if (!address.isLoopback()) {
-                throw new IOException(
-                        address + " is not on loopback; start and stop `idem node` on each machine instead");
-            }
-            nodes.add(new LocalNode(folder, nodes.size(), address));
-        }
-        return nodes;
     }
 }

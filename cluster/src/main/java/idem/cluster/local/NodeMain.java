@@ -29,7 +29,7 @@ public final class NodeMain {
             NodeFiles files = NodeFiles.of(cluster, index);
             Node node = Node.start(new NodeSettings(
                     config,
-                    config.founders().get(index),
+                    LocalRoll.addresses(cluster, config).get(index),
                     "local-" + index,
                     files.data(),
                     Integer.parseInt(arguments[2]),

@@ -77,6 +77,12 @@ public final class Directory implements DiskDirectory {
     }
 
     @Override
+    public boolean isDraining(int disk) {
+        NodeRecord node = index.byDisk().get(disk);
+        return node != null && node.draining();
+    }
+
+    @Override
     public CompletableFuture<List<Integer>> holdersOf(String sha256) {
         return askLeader.apply(new Request.Locate(sha256)).thenApply(reply -> {
             if (reply instanceof Reply.Located located) {

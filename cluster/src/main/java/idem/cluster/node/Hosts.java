@@ -11,11 +11,14 @@ import idem.cluster.protocol.Reply;
 import idem.cluster.store.BlobStore;
 import idem.engine.host.HostSettings;
 import idem.engine.host.RunHost;
+import idem.engine.insight.HostView;
 import idem.engine.ports.BlobRef;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
 
@@ -92,6 +95,19 @@ final class Hosts implements AutoCloseable {
         if (!byRun.isEmpty()) {
             attendance.directory().nodesAt(peer).forEach(this::connectionReset);
         }
+    }
+
+    /** Describes those of {@code runs} that are hosted here. It blocks for up to a second. */
+    Map<Long, HostView> inspect(List<Long> runs) {
+        Map<Long, CompletableFuture<HostView>> asked = new HashMap<>();
+        byRun.forEach((run, hosted) -> {
+            if (runs.contains(run)) {
+                asked.put(run, hosted.host().inspect());
+            }
+        });
+        Map<Long, HostView> views = new HashMap<>();
+        asked.forEach((run, view) -> views.put(run, view.join()));
+        return views;
     }
 
     Map<String, Long> counters(long run) {

@@ -15,10 +15,12 @@ import idem.cluster.net.Transport;
 import idem.cluster.protocol.Calls;
 import idem.cluster.protocol.Reply;
 import idem.cluster.protocol.Request;
+import idem.cluster.protocol.Vitals;
 import idem.cluster.store.BlobStore;
 import idem.cluster.store.Repairer;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
@@ -122,8 +124,18 @@ public final class Node implements AutoCloseable {
                 attendance.announce(announce.leader());
                 yield now(new Reply.Done());
             }
+            case Request.Inspect inspect -> inspect(inspect.runs());
             case Request.Counters counters -> now(new Reply.Counters(counters(counters.run())));
         };
+    }
+
+    /** Leaves the network's thread, since it waits for shards and asks the file system. */
+    private CompletableFuture<Reply> inspect(List<Long> runs) {
+        Hosts now = hosts;
+        return CompletableFuture.supplyAsync(
+                () -> new Reply.Inspected(
+                        Vitals.measure(settings.data(), transport), now == null ? Map.of() : now.inspect(runs)),
+                Thread::startVirtualThread);
     }
 
     private Map<String, Long> counters(long run) {

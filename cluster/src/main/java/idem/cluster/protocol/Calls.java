@@ -59,7 +59,7 @@ public final class Calls {
             case Request.Raft raft -> raft.kind() == Request.Raft.Kind.SNAPSHOT ? Service.BULK_RAFT : Service.RAFT;
             case Request.Survey _, Request.TakeSeat _ -> Service.RAFT;
             case Request.Join _, Request.Heartbeat _, Request.Announce _, Request.WhoLeads _ -> Service.MEMBERSHIP;
-            case Request.ForLeader _, Request.Counters _ -> Service.CLIENT;
+            case Request.ForLeader _, Request.Counters _, Request.Inspect _ -> Service.CLIENT;
         };
     }
 }

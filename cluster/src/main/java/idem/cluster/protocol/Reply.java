@@ -2,6 +2,7 @@ package idem.cluster.protocol;
 
 import idem.cluster.ledger.NodeRecord;
 import idem.cluster.net.Address;
+import idem.engine.insight.HostView;
 import idem.engine.ports.BlobRef;
 import idem.engine.run.SavedResult;
 import java.util.List;
@@ -27,6 +28,9 @@ public sealed interface Reply {
     record Surveyed(@Nullable SeatReport report) implements Reply {}
 
     record Counters(Map<String, Long> counters) implements Reply {}
+
+    /** A run that the node has not heard of, or that has stopped, is left out. */
+    record Inspected(Vitals vitals, Map<Long, HostView> runs) implements Reply {}
 
     record Joined(NodeRecord self, long history) implements Reply {}
 

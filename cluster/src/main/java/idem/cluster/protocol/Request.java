@@ -32,6 +32,9 @@ public sealed interface Request {
     /** Asks a node what its host of a run has counted. */
     record Counters(long run) implements Request {}
 
+    /** Asks a node how it is, and what its shards of some runs are doing. */
+    record Inspect(List<Long> runs) implements Request {}
+
     /** A request that only the leader answers. Any other node replies with a {@link Reply.Redirect}. */
     sealed interface ForLeader extends Request {}
 
@@ -62,6 +65,9 @@ public sealed interface Request {
     record Locate(String sha256) implements ForLeader {}
 
     record Drain(Address node, boolean draining) implements ForLeader {}
+
+    /** Is answered with {@link Reply.NotYet} while a run or a saved result depends on a draining node. */
+    record Drained(Address node) implements ForLeader {}
 
     record Remove(Address node) implements ForLeader {}
 }

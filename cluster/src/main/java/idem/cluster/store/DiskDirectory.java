@@ -14,6 +14,9 @@ public interface DiskDirectory {
     /** Says whether a disk is known to be gone for good. A disk that has not been heard of yet is not. */
     boolean isRetired(int disk);
 
+    /** Says whether an operator means to stop a disk's node. Its copies can be read, but no longer count. */
+    boolean isDraining(int disk);
+
     /**
      * Asks the control group where a lasting blob is now. The answer is empty if repair has never moved it, or if it is
      * not a lasting blob. The future fails if no leader answers.

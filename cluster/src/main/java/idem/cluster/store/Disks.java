@@ -118,11 +118,12 @@ final class Disks {
                 .count();
     }
 
-    /** Returns the live disks in a ring that starts after {@code origin}; the shunned, and one machine's, come last. */
+    /** Returns the live disks in a ring that starts after {@code origin}; the shunned, the draining and one machine's come last. */
     List<Disk> ring(int origin, String avoidedMachine) {
         Set<Disk> shunned = view().liveList.stream().filter(this::isShunned).collect(Collectors.toSet());
         return view().liveList.stream()
                 .sorted(Comparator.<Disk, Boolean>comparing(shunned::contains)
+                        .thenComparing(disk -> directory.isDraining(disk.id()))
                         .thenComparing(disk -> disk.machine().equals(avoidedMachine))
                         .thenComparing(disk -> disk.id() <= origin)
                         .thenComparingInt(Disk::id))

@@ -154,16 +154,18 @@ public final class Repairer implements AutoCloseable {
         List<Integer> sound = blob.holders().stream()
                 .filter(id -> disks.isLive(id) && !without.contains(id))
                 .toList();
-        if (sound.isEmpty() || disks.liveMachines(sound) >= disks.reachableCopies()) {
+        List<Integer> staying =
+                sound.stream().filter(id -> !disks.directory().isDraining(id)).toList();
+        if (sound.isEmpty() || disks.liveMachines(staying) >= disks.reachableCopies()) {
             return true;
         }
-        Set<String> used = sound.stream()
+        Set<String> used = staying.stream()
                 .map(disks::find)
                 .filter(Objects::nonNull)
                 .map(Disk::machine)
                 .collect(Collectors.toSet());
         Optional<Disk> target = disks.ringFor(blob.sha256()).stream()
-                .filter(disk -> !used.contains(disk.machine()))
+                .filter(disk -> !used.contains(disk.machine()) && !disks.directory().isDraining(disk.id()))
                 .findFirst();
         if (target.isEmpty()) {
             return true;

@@ -39,6 +39,25 @@ class RepairerTest {
     }
 
     @Test
+    void aResultIsCopiedAwayWhenAllItsHoldersDrainAtOnce() throws Exception {
+        try (Shelves shelves = new Shelves(folder, Shelves.machines(6));
+                BlobClient client = new BlobClient(shelves.client, shelves);
+                Repairer _ = new Repairer(shelves.client, shelves, shelves)) {
+            BlobRef result = client.putLasting(bytes(5_000)).get();
+            shelves.named.put(result.sha256(), result);
+            shelves.draining.addAll(result.holders());
+            eventually(() -> shelves.named.get(result.sha256()).holders().stream()
+                            .filter(id -> !shelves.isDraining(id))
+                            .count()
+                    >= 2);
+            for (int holder : result.holders()) {
+                shelves.stop(holder);
+            }
+            assertThat(client.get(result).get()).isEqualTo(bytes(5_000));
+        }
+    }
+
+    @Test
     void aCopyThatRottedIsFoundAndRestored() throws Exception {
         try (Shelves shelves = new Shelves(folder, Shelves.machines(3));
                 Repairer _ = new Repairer(shelves.client, shelves, shelves)) {

@@ -25,6 +25,7 @@ import java.util.stream.Stream;
 /** Real stores on real sockets and folders, with the control group's view of them set by the test. */
 final class Shelves implements DiskDirectory, Catalogue, AutoCloseable {
     final Set<Integer> suspected = ConcurrentHashMap.newKeySet();
+    final Set<Integer> draining = ConcurrentHashMap.newKeySet();
     final Set<Integer> retired = ConcurrentHashMap.newKeySet();
     final Set<Long> running = ConcurrentHashMap.newKeySet();
     final Map<String, BlobRef> named = new ConcurrentHashMap<>();
@@ -113,6 +114,11 @@ final class Shelves implements DiskDirectory, Catalogue, AutoCloseable {
     @Override
     public List<Disk> known() {
         return disks.stream().filter(disk -> !isRetired(disk.id())).toList();
+    }
+
+    @Override
+    public boolean isDraining(int disk) {
+        return draining.contains(disk);
     }
 
     @Override

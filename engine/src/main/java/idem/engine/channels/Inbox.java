@@ -117,6 +117,15 @@ public final class Inbox extends WordReader {
         return false;
     }
 
+    /** Counts the queued requests, one by one. */
+    public int countRequests() {
+        int count = 0;
+        for (int entry = at; entry < end; entry = Entry.end(words, entry)) {
+            count += Entry.code(words[entry]) < Entry.REPLY ? 1 : 0;
+        }
+        return count;
+    }
+
     /** Drops all that is queued or ever comes, because the receiver has halted. Its senders must not be held up. */
     public void discard() {
         discarding = true;

@@ -71,13 +71,11 @@ final class Inspector {
 
     private static CompletableFuture<Glance> ask(ShardRunner runner, Map<String, Double> coresByObject) {
         var answer = new CompletableFuture<Glance>();
-        if (runner.mayBeAsked()) {
-            runner.send(shard -> {
-                runner.answered();
-                // This catches whatever is thrown, so that looking at a run can't fail it.
-                var _ = answer.completeAsync(() -> shard.glance(coresByObject), Runnable::run);
-            });
-        }
+        // A shard that comes to the question too late skips it. Whatever is thrown is caught, so that looking at a run
+        // can't fail it.
+        runner.send(shard -> {
+            var _ = answer.completeAsync(() -> shard.glance(coresByObject), Runnable::run);
+        });
         return answer.orTimeout(PATIENCE_MS, TimeUnit.MILLISECONDS);
     }
 }

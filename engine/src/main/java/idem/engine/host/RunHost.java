@@ -3,6 +3,7 @@ package idem.engine.host;
 import idem.engine.futures.FutureName;
 import idem.engine.futures.Parcel;
 import idem.engine.futures.Relay;
+import idem.engine.insight.HostView;
 import idem.engine.links.Header;
 import idem.engine.plan.LoadedProgram;
 import idem.engine.ports.BlobRef;
@@ -43,6 +44,7 @@ public final class RunHost implements AutoCloseable {
     private final Relay relay;
     private final Launcher launcher;
     private final Reporter reporter;
+    private final Inspector inspector;
     private final Oversight oversight = new Oversight();
 
     private final Map<Integer, ShardRunner> runners = new ConcurrentHashMap<>();
@@ -87,6 +89,7 @@ public final class RunHost implements AutoCloseable {
         this.settings = settings;
         relay = new Relay(network, new RelaySurroundings());
         reporter = new Reporter(network, nanoClock);
+        inspector = new Inspector(nanoClock);
         planFetch = blobs.get(plan);
         world = planFetch.thenApplyAsync(
                 bytes -> new Surroundings(loader.apply(bytes), network, blobs, relay, nanoClock, settings.tuning()),
@@ -121,6 +124,7 @@ public final class RunHost implements AutoCloseable {
                 runner.resumeIfPaused();
             }
         }
+        inspector.tick(runners.values(), outlook.standing().committed());
         if (reporter.isDue(runners.values(), isCrowded())) {
             report();
         }
@@ -146,6 +150,11 @@ public final class RunHost implements AutoCloseable {
         closed = true;
         planFetch.cancel(false);
         dismissAll();
+    }
+
+    /** Describes this node's shards for an operator. The answer comes within a second, even if some are stuck. */
+    public synchronized CompletableFuture<HostView> inspect() {
+        return inspector.inspect(runners, backlogBytes.get(), oversight.isBacklogFull());
     }
 
     public synchronized Map<String, Long> counters() {

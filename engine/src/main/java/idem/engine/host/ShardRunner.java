@@ -1,10 +1,13 @@
 package idem.engine.host;
 
+import idem.engine.insight.Occupation;
+import idem.engine.insight.Silence;
 import idem.engine.run.Progress;
 import idem.engine.run.Report;
 import idem.engine.shard.Dismissal;
 import idem.engine.shard.Driver;
 import idem.engine.shard.Shard;
+import idem.verifier.runtime.Exceptions;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Executor;
@@ -33,7 +36,8 @@ final class ShardRunner implements Driver {
     private final AtomicBoolean scheduled = new AtomicBoolean(true);
 
     private final Runnable slice = this::slice;
-    private @Nullable Shard shard;
+    private volatile @Nullable Shard shard;
+    private volatile @Nullable Thread worker;
     private long backlogBytes;
     private int slices;
     private int ticks;
@@ -112,6 +116,21 @@ final class ShardRunner implements Driver {
         return progress;
     }
 
+    /** Says what the shard is using a core for, or null if it has none. */
+    @Nullable
+    Occupation occupation() {
+        Shard running = shard;
+        return running == null || worker == null ? null : running.occupation();
+    }
+
+    /** Describes the shard from outside, for when it does not get round to describing itself. */
+    Silence silence(int index) {
+        Thread thread = worker;
+        var stack = new Throwable();
+        stack.setStackTrace(thread == null ? new StackTraceElement[0] : thread.getStackTrace());
+        return new Silence(index, shard != null, occupation(), Exceptions.location(stack));
+    }
+
     @Override
     public void post(Runnable task) {
         send(_ -> task.run());
@@ -144,7 +163,9 @@ final class ShardRunner implements Driver {
     private void slice() {
         Shard running = shard;
         if (running != null && !dismissed) {
+            worker = Thread.currentThread();
             guarded(() -> advance(running));
+            worker = null;
         }
         if (dismissed || running == null) {
             // It stays marked as scheduled, and so never runs again.

@@ -116,6 +116,11 @@ public final class Services extends Activity {
         running = object;
     }
 
+    @Nullable
+    ActiveObject latest() {
+        return running;
+    }
+
     ActiveObject running() {
         return requireNonNull(running);
     }

@@ -13,6 +13,8 @@ import idem.engine.futures.FutureName;
 import idem.engine.futures.FutureTable;
 import idem.engine.futures.Parcel;
 import idem.engine.futures.Subscriptions;
+import idem.engine.insight.Glance;
+import idem.engine.insight.Occupation;
 import idem.engine.links.Links;
 import idem.engine.plan.LoadedProgram;
 import idem.engine.run.Census;
@@ -21,6 +23,7 @@ import idem.engine.run.Layer;
 import idem.engine.run.Progress;
 import idem.engine.run.Report;
 import idem.engine.serving.Findings;
+import idem.engine.serving.Glances;
 import idem.engine.serving.InitialState;
 import idem.engine.serving.Population;
 import idem.engine.serving.PopulationImage;
@@ -32,6 +35,7 @@ import idem.engine.snapshot.ImageWriter;
 import idem.engine.wire.PacketKind;
 import idem.engine.wire.WordCursor;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 
 /**
@@ -55,6 +59,7 @@ public final class Shard {
     private final Server server;
     private final Checkpoints checkpoints;
 
+    private volatile Occupation.Stage stage = Occupation.Stage.MESSAGES;
     private Direction.Standing standing;
     private long enteredNs;
     private long sliceEndNs;
@@ -168,12 +173,15 @@ public final class Shard {
     /** Takes a checkpoint if one is wanted, runs objects for a slice if it may, and sends what there is to send. */
     public void advance(boolean mayRun) {
         if (standing.checkpointWanted() && links.checkpointed() < standing.epoch()) {
+            stage = Occupation.Stage.CHECKPOINT;
             checkpoint(standing.epoch());
         }
         if (mayRun && isRunnable()) {
             sliceEndNs = world.nanoClock().getAsLong() + world.tuning().sliceNs();
+            stage = Occupation.Stage.OBJECTS;
             server.runSlice(world.tuning().pollQuantum());
         }
+        stage = Occupation.Stage.MESSAGES;
         dispatch.flush();
         subscriptions.flush(links.checkpointed());
         results.advance();
@@ -212,6 +220,16 @@ public final class Shard {
     /** Returns this shard's part of the outcome. It must not be runnable. */
     public Report.Ended findings() {
         return Findings.of(index, population);
+    }
+
+    public Glance glance(Map<String, Double> coresByObject) {
+        return Glances.of(population, coresByObject);
+    }
+
+    /** Says what the shard is doing, if it has a thread. Unlike all else here, any thread may call it. */
+    public Occupation occupation() {
+        Occupation.Stage now = stage;
+        return now == Occupation.Stage.OBJECTS ? Glances.running(services) : new Occupation(now, "", "");
     }
 
     /** Names the object that ran last, which is the likely cause if the shard has failed. */

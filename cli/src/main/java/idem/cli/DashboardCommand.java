@@ -1,0 +1,48 @@
+package idem.cli;
+
+import idem.cli.dashboard.Lookout;
+import idem.cli.dashboard.LoopbackServer;
+import idem.cluster.client.ClusterClient;
+import java.time.Duration;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+
+/** {@code idem dashboard}. */
+@Command(
+        name = "dashboard",
+        description = {
+            "Serve a read-only web page about a cluster, and Prometheus metrics at /metrics, until Ctrl-C.",
+            "It listens on loopback only; from another machine, use `ssh -L 7780:localhost:7780`."
+        })
+final class DashboardCommand extends ClientCommand {
+    @Option(names = "--port", paramLabel = "PORT", description = "0 for any free one (default: ${DEFAULT-VALUE}).")
+    private int port = 7780;
+
+    @Option(
+            names = "--every",
+            paramLabel = "SECONDS",
+            description = "How often to ask the nodes (default: ${DEFAULT-VALUE}).")
+    private double everySeconds = 2;
+
+    @Override
+    Duration patience() {
+        return StatusCommand.PATIENCE;
+    }
+
+    @Override
+    int call(ClusterClient client) throws InterruptedException {
+        if (everySeconds < 0.1) {
+            throw CommandException.badUsage("--every must be at least 0.1 seconds");
+        }
+        try (Lookout lookout = new Lookout(client, Duration.ofMillis(Math.round(everySeconds * 1e3)));
+                LoopbackServer server =
+                        Setup.attempt(() -> new LoopbackServer(port, new DashboardRoutes(client, lookout)))) {
+            json.print(
+                    "the dashboard is at " + server.address() + ", and its metrics at " + server.address() + "metrics",
+                    new Json().put("url", server.address()));
+            stdout().flush();
+            Thread.sleep(Long.MAX_VALUE);
+        }
+        return ExitCode.DONE;
+    }
+}

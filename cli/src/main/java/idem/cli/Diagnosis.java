@@ -1,0 +1,101 @@
+package idem.cli;
+
+import idem.cluster.client.RunInspection;
+import idem.cluster.ledger.NodeRecord;
+import idem.engine.insight.ClassView;
+import idem.engine.insight.Doing;
+import idem.engine.insight.Effort;
+import idem.engine.insight.HostView;
+import idem.engine.insight.ObjectView;
+import idem.engine.insight.Occupation;
+import idem.engine.insight.Silence;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * Says in a few sentences why a run is slow or stuck.
+ *
+ * @param troubles what is wrong, the gravest first
+ * @param pace what limits the run as it is
+ */
+record Diagnosis(List<String> troubles, String pace) {
+    /** Checkpoints usually commit every two or three seconds. */
+    private static final long OLD_CHECKPOINT_MS = 20_000;
+
+    private static final int MOST_OF_A_KIND = 3;
+    private static final double MOSTLY_BUSY = 0.7;
+    private static final double HALF = 0.5;
+
+    static Diagnosis of(RunInspection run) {
+        List<String> troubles = new ArrayList<>(stuckShards(run));
+        if (run.shardsSeen() < run.shards()) {
+            troubles.add((run.shards() - run.shardsSeen()) + " of " + run.shards()
+                    + " shards did not answer, and the tables leave them out: they are starting, waiting for a core,"
+                    + " or on a node that is silent");
+        }
+        run.objects().stoppages().stream()
+                .filter(stoppage -> stoppage.example().doing() == Doing.HALTED)
+                .limit(MOST_OF_A_KIND)
+                .forEach(halted -> troubles.add(halted.example().name() + " "
+                        + halted.example().describe()
+                        + (halted.objects() > 1 ? " (" + Units.count(halted.objects()) + " halted there)" : "")
+                        + "; the run will be reported as failed"));
+        long full = run.hosts().values().stream().filter(HostView::backlogFull).count();
+        if (full > 0) {
+            troubles.add("objects are paused on " + full + " of " + run.hosts().size()
+                    + " nodes until a checkpoint frees memory; larger heaps would pause them less");
+        }
+        if (run.checkpointAgeMs() > OLD_CHECKPOINT_MS) {
+            troubles.add("no checkpoint has committed for " + Units.seconds(run.checkpointAgeMs())
+                    + ", so a failure now would repeat that much work");
+        }
+        return new Diagnosis(troubles, pace(run));
+    }
+
+    private static List<String> stuckShards(RunInspection run) {
+        List<String> stuck = new ArrayList<>();
+        run.hosts().forEach((node, host) -> {
+            for (Silence silence : host.silent()) {
+                Occupation occupation = silence.occupation();
+                if (occupation != null && occupation.stage() == Occupation.Stage.OBJECTS) {
+                    stuck.add(occupation.object() + " has not let go of its core on " + node.address()
+                            + (silence.location().isEmpty() ? "" : ", at " + silence.location())
+                            + "; code in a constructor, or called by the JDK, can't be paused, and holds up checkpoints");
+                }
+            }
+        });
+        return stuck.stream().limit(MOST_OF_A_KIND).toList();
+    }
+
+    private static String pace(RunInspection run) {
+        if (run.hosts().isEmpty()) {
+            return "no node has reported on it yet";
+        }
+        Effort effort = run.effort();
+        if (effort.checkpoints() > HALF * effort.total() && effort.total() > HALF) {
+            return "checkpoints take " + Units.percent(effort.checkpoints() / effort.total())
+                    + " of the time; state in primitive arrays is the cheapest to save";
+        }
+        List<ClassView> classes = run.objects().classes();
+        if (effort.total() >= MOSTLY_BUSY * run.cores() && run.objects().total().ready() > 1) {
+            return "limited by CPU, and " + classes.getFirst().type() + " takes the most ("
+                    + Units.percent(classes.getFirst().cores() / effort.total()) + "); more cores should help";
+        }
+        for (ObjectView object : run.objects().busiest()) {
+            if (object.cores() >= HALF) {
+                return "limited by one object: " + object.name() + " is running " + Units.percent(object.cores())
+                        + " of the time, and can't use more than one core";
+            }
+        }
+        for (Map.Entry<NodeRecord, HostView> host : run.hosts().entrySet()) {
+            if (host.getValue().effort().total() >= MOSTLY_BUSY * host.getKey().who().cores()) {
+                return "limited by CPU on some nodes, such as " + host.getKey().address();
+            }
+        }
+        return run.objects().awaited().stream()
+                .findFirst()
+                .map(most -> "cores are often idle while objects wait for each other, most of all for " + most.what())
+                .orElse("cores are often idle, and no object with work is waiting");
+    }
+}

@@ -1,0 +1,44 @@
+package idem.cli;
+
+import idem.verifier.outcome.Failure;
+import idem.verifier.outcome.Outcome;
+import idem.verifier.outcome.Wait;
+import java.util.List;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+
+/** How a finished run ended, in a few lines however many of its objects halted or were left waiting. */
+record Ending(Outcome outcome) {
+    private static final int MOST_OF_A_KIND = 5;
+
+    /** Returns lines to append to the run's own. */
+    String text() {
+        String totals = "objects: " + Units.count(outcome.objects()) + ", requests: " + Units.count(outcome.requests())
+                + ", receipt: " + outcome.receipt();
+        return Stream.concat(troubles().stream().map(trouble -> "! " + trouble), Stream.of(totals))
+                .map(line -> System.lineSeparator() + "  " + Table.printable(line))
+                .collect(Collectors.joining());
+    }
+
+    private List<String> troubles() {
+        return Stream.concat(
+                        firstFew(outcome.failures().stream().map(Failure::describe).toList(), "halted"),
+                        firstFew(outcome.waits().stream().map(Wait::describe).toList(), "were left waiting"))
+                .toList();
+    }
+
+    Json json() {
+        return new Json()
+                .put("objects", outcome.objects())
+                .put("requests", outcome.requests())
+                .put("receipt", outcome.receipt())
+                .put("troubles", troubles());
+    }
+
+    private static Stream<String> firstFew(List<String> lines, String fate) {
+        int more = lines.size() - MOST_OF_A_KIND;
+        return Stream.concat(
+                lines.stream().limit(MOST_OF_A_KIND),
+                more > 0 ? Stream.of(Units.count(more) + " more " + fate) : Stream.empty());
+    }
+}

@@ -1,0 +1,116 @@
+package idem.cli;
+
+import idem.cluster.client.Inspection;
+import idem.cluster.ledger.NodeRecord;
+import idem.cluster.protocol.ClusterStatus;
+import idem.cluster.protocol.Reply;
+import idem.cluster.protocol.Vitals;
+import idem.engine.insight.HostView;
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One node's health, for people and for scripts.
+ *
+ * @param vitals null if it did not answer
+ * @param hosted its parts in the runs that were asked about
+ */
+record NodeReport(NodeRecord node, String role, @Nullable Vitals vitals, Collection<HostView> hosted) {
+    /** The order in which an operator wants them, when there is no room for all. */
+    static final Comparator<NodeReport> MOST_NOTABLE_FIRST = Comparator.comparing(
+                    (NodeReport report) -> report.health().equals("ok"))
+            .thenComparing(report -> report.role.equals("worker"))
+            .thenComparing(NodeReport::busyCores, Comparator.reverseOrder());
+
+    private static final double MUCH_GC = 0.25;
+    private static final long LITTLE_DISK_BYTES = 1L << 30;
+
+    static NodeReport of(NodeRecord node, Inspection inspection) {
+        Reply.Inspected answer = inspection.answers().get(node);
+        String role = roleOf(node, inspection.status());
+        return answer == null
+                ? new NodeReport(node, role, null, List.of())
+                : new NodeReport(node, role, answer.vitals(), answer.runs().values());
+    }
+
+    static Table table(List<NodeReport> reports) {
+        var table = new Table("NODE", "HEALTH", "ROLE", "MACHINE", ">SHARDS", ">BUSY CORES", ">HEAP", ">GC", ">FREE DISK");
+        reports.forEach(report -> report.addTo(table));
+        return table;
+    }
+
+    String health() {
+        if (!node.isLive()) {
+            return StatusReport.word(node.standing());
+        }
+        if (vitals == null) {
+            return "silent";
+        }
+        if (vitals.diskFreeBytes() < LITTLE_DISK_BYTES) {
+            return "low on disk";
+        }
+        if (vitals.gcShare() > MUCH_GC) {
+            return "low on heap";
+        }
+        return node.draining() ? "draining" : "ok";
+    }
+
+    Json json() {
+        Json json = new Json()
+                .put("node", node.node())
+                .put("disk", node.disk())
+                .put("address", node.address())
+                .put("machine", node.who().machine())
+                .put("cores", node.who().cores())
+                .put("standing", StatusReport.word(node.standing()))
+                .put("draining", node.draining())
+                .put("role", role)
+                .put("health", health());
+        return vitals == null
+                ? json
+                : json.put("shards", shards())
+                        .put("busy_cores", busyCores())
+                        .put("uptime_seconds", vitals.uptimeMs() / 1e3)
+                        .put("gc_seconds", vitals.gcMs() / 1e3)
+                        .put("heap_used_bytes", vitals.heapUsedBytes())
+                        .put("heap_max_bytes", vitals.heapMaxBytes())
+                        .put("disk_free_bytes", vitals.diskFreeBytes())
+                        .put("sent_bytes", vitals.sentBytes())
+                        .put("received_bytes", vitals.receivedBytes());
+    }
+
+    private void addTo(Table table) {
+        String address = node.address().toString();
+        if (vitals == null) {
+            table.add(address, health(), role, node.who().machine(), "", "", "", "", "");
+        } else {
+            table.add(
+                    address,
+                    health(),
+                    role,
+                    node.who().machine(),
+                    Units.count(shards()),
+                    Units.cores(busyCores()) + " of " + node.who().cores(),
+                    Units.bytes(vitals.heapUsedBytes()) + " of " + Units.bytes(vitals.heapMaxBytes()),
+                    Units.percent(vitals.gcShare()),
+                    Units.bytes(vitals.diskFreeBytes()));
+        }
+    }
+
+    private int shards() {
+        return hosted.stream().mapToInt(HostView::shards).sum();
+    }
+
+    private double busyCores() {
+        return hosted.stream().mapToDouble(host -> host.effort().total()).sum();
+    }
+
+    private static String roleOf(NodeRecord node, ClusterStatus status) {
+        if (node.standing().isRetired() || !status.voters().contains(node.address())) {
+            return "worker";
+        }
+        return node.address().equals(status.leader().address()) ? "leader" : "voter";
+    }
+}

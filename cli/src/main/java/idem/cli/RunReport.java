@@ -1,0 +1,141 @@
+package idem.cli;
+
+import idem.cluster.client.RunInspection;
+import idem.engine.insight.ClassView;
+import idem.engine.insight.Effort;
+import idem.engine.insight.Glance;
+import idem.engine.insight.ObjectView;
+import idem.engine.insight.Stoppage;
+import java.util.ArrayList;
+import java.util.List;
+
+/** What a running run is doing, for people and for scripts. Its length does not grow with the run's. */
+record RunReport(RunInspection run) {
+    private static final int MOST_GROUPS = 10;
+    private static final int MOST_OBJECTS = 5;
+
+    List<String> lines() {
+        Diagnosis diagnosis = Diagnosis.of(run);
+        Effort effort = run.effort();
+        List<String> lines = new ArrayList<>(List.of(StatusReport.line(run.status())));
+        diagnosis.troubles().forEach(trouble -> lines.add("  ! " + trouble));
+        lines.add("  " + diagnosis.pace());
+        lines.add("  " + Units.cores(effort.total()) + " of " + run.cores() + " cores are busy (objects "
+                + Units.cores(effort.objects()) + ", messages " + Units.cores(effort.messages()) + ", checkpoints "
+                + Units.cores(effort.checkpoints()) + ")");
+        lines.add("  " + (run.status().committedEpoch() == 0 ? "no checkpoint yet, after " : "the last checkpoint's age is ")
+                + Units.seconds(run.checkpointAgeMs()));
+        Glance objects = run.objects();
+        lines.addAll(classTable(objects.classes()).lines(MOST_GROUPS));
+        lines.addAll(objectLines("BUSIEST", objects.busiest()));
+        lines.addAll(waitTable(objects.stoppages()).lines(MOST_GROUPS));
+        var awaited = new Table(">WAITING", "MOST OF ALL FOR");
+        objects.awaited().stream()
+                .limit(MOST_OBJECTS)
+                .forEach(cause -> awaited.add(Units.count(cause.waiters()), cause.what()));
+        lines.addAll(awaited.lines(MOST_OBJECTS));
+        lines.addAll(objectLines("DEEPEST QUEUE", objects.deepest()));
+        return lines;
+    }
+
+    Json json() {
+        Diagnosis diagnosis = Diagnosis.of(run);
+        Glance objects = run.objects();
+        return StatusReport.json(run.status())
+                .put("troubles", diagnosis.troubles())
+                .put("pace", diagnosis.pace())
+                .put("shards", run.shards())
+                .put("shards_seen", run.shardsSeen())
+                .put("checkpoint_epoch", run.status().committedEpoch())
+                .put("checkpoint_age_seconds", run.checkpointAgeMs() / 1e3)
+                .put("cores", run.cores())
+                .put("busy_cores", json(run.effort()))
+                .put("classes", objects.classes().stream().map(RunReport::json).toList())
+                .put("busiest", objects.busiest().stream().map(RunReport::json).toList())
+                .put("deepest", objects.deepest().stream().map(RunReport::json).toList())
+                .put("stopped", objects.stoppages().stream().map(RunReport::json).toList())
+                .put(
+                        "awaited",
+                        objects.awaited().stream()
+                                .map(cause ->
+                                        new Json().put("what", cause.what()).put("waiters", cause.waiters()))
+                                .toList());
+    }
+
+    static Json json(Effort effort) {
+        return new Json()
+                .put("objects", effort.objects())
+                .put("messages", effort.messages())
+                .put("checkpoints", effort.checkpoints());
+    }
+
+    private static Table classTable(List<ClassView> classes) {
+        var table = new Table("CLASS", ">OBJECTS", ">CORES", ">SERVED", ">QUEUED", ">READY", ">WAITING", ">HALTED");
+        classes.forEach(view -> table.add(
+                view.type(),
+                Units.count(view.objects()),
+                Units.cores(view.cores()),
+                Units.count(view.served()),
+                Units.count(view.queued()),
+                Units.count(view.ready()),
+                Units.count(view.waiting()),
+                Units.count(view.halted())));
+        return table;
+    }
+
+    private static List<String> objectLines(String title, List<ObjectView> objects) {
+        var table = new Table(title, "CLASS", ">CORES", ">SERVED", ">QUEUED", "NOW");
+        objects.stream()
+                .limit(MOST_OBJECTS)
+                .forEach(object -> table.add(
+                        object.name(),
+                        object.type(),
+                        Units.cores(object.cores()),
+                        Units.count(object.served()),
+                        Units.count(object.queued()),
+                        object.describe()));
+        return table.lines(MOST_OBJECTS);
+    }
+
+    private static Table waitTable(List<Stoppage> stoppages) {
+        var table = new Table(">STOPPED", "CLASS", ">QUEUED", "SUCH AS");
+        stoppages.forEach(stoppage -> table.add(
+                Units.count(stoppage.objects()),
+                stoppage.example().type(),
+                Units.count(stoppage.queued()),
+                stoppage.example().name() + " " + stoppage.example().describe()));
+        return table;
+    }
+
+    private static Json json(ClassView view) {
+        return new Json()
+                .put("class", view.type())
+                .put("objects", view.objects())
+                .put("cores", view.cores())
+                .put("served", view.served())
+                .put("queued", view.queued())
+                .put("ready", view.ready())
+                .put("waiting", view.waiting())
+                .put("halted", view.halted());
+    }
+
+    private static Json json(ObjectView object) {
+        return new Json()
+                .put("name", object.name())
+                .put("class", object.type())
+                .put("doing", StatusReport.word(object.doing()))
+                .put("cause", object.cause())
+                .put("location", object.location())
+                .put("now", object.describe())
+                .put("cores", object.cores())
+                .put("served", object.served())
+                .put("queued", object.queued());
+    }
+
+    private static Json json(Stoppage stoppage) {
+        return new Json()
+                .put("objects", stoppage.objects())
+                .put("queued", stoppage.queued())
+                .put("example", json(stoppage.example()));
+    }
+}

@@ -1,0 +1,57 @@
+package idem.cli;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Stream;
+
+/** Columns of text for a terminal. A heading that starts with {@code >} aligns its column to the right. */
+final class Table {
+    private static final int WIDEST_CELL = 160;
+
+    private final List<String> headings;
+    private final List<List<String>> rows = new ArrayList<>();
+
+    Table(String... headings) {
+        this.headings = List.of(headings);
+    }
+
+    /** Makes a program's text safe to print: its names and messages could otherwise hold a terminal's commands. */
+    static String printable(String text) {
+        return text.replaceAll("[\\p{Cc}\\p{Cf}]", "?");
+    }
+
+    void add(String... cells) {
+        rows.add(Stream.of(cells)
+                .map(cell -> cell.length() > WIDEST_CELL ? cell.substring(0, WIDEST_CELL - 3) + "..." : cell)
+                .toList());
+    }
+
+    /** Returns a blank line, the headings and the first {@code most} rows; or nothing, if there are no rows. */
+    List<String> lines(int most) {
+        if (rows.isEmpty()) {
+            return List.of();
+        }
+        List<List<String>> shown = new ArrayList<>(rows.subList(0, Math.min(most, rows.size())));
+        shown.addFirst(headings.stream().map(text -> text.replace(">", "")).toList());
+        List<String> lines = new ArrayList<>(List.of(""));
+        shown.forEach(row -> lines.add(align(row, shown)));
+        if (rows.size() > most) {
+            lines.add("  and " + Units.count(rows.size() - most) + " more, which --json lists");
+        }
+        return lines;
+    }
+
+    private String align(List<String> row, List<List<String>> all) {
+        StringBuilder line = new StringBuilder();
+        for (int column = 0; column < row.size(); column++) {
+            int width = 0;
+            for (List<String> other : all) {
+                width = Math.max(width, other.get(column).length());
+            }
+            String cell = row.get(column);
+            String padding = " ".repeat(width - cell.length());
+            line.append("  ").append(headings.get(column).startsWith(">") ? padding + cell : cell + padding);
+        }
+        return line.toString().stripTrailing();
+    }
+}

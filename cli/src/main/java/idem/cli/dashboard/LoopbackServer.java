@@ -1,0 +1,89 @@
+package idem.cli.dashboard;
+
+import com.sun.net.httpserver.Headers;
+import com.sun.net.httpserver.HttpExchange;
+import com.sun.net.httpserver.HttpServer;
+import idem.cluster.client.ClusterException;
+import java.io.IOException;
+import java.net.BindException;
+import java.net.HttpURLConnection;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.URI;
+import java.util.List;
+import java.util.function.Function;
+import java.util.regex.Pattern;
+
+/** Answers GET requests from this machine, and from no web page but its own. */
+public final class LoopbackServer implements AutoCloseable {
+    private static final String HOST = "127.0.0.1";
+
+    /**
+     * A hostile site can point its own name at loopback (DNS rebinding), but the browser still sends that name. Any port
+     * will do, since a tunnel may change it.
+     */
+    private static final Pattern OWN_NAMES =
+            Pattern.compile("(localhost|127\\.0\\.0\\.1|\\[::1])(:\\d{1,5})?", Pattern.CASE_INSENSITIVE);
+
+    private final HttpServer server;
+    private final Function<String, Response> routes;
+
+    /** Starts serving {@code routes}, which is given a request's path and may block. Port 0 is any free one. */
+    public LoopbackServer(int port, Function<String, Response> routes) throws IOException {
+        this.routes = routes;
+        try {
+            server = HttpServer.create(new InetSocketAddress(InetAddress.ofLiteral(HOST), port), 0, "/", this::handle);
+        } catch (BindException e) {
+            throw new IOException(
+                    "can't listen on " + HOST + ":" + port + " (" + e.getMessage() + "); choose another --port", e);
+        }
+        server.setExecutor(Thread::startVirtualThread);
+        server.start();
+    }
+
+    public URI address() {
+        return URI.create("http://" + HOST + ":" + server.getAddress().getPort() + "/");
+    }
+
+    @Override
+    public void close() {
+        server.stop(0);
+    }
+
+    private void handle(HttpExchange exchange) throws IOException {
+        try (exchange) {
+            Response response = answer(exchange);
+            Headers headers = exchange.getResponseHeaders();
+            headers.set("Content-Type", response.type());
+            headers.set("Content-Security-Policy", "default-src 'self'; base-uri 'none'; frame-ancestors 'none'");
+            headers.set("Cross-Origin-Resource-Policy", "same-origin");
+            headers.set("X-Content-Type-Options", "nosniff");
+            headers.set("Cache-Control", "no-store");
+            if (response.type().equals(Response.DOWNLOAD)) {
+                headers.set("Content-Disposition", "attachment");
+            }
+            boolean bodiless =
+                    response.body().length == 0 || exchange.getRequestMethod().equals("HEAD");
+            exchange.sendResponseHeaders(response.status(), bodiless ? -1 : response.body().length);
+            if (!bodiless) {
+                exchange.getResponseBody().write(response.body());
+            }
+        }
+    }
+
+    private Response answer(HttpExchange exchange) {
+        List<String> hosts = exchange.getRequestHeaders().getOrDefault("Host", List.of());
+        if (hosts.size() != 1 || !OWN_NAMES.matcher(hosts.getFirst()).matches()) {
+            return Response.text(HttpURLConnection.HTTP_FORBIDDEN, "open this page as " + address());
+        }
+        if (!List.of("GET", "HEAD").contains(exchange.getRequestMethod())) {
+            exchange.getResponseHeaders().set("Allow", "GET, HEAD");
+            return Response.text(HttpURLConnection.HTTP_BAD_METHOD, "this page is read-only");
+        }
+        try {
+            return routes.apply(exchange.getRequestURI().getPath());
+        } catch (ClusterException e) {
+            return Response.text(HttpURLConnection.HTTP_UNAVAILABLE, String.valueOf(e.getMessage()));
+        }
+    }
+}

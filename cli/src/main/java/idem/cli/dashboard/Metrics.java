@@ -1,0 +1,99 @@
+package idem.cli.dashboard;
+
+import idem.cluster.client.Inspection;
+import idem.cluster.client.RunInspection;
+import idem.cluster.ledger.NodeRecord;
+import idem.cluster.protocol.Reply;
+import idem.cluster.protocol.RunStatus;
+import idem.cluster.protocol.Vitals;
+import idem.engine.insight.ClassView;
+import idem.engine.run.Phase;
+import io.micrometer.core.instrument.Counter;
+import io.micrometer.core.instrument.Gauge;
+import io.micrometer.core.instrument.Tags;
+import io.micrometer.prometheusmetrics.PrometheusConfig;
+import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
+import java.util.Locale;
+
+/**
+ * One sight of a cluster, for Prometheus. Each scrape fills a new registry, so that the series of a node or a run end
+ * when it does. Labels are nodes, runs and classes; never objects, of which there may be millions.
+ */
+public final class Metrics {
+    private final PrometheusMeterRegistry registry = new PrometheusMeterRegistry(PrometheusConfig.DEFAULT);
+
+    private Metrics() {}
+
+    public static Response of(Lookout.Sight sight) {
+        var metrics = new Metrics();
+        boolean up = sight.error().isEmpty();
+        metrics.gauge("up", "Whether the cluster has a leader that answers", Tags.empty(), up ? 1 : 0);
+        if (up) {
+            metrics.addCluster(sight.inspection());
+        }
+        String text = metrics.registry.scrape();
+        metrics.registry.close();
+        return Response.ok("text/plain; version=0.0.4; charset=utf-8", text);
+    }
+
+    private void addCluster(Inspection inspection) {
+        boolean settled = inspection.status().settled();
+        gauge("control.settled", "Whether every voter is serving", Tags.empty(), settled ? 1 : 0);
+        for (NodeRecord node : inspection.status().nodes()) {
+            if (!node.standing().isRetired()) {
+                Tags tags = Tags.of("node", node.address().toString());
+                Reply.Inspected answer = inspection.answers().get(node);
+                gauge("node.up", "Whether the node is live and answers", tags, answer == null ? 0 : 1);
+                gauge("node.draining", "Whether the node is draining", tags, node.draining() ? 1 : 0);
+                if (answer != null) {
+                    addVitals(tags, answer.vitals());
+                }
+            }
+        }
+        for (Phase phase : Phase.values()) {
+            long runs = inspection.status().runs().stream()
+                    .filter(run -> run.phase() == phase)
+                    .count();
+            gauge("runs", "Runs in each phase", Tags.of("phase", phase.name().toLowerCase(Locale.ROOT)), runs);
+        }
+        inspection.runs().forEach(this::addRun);
+    }
+
+    private void addVitals(Tags tags, Vitals vitals) {
+        gauge("node.heap.used.bytes", "Heap in use, garbage included", tags, vitals.heapUsedBytes());
+        gauge("node.heap.max.bytes", "The heap's limit", tags, vitals.heapMaxBytes());
+        gauge("node.disk.free.bytes", "Free space under the data folder", tags, vitals.diskFreeBytes());
+        counter("node.gc.seconds", "Time spent collecting garbage", tags, vitals.gcMs() / 1e3);
+        counter("node.sent.bytes", "Bytes sent to other processes", tags, vitals.sentBytes());
+        counter("node.received.bytes", "Bytes received from other processes", tags, vitals.receivedBytes());
+    }
+
+    private void addRun(RunInspection run) {
+        RunStatus status = run.status();
+        Tags tags = Tags.of(
+                "run", Long.toString(status.id()), "program", status.origin().name());
+        gauge("run.objects", "Objects made", tags, status.progress().objects());
+        gauge("run.requests", "Requests served; it steps back at a recovery", tags, status.progress().requests());
+        counter("run.results", "Results saved", tags, status.results());
+        counter("run.recoveries", "Times that shards were started again after a loss", tags, status.recoveries());
+        gauge("run.checkpoint.age.seconds", "Time since a checkpoint committed", tags, run.checkpointAgeMs() / 1e3);
+        gauge("run.silent.shards", "Shards that did not answer", tags, run.shards() - run.shardsSeen());
+        gauge("run.busy.cores", "Cores kept busy lately", tags, run.effort().total());
+        for (ClassView view : run.objects().classes()) {
+            Tags ofClass = tags.and("class", view.type());
+            gauge("class.objects", "Living objects", ofClass, view.objects());
+            gauge("class.busy.cores", "Cores kept busy lately", ofClass, view.cores());
+            gauge("class.queued.requests", "Requests not yet begun", ofClass, view.queued());
+            gauge("class.waiting.objects", "Objects waiting for a future, sender or credit", ofClass, view.waiting());
+            gauge("class.halted.objects", "Objects halted by an exception", ofClass, view.halted());
+        }
+    }
+
+    private void gauge(String name, String help, Tags tags, Number value) {
+        Gauge.builder("idem." + name, () -> value).description(help).tags(tags).register(registry);
+    }
+
+    private void counter(String name, String help, Tags tags, Number total) {
+        Counter.builder("idem." + name).description(help).tags(tags).register(registry).increment(total.doubleValue());
+    }
+}

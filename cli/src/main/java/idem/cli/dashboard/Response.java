@@ -1,0 +1,40 @@
+package idem.cli.dashboard;
+
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.UncheckedIOException;
+import java.net.HttpURLConnection;
+import java.nio.charset.StandardCharsets;
+import java.util.Objects;
+
+/** An answer over HTTP. */
+@SuppressWarnings("ArrayRecordComponent") // It is only ever written out.
+public record Response(int status, String type, byte[] body) {
+    static final String DOWNLOAD = "application/octet-stream";
+
+    public static Response text(int status, String text) {
+        return new Response(status, "text/plain; charset=utf-8", (text + "\n").getBytes(StandardCharsets.UTF_8));
+    }
+
+    public static Response notFound(String what) {
+        return text(HttpURLConnection.HTTP_NOT_FOUND, "there is no " + what);
+    }
+
+    public static Response ok(String type, String text) {
+        return new Response(HttpURLConnection.HTTP_OK, type, text.getBytes(StandardCharsets.UTF_8));
+    }
+
+    /** Has the browser save the bytes. A program wrote them, so they must never be shown as a page of this origin. */
+    public static Response download(byte[] content) {
+        return new Response(HttpURLConnection.HTTP_OK, DOWNLOAD, content);
+    }
+
+    /** Returns one of the page's own files. */
+    public static Response asset(String name, String type) {
+        try (InputStream in = Objects.requireNonNull(Response.class.getResourceAsStream(name), name)) {
+            return new Response(HttpURLConnection.HTTP_OK, type + "; charset=utf-8", in.readAllBytes());
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+}

@@ -1,0 +1,45 @@
+import {compact, dot, duration, element, shape} from './elements.js';
+
+const WIDTH = 660, HEIGHT = 150, LEFT = 40, TOP = 8, BOTTOM = 20, STEPS = 4;
+
+/**
+ * Draws stacked areas against the time since a run was submitted, with a mark at each recovery. A point has `ms`,
+ * `recoveries`, and a value under the name of each layer.
+ */
+export function chart(points, layers, atLeast = 1) {
+  if (points.length < 2) {
+    return [];
+  }
+  const height = (point, depth) => layers.slice(0, depth).reduce((sum, layer) => sum + point[layer], 0);
+  const step = roundStep(Math.max(atLeast, ...points.map(point => height(point, layers.length))) / STEPS);
+  const [first, last] = [points[0].ms, points.at(-1).ms];
+  const x = ms => LEFT + (WIDTH - LEFT) * (ms - first) / (last - first);
+  const y = value => HEIGHT - BOTTOM - (HEIGHT - BOTTOM - TOP) * value / (STEPS * step);
+  const edge = depth => points.map(point => `${x(point.ms).toFixed(1)},${y(height(point, depth)).toFixed(1)}`);
+
+  const axes = Array.from({length: STEPS + 1}, (_, i) => {
+    const ms = first + (last - first) * i / STEPS;
+    const anchor = i === 0 ? 'start' : i === STEPS ? 'end' : 'middle';
+    return [
+      shape('line', {class: 'rule', x1: LEFT, x2: WIDTH, y1: y(i * step), y2: y(i * step)}),
+      shape('text', {x: LEFT - 6, y: y(i * step) + 4, 'text-anchor': 'end'}, compact(i * step)),
+      shape('text', {x: x(ms), y: HEIGHT - 4, 'text-anchor': anchor}, duration(ms))];
+  });
+  const areas = layers.map((layer, i) => shape('g', {class: `accent ${layer}`},
+      shape('polygon', {class: 'area', points: [...edge(i + 1), ...edge(i).reverse()].join(' ')}),
+      shape('polyline', {class: 'edge', points: edge(i + 1).join(' ')})));
+  const marks = points
+      .filter((point, i) => i > 0 && point.recoveries > points[i - 1].recoveries)
+      .map(point => shape('line', {class: 'recovery', x1: x(point.ms), x2: x(point.ms), y1: TOP, y2: y(0)}));
+  return [
+    shape('svg', {viewBox: `0 0 ${WIDTH} ${HEIGHT}`, role: 'img', 'aria-label': `${layers.join(', ')} over time`},
+        axes.flat(), areas.reverse(), marks),
+    element('div', {class: 'legend'},
+        layers.map(layer => element('span', {}, dot(`accent ${layer}`), layer)),
+        marks.length > 0 ? element('span', {}, dot('bad'), 'recovery') : [])];
+}
+
+function roundStep(rough) {
+  const unit = 10 ** Math.floor(Math.log10(rough));
+  return unit * [1, 1.5, 2, 2.5, 3, 4, 5, 7.5, 10].find(multiple => unit * multiple >= rough);
+}

@@ -1,0 +1,52 @@
+package idem.cluster.client;
+
+import idem.cluster.ledger.NodeRecord;
+import idem.cluster.protocol.RunStatus;
+import idem.engine.insight.Effort;
+import idem.engine.insight.Glance;
+import idem.engine.insight.HostView;
+import java.util.Map;
+
+/**
+ * What a running run is doing.
+ *
+ * @param hosts the nodes that have shards of it and answered
+ * @param objects the sum over those
+ */
+public record RunInspection(RunStatus status, Map<NodeRecord, HostView> hosts, Glance objects) {
+    public static RunInspection of(RunStatus status, Map<NodeRecord, HostView> hosts) {
+        return new RunInspection(
+                status,
+                hosts,
+                Glance.sum(hosts.values().stream().map(HostView::objects).toList()));
+    }
+
+    public Effort effort() {
+        return hosts.values().stream().map(HostView::effort).reduce(Effort.NONE, Effort::plus);
+    }
+
+    public int cores() {
+        return hosts.keySet().stream().mapToInt(node -> node.who().cores()).sum();
+    }
+
+    public int shards() {
+        return status.owners().size();
+    }
+
+    /** Counts the shards that {@link #objects} covers. One that is being moved may be seen at both ends. */
+    public int shardsSeen() {
+        return Math.min(
+                shards(),
+                hosts.values().stream()
+                        .mapToInt(host -> host.shards() - host.silent().size())
+                        .sum());
+    }
+
+    /** Takes the oldest, since a node that has just joined heard of the last commit late. */
+    public long checkpointAgeMs() {
+        return hosts.values().stream()
+                .mapToLong(HostView::checkpointAgeMs)
+                .max()
+                .orElse(0);
+    }
+}

@@ -1,0 +1,84 @@
+package idem.cluster.local;
+
+import idem.cluster.net.Address;
+import idem.cluster.net.ClusterConfig;
+import idem.cluster.net.FreePorts;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Stream;
+
+/**
+ * Which nodes a local cluster's folder stands for: the founders, then those added, less those removed. Both lists only
+ * grow, so a node's place among the addresses, which names its folder, never changes.
+ */
+public final class LocalRoll {
+    private static final String ADDED = "added";
+    private static final String REMOVED = "removed";
+
+    private LocalRoll() {}
+
+    public static boolean isLocal(ClusterConfig config) {
+        return config.founders().stream().allMatch(Address::isLoopback);
+    }
+
+    /** Lists one more node, at a free port. It joins when the folder's nodes are next started. */
+    public static Address add(Path folder) throws IOException {
+        List<Address> taken = addresses(folder, ClusterConfig.load(folder));
+        Address address = FreePorts.onLoopback(1).getFirst();
+        while (taken.contains(address)) {
+            address = FreePorts.onLoopback(1).getFirst();
+        }
+        append(folder.resolve(ADDED), address);
+        return address;
+    }
+
+    /** Stops a node that has left the cluster, for good. Returns false if this folder did not start it. */
+    public static boolean remove(Path folder, Address address) throws IOException, InterruptedException {
+        ClusterConfig config = ClusterConfig.load(folder);
+        for (LocalNode node : isLocal(config) ? nodesIn(folder, config) : List.<LocalNode>of()) {
+            if (node.address().equals(address) && Files.exists(node.log())) {
+                append(folder.resolve(REMOVED), address);
+                node.kill();
+                return true;
+            }
+        }
+        return false;
+    }
+
+    static List<Address> addresses(Path folder, ClusterConfig config) throws IOException {
+        return Stream.concat(config.founders().stream(), read(folder.resolve(ADDED)).stream())
+                .toList();
+    }
+
+    static List<LocalNode> nodesIn(Path folder, ClusterConfig config) throws IOException {
+        List<Address> addresses = addresses(folder, config);
+        List<Address> removed = read(folder.resolve(REMOVED));
+        List<LocalNode> nodes = new ArrayList<>();
+        for (int index = 0; index < addresses.size(); index++) {
+            Address address = addresses.get(index);
+            if (!address.isLoopback()) {
+                throw new IOException(
+                        address + " is not on loopback; start and stop `idem node` on each machine instead");
+            }
+            if (!removed.contains(address)) {
+                nodes.add(new LocalNode(folder, index, address));
+            }
+        }
+        return nodes;
+    }
+
+    private static List<Address> read(Path list) throws IOException {
+        return Files.exists(list)
+                ? Files.readAllLines(list).stream().map(Address::parse).toList()
+                : List.of();
+    }
+
+    private static void append(Path list, Address address) throws IOException {
+        Files.writeString(
+                list, address + "\n", StandardOpenOption.CREATE, StandardOpenOption.APPEND, StandardOpenOption.SYNC);
+    }
+}
