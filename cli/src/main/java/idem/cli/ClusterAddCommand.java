@@ -38,8 +38,10 @@ final class ClusterAddCommand extends ClientCommand {
         }
         try (LocalCluster up = Setup.attempt(() -> LocalCluster.start(cluster.folder(), options, Lifetime.DETACHED))) {
             up.leaveRunning();
-            List<Json> nodes =
-                    added.stream().map(up::nodeAt).map(ClusterUpCommand::describe).toList();
+            List<Json> nodes = added.stream()
+                    .map(up::nodeAt)
+                    .map(ClusterUpCommand::describe)
+                    .toList();
             json.print(
                     added.stream().map(address -> address + " has joined").collect(Collectors.joining("\n")),
                     new Json().put("nodes", nodes));

@@ -7,5 +7,12 @@ import picocli.CommandLine.Command;
         name = "cluster",
         description = "Make, start, stop, grow or shrink a cluster that stays.",
         synopsisSubcommandLabel = "COMMAND",
-        subcommands = {ClusterInitCommand.class, ClusterUpCommand.class, ClusterDownCommand.class, ClusterAddCommand.class, ClusterDrainCommand.class, ClusterRemoveCommand.class})
+        subcommands = {
+            ClusterInitCommand.class,
+            ClusterUpCommand.class,
+            ClusterDownCommand.class,
+            ClusterAddCommand.class,
+            ClusterDrainCommand.class,
+            ClusterRemoveCommand.class
+        })
 final class ClusterCommand {}

@@ -21,7 +21,8 @@ import picocli.CommandLine.Option;
 final class ClusterRemoveCommand extends NodesCommand {
     @Option(
             names = "--lost",
-            description = "Don't wait for copies of what a node that is down holds. A result that is only there is lost.")
+            description =
+                    "Don't wait for copies of what a node that is down holds. A result that is only there is lost.")
     private boolean lost;
 
     @Override

@@ -65,7 +65,11 @@ final class DashboardRoutes implements Function<String, Response> {
                 ? endings.computeIfAbsent(run.id(), _ -> new Ending(client.outcome(run)).json())
                 : null;
         return new Json()
-                .put("timeline", lookout.timeline(run.id()).stream().map(DashboardRoutes::point).toList())
+                .put(
+                        "timeline",
+                        lookout.timeline(run.id()).stream()
+                                .map(DashboardRoutes::point)
+                                .toList())
                 .put("results", newest.stream().map(ResultsCommand::describe).toList())
                 .put("ending", ending);
     }

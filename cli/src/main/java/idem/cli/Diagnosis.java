@@ -59,9 +59,10 @@ record Diagnosis(List<String> troubles, String pace) {
             for (Silence silence : host.silent()) {
                 Occupation occupation = silence.occupation();
                 if (occupation != null && occupation.stage() == Occupation.Stage.OBJECTS) {
-                    stuck.add(occupation.object() + " has not let go of its core on " + node.address()
-                            + (silence.location().isEmpty() ? "" : ", at " + silence.location())
-                            + "; code in a constructor, or called by the JDK, can't be paused, and holds up checkpoints");
+                    stuck.add(
+                            occupation.object() + " has not let go of its core on " + node.address()
+                                    + (silence.location().isEmpty() ? "" : ", at " + silence.location())
+                                    + "; code in a constructor, or called by the JDK, can't be paused, and holds up checkpoints");
                 }
             }
         });
@@ -89,7 +90,8 @@ record Diagnosis(List<String> troubles, String pace) {
             }
         }
         for (Map.Entry<NodeRecord, HostView> host : run.hosts().entrySet()) {
-            if (host.getValue().effort().total() >= MOSTLY_BUSY * host.getKey().who().cores()) {
+            if (host.getValue().effort().total()
+                    >= MOSTLY_BUSY * host.getKey().who().cores()) {
                 return "limited by CPU on some nodes, such as " + host.getKey().address();
             }
         }

@@ -22,7 +22,11 @@ record Ending(Outcome outcome) {
 
     private List<String> troubles() {
         return Stream.concat(
-                        firstFew(outcome.failures().stream().map(Failure::describe).toList(), "halted"),
+                        firstFew(
+                                outcome.failures().stream()
+                                        .map(Failure::describe)
+                                        .toList(),
+                                "halted"),
                         firstFew(outcome.waits().stream().map(Wait::describe).toList(), "were left waiting"))
                 .toList();
     }

@@ -68,7 +68,11 @@ public final class LocalOptions {
     }
 
     public int nodes() {
-        return checkedCount(nodes == null ? USUAL_NODES : nodes);
+        return nodesOr(USUAL_NODES);
+    }
+
+    int nodesOr(int usual) {
+        return checkedCount(nodes == null ? usual : nodes);
     }
 
     /** Writes a cluster's folder unless there is one, and returns how many founders it has. */

@@ -36,7 +36,8 @@ record NodeReport(NodeRecord node, String role, @Nullable Vitals vitals, Collect
     }
 
     static Table table(List<NodeReport> reports) {
-        var table = new Table("NODE", "HEALTH", "ROLE", "MACHINE", ">SHARDS", ">BUSY CORES", ">HEAP", ">GC", ">FREE DISK");
+        var table =
+                new Table("NODE", "HEALTH", "ROLE", "MACHINE", ">SHARDS", ">BUSY CORES", ">HEAP", ">GC", ">FREE DISK");
         reports.forEach(report -> report.addTo(table));
         return table;
     }

@@ -8,7 +8,11 @@ import picocli.CommandLine.Parameters;
 
 /** {@code [RUN]}, the number that {@code submit} printed. */
 final class RunOption {
-    @Parameters(index = "0", arity = "0..1", paramLabel = "RUN", description = "A run's number (default: the latest; for status, all).")
+    @Parameters(
+            index = "0",
+            arity = "0..1",
+            paramLabel = "RUN",
+            description = "A run's number (default: the latest; for status, all).")
     private @Nullable Long id;
 
     boolean isGiven() {

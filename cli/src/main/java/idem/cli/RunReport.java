@@ -23,7 +23,8 @@ record RunReport(RunInspection run) {
         lines.add("  " + Units.cores(effort.total()) + " of " + run.cores() + " cores are busy (objects "
                 + Units.cores(effort.objects()) + ", messages " + Units.cores(effort.messages()) + ", checkpoints "
                 + Units.cores(effort.checkpoints()) + ")");
-        lines.add("  " + (run.status().committedEpoch() == 0 ? "no checkpoint yet, after " : "the last checkpoint's age is ")
+        lines.add("  "
+                + (run.status().committedEpoch() == 0 ? "no checkpoint yet, after " : "the last checkpoint's age is ")
                 + Units.seconds(run.checkpointAgeMs()));
         Glance objects = run.objects();
         lines.addAll(classTable(objects.classes()).lines(MOST_GROUPS));
@@ -53,7 +54,9 @@ record RunReport(RunInspection run) {
                 .put("classes", objects.classes().stream().map(RunReport::json).toList())
                 .put("busiest", objects.busiest().stream().map(RunReport::json).toList())
                 .put("deepest", objects.deepest().stream().map(RunReport::json).toList())
-                .put("stopped", objects.stoppages().stream().map(RunReport::json).toList())
+                .put(
+                        "stopped",
+                        objects.stoppages().stream().map(RunReport::json).toList())
                 .put(
                         "awaited",
                         objects.awaited().stream()

@@ -22,7 +22,8 @@ record StatusReport(Inspection inspection, List<RunStatus> runs) {
 
     String text() {
         ClusterStatus status = inspection.status();
-        List<NodeReport> nodes = nodes().filter(report -> !report.node().standing().isRetired())
+        List<NodeReport> nodes = nodes().filter(
+                        report -> !report.node().standing().isRetired())
                 .sorted(NodeReport.MOST_NOTABLE_FIRST)
                 .toList();
         List<String> lines = new ArrayList<>();

@@ -73,7 +73,11 @@ public final class Metrics {
         Tags tags = Tags.of(
                 "run", Long.toString(status.id()), "program", status.origin().name());
         gauge("run.objects", "Objects made", tags, status.progress().objects());
-        gauge("run.requests", "Requests served; it steps back at a recovery", tags, status.progress().requests());
+        gauge(
+                "run.requests",
+                "Requests served; it steps back at a recovery",
+                tags,
+                status.progress().requests());
         counter("run.results", "Results saved", tags, status.results());
         counter("run.recoveries", "Times that shards were started again after a loss", tags, status.recoveries());
         gauge("run.checkpoint.age.seconds", "Time since a checkpoint committed", tags, run.checkpointAgeMs() / 1e3);
@@ -94,6 +98,10 @@ public final class Metrics {
     }
 
     private void counter(String name, String help, Tags tags, Number total) {
-        Counter.builder("idem." + name).description(help).tags(tags).register(registry).increment(total.doubleValue());
+        Counter.builder("idem." + name)
+                .description(help)
+                .tags(tags)
+                .register(registry)
+                .increment(total.doubleValue());
     }
 }

@@ -93,7 +93,8 @@ final class NodeDesk {
         int needed = Math.clamp(Set.copyOf(staying.values()).size(), 1, 2);
         return ledger.lastingBlobs().stream()
                 .filter(blob -> blob.holders().contains(node.disk()))
-                .filter(blob -> blob.holders().stream().filter(staying::containsKey).count() < needed)
+                .filter(blob ->
+                        blob.holders().stream().filter(staying::containsKey).count() < needed)
                 .findAny()
                 .map(blob -> "too few of the nodes that stay hold blob " + blob.sha256());
     }

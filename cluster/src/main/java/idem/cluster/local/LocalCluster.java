@@ -105,7 +105,10 @@ public final class LocalCluster implements AutoCloseable {
     }
 
     public LocalNode nodeAt(Address address) {
-        return nodes.stream().filter(node -> node.address().equals(address)).findAny().orElseThrow();
+        return nodes.stream()
+                .filter(node -> node.address().equals(address))
+                .findAny()
+                .orElseThrow();
     }
 
     /** Kills a node if it is running, and starts it on whatever is in its folder. Returns once it listens. */

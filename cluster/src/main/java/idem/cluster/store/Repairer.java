@@ -165,7 +165,8 @@ public final class Repairer implements AutoCloseable {
                 .map(Disk::machine)
                 .collect(Collectors.toSet());
         Optional<Disk> target = disks.ringFor(blob.sha256()).stream()
-                .filter(disk -> !used.contains(disk.machine()) && !disks.directory().isDraining(disk.id()))
+                .filter(disk ->
+                        !used.contains(disk.machine()) && !disks.directory().isDraining(disk.id()))
                 .findFirst();
         if (target.isEmpty()) {
             return true;

@@ -9,5 +9,4 @@ import org.jspecify.annotations.Nullable;
  * @param occupation what it has a core for, or null if it is waiting for one
  * @param location the innermost line of the program on that core, or empty
  */
-public record Silence(
-        int shard, boolean started, @Nullable Occupation occupation, String location) {}
+public record Silence(int shard, boolean started, @Nullable Occupation occupation, String location) {}

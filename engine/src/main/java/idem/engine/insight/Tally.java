@@ -5,7 +5,8 @@ import java.util.Map;
 
 /** Adds up objects, or glances, in memory that does not grow with their number. */
 public final class Tally {
-    private static final int MOST_CAUSES = 4096;
+    /** Room for all that a thousand nodes report. */
+    private static final int MOST_CAUSES = 1000 * Podium.PLACES;
 
     private final Map<String, ClassView> classes = new HashMap<>();
     private final Podium<ObjectView> busiest = new Podium<>(ObjectView.BUSIEST_FIRST);

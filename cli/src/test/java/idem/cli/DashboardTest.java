@@ -1,0 +1,105 @@
+package idem.cli;
+
+import static idem.cli.JammedCluster.eventually;
+import static idem.cli.JammedCluster.lineOf;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
+
+import com.example.jam.Jam;
+import idem.cli.dashboard.Lookout;
+import idem.cli.dashboard.LoopbackServer;
+import java.io.IOException;
+import java.net.Socket;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Optional;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+@Timeout(240)
+class DashboardTest {
+    private static JammedCluster cluster;
+    private static Lookout lookout;
+    private static LoopbackServer server;
+
+    @BeforeAll
+    static void start() throws Exception {
+        cluster = new JammedCluster();
+        lookout = new Lookout(cluster.client, Duration.ofMillis(200));
+        server = new LoopbackServer(0, new DashboardRoutes(cluster.client, lookout));
+    }
+
+    @AfterAll
+    static void stop() {
+        server.close();
+        lookout.close();
+        cluster.close();
+    }
+
+    @Test
+    void aBrowserShowsTheRunAndTakesNoneOfItsTextForMarkup(@TempDir Path scratch) throws Exception {
+        Optional<Browser> browser = Browser.onPath();
+        assumeTrue(browser.isPresent(), "neither chromium nor google-chrome is on PATH");
+        eventually(() -> assertThat(lookout.timeline(1)).hasSizeGreaterThan(3));
+
+        assertThat(browser.get().render(server.address(), scratch))
+                .contains("<title>Jam #1", "3 of 3 nodes live", "<polyline", "href=\"runs/1/results/page.html\"")
+                .contains("waits at " + lineOf("awaits a future") + " for the reply of spinner.answer")
+                .contains(cluster.nodes.node(2).address().toString())
+                .contains("&lt;img src=x id=injected&gt;")
+                .doesNotContain("id=\"injected\"", "out of touch");
+    }
+
+    @Test
+    void aResultIsADownloadAndNeverAPage() throws IOException {
+        assertThat(request("GET /runs/1/results/page.html", "localhost"))
+                .startsWith("HTTP/1.1 200")
+                .containsIgnoringCase("Content-Disposition: attachment")
+                .containsIgnoringCase("Content-Type: application/octet-stream")
+                .endsWith("\r\n\r\n" + Jam.MARKUP);
+        assertThat(request("GET /runs/1/results/../../page.js", "localhost")).startsWith("HTTP/1.1 404");
+        assertThat(request("GET /runs/7", "localhost")).startsWith("HTTP/1.1 404");
+    }
+
+    @Test
+    void prometheusIsToldOfNodesRunsAndClasses() throws IOException {
+        assertThat(request("GET /metrics", "127.0.0.1:9090"))
+                .contains("idem_up 1.0", "idem_runs{phase=\"running\"} 1.0")
+                .contains("idem_node_up{node=\"" + cluster.nodes.node(0).address() + "\"} 1.0")
+                .contains("idem_run_results_total{program=\"Jam\",run=\"1\"} 1.0")
+                .contains("idem_class_waiting_objects{class=\"Jam.Asker\",program=\"Jam\",run=\"1\"} 1.0");
+    }
+
+    @Test
+    void otherSitesAndOtherMethodsAreTurnedAway() throws IOException {
+        assertThat(request("GET /status", "evil.example")).startsWith("HTTP/1.1 403");
+        assertThat(request("GET /status", "localhost.evil.example:7780")).startsWith("HTTP/1.1 403");
+        assertThat(request("POST /status", "localhost")).startsWith("HTTP/1.1 405");
+    }
+
+    @Test
+    void aBusyPortGetsOneLine() {
+        Invocation second = Invocation.of(
+                "dashboard",
+                "--cluster",
+                cluster.nodes.folder(),
+                "--port",
+                server.address().getPort());
+        assertThat(second.err()).contains("choose another --port").hasLineCount(1);
+        assertThat(second.exitCode()).isEqualTo(ExitCode.BAD_USAGE_OR_INPUT);
+    }
+
+    /** Uses a bare socket, since an HTTP client would not let the host's name be forged. */
+    private static String request(String line, String host) throws IOException {
+        try (Socket socket =
+                new Socket(server.address().getHost(), server.address().getPort())) {
+            socket.getOutputStream()
+                    .write((line + " HTTP/1.1\r\nHost: " + host + "\r\nConnection: close\r\n\r\n").getBytes(UTF_8));
+            return new String(socket.getInputStream().readAllBytes(), UTF_8);
+        }
+    }
+}
