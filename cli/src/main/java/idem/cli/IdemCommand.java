@@ -15,6 +15,7 @@ import picocli.CommandLine.ScopeType;
         exitCodeListHeading = "Exit codes:%n",
         exitCodeList = {"0:done", "1:the run failed", "2:bad usage or input", "3:refused by the check"},
         subcommands = {
+            DemoCommand.class,
             CheckCommand.class,
             ReferenceCommand.class,
             RunCommand.class,
