@@ -31,7 +31,7 @@ import picocli.CommandLine.ScopeType;
 @Command(
         name = "bench/run",
         description = "Runs a workload on new node processes, checks every byte, and prints its cost last.",
-        subcommands = {PlainCommand.class, CheckCommand.class})
+        subcommands = {PlainCommand.class, CheckCommand.class, NeighboursCommand.class})
 public final class Bench implements Callable<Integer> {
     @Option(names = "--help", usageHelp = true, scope = ScopeType.INHERIT, description = "Show this help.")
     boolean help;

@@ -7,7 +7,11 @@ import idem.workloads.Expected;
 import idem.workloads.PlainLoop;
 import idem.workloads.Size;
 import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Map;
 import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -25,6 +29,9 @@ final class PlainCommand implements Callable<Integer> {
     @Option(names = "--parallel", description = "Spread the samples over the cores.")
     private boolean parallel;
 
+    @Option(names = "--out", paramLabel = "DIR", description = "Write the results here, untimed.")
+    private @Nullable Path out;
+
     @Override
     public Integer call() throws IOException {
         try (Workspace workspace = new Workspace()) {
@@ -39,6 +46,12 @@ final class PlainCommand implements Callable<Integer> {
                     "%s, seed %d: %d requests, SHA-256 %s",
                     size, input.seed(), answer.requests(), Expected.sha256Of(answer.results()));
             Printout.figures(seconds, (Meter.cpuNs(self) - startCpuNs) / 1e9, Meter.residentPeakMiB(self));
+            if (out != null) {
+                Files.createDirectories(out);
+                for (Map.Entry<String, byte[]> result : answer.results().entrySet()) {
+                    Files.write(out.resolve(result.getKey()), result.getValue());
+                }
+            }
             return 0;
         }
     }

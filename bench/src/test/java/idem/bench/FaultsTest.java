@@ -20,6 +20,8 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -28,17 +30,40 @@ import org.junit.jupiter.api.io.TempDir;
 @Timeout(600)
 class FaultsTest {
     private static final int NODES = 5;
+    private static final int LEAST_FAULTS = 8;
 
     @TempDir
     Path folder;
 
+    private Workspace workspace;
+    private LocalCluster cluster;
+
+    @BeforeEach
+    void start() throws IOException, InterruptedException {
+        workspace = new Workspace();
+        cluster = workspace.startCluster(NODES, SmallNodes.with(StandardFaults.LINKS));
+    }
+
+    @AfterEach
+    void stop() throws IOException {
+        cluster.close();
+        workspace.close();
+    }
+
+    /** A faster machine gets through a run in fewer faults, so it gets more runs. */
     @Test
     void theMainJobSurvivesRandomFaults() throws IOException, InterruptedException {
         Job job = Workload.SMALL.prepare(3, Map.of("samples", "2000", "years_per_period", "5"), input());
-        Report report = run(job, new RandomFaults(job, 1, 3));
+        int faults = 0;
+        int recoveries = 0;
+        for (long seed = 1; faults < LEAST_FAULTS; seed++) {
+            Report report = run(job, new RandomFaults(job, seed, 3));
+            faults += report.history().all(Event.Struck.class).size();
+            recoveries += report.status().recoveries();
+        }
 
-        assertThat(report.history().all(Event.Struck.class)).hasSizeGreaterThan(1);
-        assertThat(report.status().recoveries()).isPositive();
+        assertThat(recoveries).isPositive();
+        workspace.discard();
     }
 
     @Test
@@ -49,6 +74,7 @@ class FaultsTest {
 
         assertThat(report.history().timeline()).containsSubsequence("held.txt", ",fault,", "filled.txt");
         assertThat(report.status().recoveries()).isPositive();
+        workspace.discard();
     }
 
     private Path input() {
@@ -57,15 +83,11 @@ class FaultsTest {
 
     private Report run(Job job, Schedule schedule) throws IOException, InterruptedException {
         Answer answer = new Answers(folder.resolve("answers")).ofReference(job);
-        try (Workspace workspace = new Workspace();
-                LocalCluster cluster = workspace.startCluster(NODES, SmallNodes.with(StandardFaults.LINKS))) {
-            Report report =
-                    new Trial(cluster, StandardFaults.LINKS, folder, Duration.ofMinutes(2), false).run(job, schedule);
-            assertThat(Promises.brokenIn(report.history(), answer))
-                    .as(report.history().timeline())
-                    .isEmpty();
-            workspace.discard();
-            return report;
-        }
+        Report report = new Trial(cluster, StandardFaults.LINKS, workspace.folder(), Duration.ofMinutes(2), false)
+                .run(job, schedule);
+        assertThat(Promises.brokenIn(report.history(), answer))
+                .as(report.history().timeline())
+                .isEmpty();
+        return report;
     }
 }

@@ -2,20 +2,20 @@ package idem.bench.jobs;
 
 import idem.engine.wire.RecordCodec;
 import idem.reference.Reference;
+import idem.verifier.FolderInput;
 import idem.verifier.outcome.Outcome;
 import idem.verifier.program.CheckedProgram;
 import idem.workloads.Expected;
 import idem.workloads.PlainLoop;
 import idem.workloads.Size;
 import java.io.IOException;
-import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.util.List;
 import java.util.Map;
-import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.Collectors;
 
 /** Works out right answers without the engine, and keeps each in a folder, under a hash of all that it depends on. */
 public record Answers(Path folder) {
@@ -56,15 +56,10 @@ public record Answers(Path folder) {
         });
     }
 
-    /** Reads every file of a folder, by its name. */
-    public static Map<String, byte[]> filesIn(Path folder) throws IOException {
-        Map<String, byte[]> contents = new TreeMap<>();
-        try (DirectoryStream<Path> files = Files.newDirectoryStream(folder)) {
-            for (Path file : files) {
-                contents.put(String.valueOf(file.getFileName()), Files.readAllBytes(file));
-            }
-        }
-        return contents;
+    /** Reads every file in or below a folder, by its name. */
+    public static Map<String, byte[]> filesIn(Path folder) {
+        FolderInput files = new FolderInput(folder);
+        return files.files().stream().collect(Collectors.toMap(name -> name, files::bytes));
     }
 
     private Answer kept(String key, Judge judge) throws IOException {

@@ -28,7 +28,7 @@ public final class Meter {
     private final ScheduledExecutorService timer = Executors.newSingleThreadScheduledExecutor(
             Thread.ofPlatform().daemon().factory());
 
-    Meter(List<LocalNode> nodes, ProcessHandle client) {
+    public Meter(List<LocalNode> nodes, ProcessHandle client) {
         this.nodes = nodes;
         this.client = client;
         coreSeconds = new double[nodes.size() + 1];
@@ -38,7 +38,7 @@ public final class Meter {
         var _ = timer.scheduleWithFixedDelay(this::sampleAll, periodMs, periodMs, TimeUnit.MILLISECONDS);
     }
 
-    synchronized Cost stop() {
+    public synchronized Cost stop() {
         timer.shutdown();
         sampleAll();
         int count = nodes.size();
