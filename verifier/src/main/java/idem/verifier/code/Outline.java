@@ -17,6 +17,7 @@ import org.objectweb.asm.commons.Remapper;
 import org.objectweb.asm.tree.ClassNode;
 import org.objectweb.asm.tree.FieldNode;
 import org.objectweb.asm.tree.InnerClassNode;
+import org.objectweb.asm.tree.LocalVariableNode;
 import org.objectweb.asm.tree.MethodNode;
 
 /**
@@ -89,8 +90,11 @@ final class Outline extends Remapper {
     private void mentionCode(Method method) {
         map(method.owner().name);
         if (described.add(method)) {
+            // The table of variables is kept for debuggers, but the JVM never loads the types that only it names.
+            List<LocalVariableNode> variables = method.node().localVariables;
             method.node().localVariables = null;
             method.node().accept(new MethodRemapper(new MethodNode(), this));
+            method.node().localVariables = variables;
         }
     }
 
