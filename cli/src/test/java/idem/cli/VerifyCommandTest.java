@@ -83,7 +83,7 @@ class VerifyCommandTest {
         assertThat(differences())
                 .contains("input file numbers.csv in the input differs")
                 .contains("the first object that differs is the\\doubler, at " + where + " (")
-                .contains(": take from source", "other objects that differ: 1, of which 0");
+                .contains(": take from source", "other objects that differ: 1, all downstream");
     }
 
     @Test

@@ -79,6 +79,7 @@ final class ActiveObject extends WiredActivity {
     }
 
     private void serveWhatCanBeServed() {
+        Thread.currentThread().setName(name()); // For a debugger.
         try {
             Activity.enter(this);
             if (state == null) {

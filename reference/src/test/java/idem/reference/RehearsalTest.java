@@ -33,11 +33,11 @@ class RehearsalTest {
         try {
             assertThat(debug(vm))
                     .containsExactly(
-                            "start=100 ",
-                            "start=100 limit=4 term=4 ",
-                            "start=100 limit=4 term=3 ",
-                            "start=100 limit=4 term=2 ",
-                            "start=100 limit=4 term=1 ");
+                            "idem-check: start=100 ",
+                            "adder: start=100 limit=4 term=4 ",
+                            "adder: start=100 limit=4 term=3 ",
+                            "adder: start=100 limit=4 term=2 ",
+                            "adder: start=100 limit=4 term=1 ");
             assertThat(vm.process().getInputStream()).hasContent("{all=110}");
         } finally {
             vm.process().destroyForcibly();
@@ -75,7 +75,8 @@ class RehearsalTest {
                     case ClassPrepareEvent loaded -> breakAtMarks(vm, loaded);
                     case BreakpointEvent stop -> {
                         Thread.sleep(stops.isEmpty() ? 1_200 : 0);
-                        stops.add(integersIn(stop.thread().frame(0)));
+                        stops.add(stop.thread().name() + ": "
+                                + integersIn(stop.thread().frame(0)));
                     }
                     case VMDeathEvent _ -> {
                         return stops;

@@ -17,7 +17,7 @@ import java.util.stream.IntStream;
  * Milestones bracket those requests, and a trace of the reference, given to {@link #observe}, names them.
  */
 public final class Divergence {
-    private static final int MOST_LISTED = 8;
+    private static final int MOST_LISTED = 16;
 
     private final int id;
     private final History recorded;
@@ -129,8 +129,11 @@ public final class Divergence {
             lines.add("  and " + (firstAndLastByCall.size() - MOST_LISTED) + " more pairs of method and sender");
         }
         if (differing > 1) {
-            lines.add("other objects that differ: " + (differing - 1) + ", of which " + otherSources
-                    + " are downstream of none");
+            lines.add(
+                    "other objects that differ: " + (differing - 1)
+                            + (otherSources == 0
+                                    ? ", all downstream of this one"
+                                    : "; calls from this one do not reach them all, so a reply carried the difference, or it has several causes"));
         }
         return lines;
     }
