@@ -17,8 +17,8 @@ import picocli.CommandLine.Mixin;
 @Command(
         name = "add",
         description = {
-            "Start one more node of a local cluster, or --nodes more. Running programs spread onto them.",
-            "To add a machine to any other cluster, start `idem node` on it."
+            "Start one more node of a local cluster, or --nodes more.",
+            "Busy runs spread onto them. To add a machine to any other cluster, start `idem node` on it."
         })
 final class ClusterAddCommand extends ClientCommand {
     @Mixin

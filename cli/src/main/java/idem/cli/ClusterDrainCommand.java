@@ -12,8 +12,9 @@ import picocli.CommandLine.Option;
 @Command(
         name = "drain",
         description = {
-            "Move all work off some nodes, and wait until they can be stopped: until they run nothing,",
-            "and every saved result that they hold has copies on nodes that stay. Runs carry on meanwhile."
+            "Move all work off some nodes, and wait until they can be stopped.",
+            "That is when they run nothing, and every saved result that they hold has copies on nodes that stay."
+                    + " Runs carry on meanwhile."
         })
 final class ClusterDrainCommand extends NodesCommand {
     @Option(names = "--no-wait", description = "Return as soon as the draining has begun.")

@@ -15,8 +15,8 @@ import picocli.CommandLine.Option;
 @Command(
         name = "remove",
         description = {
-            "Drain some nodes, and then take them out for good. Their processes stop, and their data folders",
-            "can be deleted. Runs carry on meanwhile."
+            "Drain some nodes, and then take them out for good.",
+            "Their processes stop, and their data folders can be deleted. Runs carry on meanwhile."
         })
 final class ClusterRemoveCommand extends NodesCommand {
     @Option(
@@ -35,7 +35,7 @@ final class ClusterRemoveCommand extends NodesCommand {
         List<Address> founders = cluster.load().founders();
         if (members.stream().map(NodeRecord::address).filter(founders::contains).allMatch(nodes::contains)) {
             throw CommandException.badUsage("clients and new nodes find the cluster through " + founders
-                    + ", and none of those would be left; keep one, or see docs/operations.md");
+                    + ", and none of those would be left; keep one, or first start a new node at one of them");
         }
         drain(nodes, status, client);
         for (NodeRecord node : members) {

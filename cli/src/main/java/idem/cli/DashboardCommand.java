@@ -11,7 +11,7 @@ import picocli.CommandLine.Option;
 @Command(
         name = "dashboard",
         description = {
-            "Serve a read-only web page about a cluster, and Prometheus metrics at /metrics, until Ctrl-C.",
+            "Serve a read-only web page and Prometheus metrics, until Ctrl-C.",
             "It listens on loopback only; from another machine, use `ssh -L 7780:localhost:7780`."
         })
 final class DashboardCommand extends ClientCommand {

@@ -95,9 +95,13 @@ record Diagnosis(List<String> troubles, String pace) {
                 return "limited by CPU on some nodes, such as " + host.getKey().address();
             }
         }
-        return run.objects().awaited().stream()
-                .findFirst()
-                .map(most -> "cores are often idle while objects wait for each other, most of all for " + most.what())
-                .orElse("cores are often idle, and no object with work is waiting");
+        if (run.objects().total().waiting() == 0) {
+            return "cores are often idle, and no object with work is waiting";
+        }
+        return "cores are often idle while objects wait for each other"
+                + run.objects().commonCauses().stream()
+                        .findFirst()
+                        .map(most -> ", most of all for " + most.what())
+                        .orElse("");
     }
 }

@@ -31,7 +31,7 @@ record RunReport(RunInspection run) {
         lines.addAll(objectLines("BUSIEST", objects.busiest()));
         lines.addAll(waitTable(objects.stoppages()).lines(MOST_GROUPS));
         var awaited = new Table(">WAITING", "MOST OF ALL FOR");
-        objects.awaited().stream()
+        objects.commonCauses().stream()
                 .limit(MOST_OBJECTS)
                 .forEach(cause -> awaited.add(Units.count(cause.waiters()), cause.what()));
         lines.addAll(awaited.lines(MOST_OBJECTS));
@@ -59,7 +59,7 @@ record RunReport(RunInspection run) {
                         objects.stoppages().stream().map(RunReport::json).toList())
                 .put(
                         "awaited",
-                        objects.awaited().stream()
+                        objects.commonCauses().stream()
                                 .map(cause ->
                                         new Json().put("what", cause.what()).put("waiters", cause.waiters()))
                                 .toList());

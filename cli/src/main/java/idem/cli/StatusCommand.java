@@ -16,9 +16,9 @@ import picocli.CommandLine.Option;
 @Command(
         name = "status",
         description = {
-            "Show each node's health, and why each run, or only RUN, is slow or stuck: what limits it,",
-            "its busiest classes and objects, who waits for what at which line, and its deepest queues.",
-            "Cores are averages over the last five seconds. docs/operations.md explains each column."
+            "Show each node's health, and why a run is slow or stuck.",
+            "It names what sets the pace, the busiest classes and objects, who waits for what at which line, and"
+                    + " the deepest queues. docs/operations.md explains each column."
         })
 final class StatusCommand extends ClientCommand {
     /** Longer than an election, and short enough that "no leader" is an answer rather than a hang. */

@@ -4,6 +4,7 @@ import static idem.cli.JammedCluster.eventually;
 import static idem.cli.JammedCluster.lineOf;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.example.jam.Jam;
 import com.example.jam.Wedge;
 import idem.cluster.local.LocalNode;
 import idem.cluster.net.Address;
@@ -33,6 +34,10 @@ class StatusTest {
                     .containsPattern("wedged has not let go of its core on [\\d.:]+, at Wedge.java:\\d+")
                     .contains("shards did not answer")
                     .doesNotContain("Jam"));
+
+            cluster.client.cancel(wedge);
+            long again = cluster.submit(Jam.class);
+            eventually(() -> assertThat(cluster.status(again)).contains("faulty halted").doesNotContain("did not answer"));
 
             Address leader = cluster.client.status().leader().address();
             LocalNode paused = cluster.nodes.nodes().stream()

@@ -1,7 +1,6 @@
 package idem.cli.dashboard;
 
 import idem.cluster.client.ClusterClient;
-import idem.cluster.client.ClusterException;
 import idem.cluster.client.Inspection;
 import idem.cluster.client.RunInspection;
 import java.time.Duration;
@@ -50,7 +49,8 @@ public final class Lookout implements AutoCloseable {
             try {
                 Thread.sleep(interval);
                 sight = look();
-            } catch (ClusterException e) {
+            } catch (RuntimeException e) {
+                // Whatever went wrong, an old sight must not pass for a current one.
                 sight = new Sight(sight.inspection(), sight.atMs(), String.valueOf(e.getMessage()));
             } catch (InterruptedException closed) {
                 return;

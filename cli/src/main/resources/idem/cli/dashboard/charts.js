@@ -25,7 +25,7 @@ export function chart(points, layers, atLeast = 1) {
       shape('text', {x: LEFT - 6, y: y(i * step) + 4, 'text-anchor': 'end'}, compact(i * step)),
       shape('text', {x: x(ms), y: HEIGHT - 4, 'text-anchor': anchor}, duration(ms))];
   });
-  const areas = layers.map((layer, i) => shape('g', {class: `accent ${layer}`},
+  const areas = layers.map((layer, i) => shape('g', {class: layer},
       shape('polygon', {class: 'area', points: [...edge(i + 1), ...edge(i).reverse()].join(' ')}),
       shape('polyline', {class: 'edge', points: edge(i + 1).join(' ')})));
   const marks = points
@@ -35,7 +35,7 @@ export function chart(points, layers, atLeast = 1) {
     shape('svg', {viewBox: `0 0 ${WIDTH} ${HEIGHT}`, role: 'img', 'aria-label': `${layers.join(', ')} over time`},
         axes.flat(), areas.reverse(), marks),
     element('div', {class: 'legend'},
-        layers.map(layer => element('span', {}, dot(`accent ${layer}`), layer)),
+        layers.map(layer => element('span', {}, dot(layer), layer)),
         marks.length > 0 ? element('span', {}, dot('bad'), 'recovery') : [])];
 }
 

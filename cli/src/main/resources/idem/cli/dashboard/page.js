@@ -27,12 +27,12 @@ async function refresh() {
         ?? cluster.runs.findLast(each => each.phase === 'running') ?? cluster.runs.at(-1);
     showCluster(cluster, run);
     if (cluster.error) {
-      throw new Error(`${cluster.error}. This is how things stood at ${new Date(cluster.at_ms).toLocaleTimeString()}.`);
+      throw new Error(`${cluster.error} (last heard at ${new Date(cluster.at_ms).toLocaleTimeString()})`);
     }
     if (run) {
       showRun(run, await fetchJson(`runs/${run.run}`), cluster.at_ms);
     } else {
-      show('verdict', line('plain', 'idle', 'This cluster has no runs yet. Start one with `idem submit`.'));
+      show('verdict', line('plain', 'idle', 'this cluster has no runs yet; start one with `idem submit`'));
     }
     show('outage');
   } catch (error) {
@@ -40,13 +40,12 @@ async function refresh() {
   }
 }
 
-const line = (tone, label, text) => element('p', {}, pill(tone, label), text[0].toUpperCase() + text.slice(1));
-const quote = (tone, label, text) => element('p', {}, pill(tone, label), text);
+const line = (tone, label, text) => element('p', {}, pill(tone, label), text);
 const toneOf = node => HEALTH_TONES[node.health] ?? 'warn';
 
 function showCluster(cluster, shown) {
   const tabs = cluster.runs.toReversed().filter((run, i) => i < MOST_TABS || run === shown || run.phase === 'running');
-  document.getElementById('runs').replaceChildren(...tabs.map(run => element('a',
+  show('runs', tabs.map(run => element('a',
       {href: `#${run.run}`, ...(run === shown && {'aria-current': 'page'})},
       dot(PHASE_TONES[run.phase]), `${run.name} #${run.run}`)));
 
@@ -75,7 +74,7 @@ function showRun(run, {timeline, results, ending}, nowMs) {
   const summary = run.pace ?? (ending ? `the receipt is ${ending.receipt}` : run.error || 'what it had saved stays');
   show('verdict',
       line(ending && troubles.length > 0 ? 'bad' : PHASE_TONES[run.phase], run.phase, summary),
-      troubles.map(trouble => quote('bad', 'trouble', trouble)));
+      troubles.map(trouble => line('bad', 'trouble', trouble)));
 
   const running = run.phase === 'running';
   const totals = running ? run : ending;
@@ -121,14 +120,15 @@ function showObjects(run) {
     ['Objects', row => count(row.objects), 'number'],
     ['Busy cores', row => meter(row.cores / mostCores, row.cores.toFixed(2))],
     number('Served', 'served'), number('Queued', 'queued'), number('Ready', 'ready'), number('Waiting', 'waiting')]));
+  const shared = (run.awaited ?? []).slice(0, 3);
   show('stopped',
       table(run.stopped, [
         ['Objects', group => count(group.objects), 'number'],
         ['Class', group => group.example.class],
         ['For', group => pill(...WAITS[group.example.doing])],
         ['Such as', group => [group.example.name, ' ', faint(group.example.now)], 'prose']]),
-      run.awaited?.length > 0 && faint('Most awaited: '
-          + run.awaited.slice(0, 3).map(cause => `${cause.what} (${count(cause.waiters)})`).join(', ')));
+      shared.length > 0 && element('p', {class: 'faint'},
+          `Most awaited: ${shared.map(cause => `${cause.what} (${count(cause.waiters)})`).join(', ')}`));
   show('busiest', table(run.busiest?.slice(0, MOST_OBJECTS_LISTED), [
     name, ['Share of a core', object => meter(object.cores, `${(100 * object.cores).toFixed(1)}%`)],
     number('Served', 'served'), now]));

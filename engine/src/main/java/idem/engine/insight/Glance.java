@@ -12,12 +12,18 @@ public record Glance(
         List<ObjectView> deepest,
         List<Stoppage> stoppages,
         List<Awaited> awaited) {
-    public static final Glance EMPTY = new Tally().glance();
+    private static final double COMMON_SHARE = 0.02;
 
     public static Glance sum(List<Glance> parts) {
         var tally = new Tally();
         parts.forEach(tally::add);
         return tally.glance();
+    }
+
+    /** Returns what a good share of the waiting objects wait for. When each waits for its neighbour, that is nothing. */
+    public List<Awaited> commonCauses() {
+        double least = Math.max(2, COMMON_SHARE * total().waiting());
+        return awaited.stream().filter(cause -> cause.waiters() >= least).toList();
     }
 
     /** Returns the sum of all classes. */
