@@ -21,7 +21,7 @@ record NodeReport(NodeRecord node, String role, @Nullable Vitals vitals, Collect
     /** The order in which an operator wants them, when there is no room for all. */
     static final Comparator<NodeReport> MOST_NOTABLE_FIRST = Comparator.comparing(
                     (NodeReport report) -> report.health().equals("ok"))
-            .thenComparing(report -> List.of("leader", "voter", "worker").indexOf(report.role))
+            .thenComparingInt(report -> List.of("leader", "voter", "worker").indexOf(report.role))
             .thenComparing(NodeReport::busyCores, Comparator.reverseOrder());
 
     private static final double MUCH_GC = 0.25;

@@ -37,7 +37,8 @@ class StatusTest {
 
             cluster.client.cancel(wedge);
             long again = cluster.submit(Jam.class);
-            eventually(() -> assertThat(cluster.status(again)).contains("faulty halted").doesNotContain("did not answer"));
+            eventually(() ->
+                    assertThat(cluster.status(again)).contains("faulty halted").doesNotContain("did not answer"));
 
             Address leader = cluster.client.status().leader().address();
             LocalNode paused = cluster.nodes.nodes().stream()
