@@ -78,7 +78,7 @@ final class Reporter {
                 .toPacket());
     }
 
-    private boolean isIdle(Collection<ShardRunner> runners) {
+    boolean isIdle(Collection<ShardRunner> runners) {
         long nowNs = nanoClock.getAsLong();
         long total = 0;
         boolean idle = true;

@@ -9,6 +9,7 @@ import idem.engine.plan.LoadedProgram;
 import idem.engine.ports.BlobRef;
 import idem.engine.ports.Blobs;
 import idem.engine.ports.Network;
+import idem.engine.run.Checkpointing;
 import idem.engine.run.Direction;
 import idem.engine.run.Owner;
 import idem.engine.run.Report;
@@ -20,7 +21,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
@@ -48,6 +48,7 @@ public final class RunHost implements AutoCloseable {
     private final Oversight oversight = new Oversight();
 
     private final Map<Integer, ShardRunner> runners = new ConcurrentHashMap<>();
+    private final Expenses expenses = new Expenses();
     private final AtomicLong backlogBytes = new AtomicLong();
     private volatile Outlook outlook = Outlook.UNKNOWN;
 
@@ -125,6 +126,10 @@ public final class RunHost implements AutoCloseable {
             }
         }
         inspector.tick(runners.values(), outlook.standing().committed());
+        boolean crowded = isCrowded();
+        if (Checkpointing.isIndependent() && (crowded || reporter.isIdle(runners.values()))) {
+            runners.values().forEach(runner -> runner.send(shard -> shard.hurry(crowded)));
+        }
         if (reporter.isDue(runners.values(), isCrowded())) {
             report();
         }
@@ -158,7 +163,7 @@ public final class RunHost implements AutoCloseable {
     }
 
     public synchronized Map<String, Long> counters() {
-        return new TreeMap<>(Map.of(
+        return expenses.addTo(Map.of(
                 "shards",
                 (long) runners.size(),
                 "shards_started",
@@ -210,6 +215,12 @@ public final class RunHost implements AutoCloseable {
                     report();
                 } else if (view.standing().isAfter(outlook.standing())) {
                     adopt(view);
+                }
+            }
+            case Direction.Committed committed -> {
+                ShardRunner runner = runners.get(committed.shard());
+                if (runner != null && runner.incarnation() == committed.incarnation()) {
+                    runner.send(shard -> shard.committed(committed.serial()));
                 }
             }
             case Direction.Saved saved -> {
@@ -314,7 +325,7 @@ public final class RunHost implements AutoCloseable {
     private final class Oversight implements ShardRunner.Overseer {
         @Override
         public void backlogChanged(long bytes) {
-            backlogBytes.addAndGet(bytes);
+            expenses.held(backlogBytes.addAndGet(bytes));
         }
 
         @Override
@@ -331,6 +342,11 @@ public final class RunHost implements AutoCloseable {
                     report();
                 }
             }
+        }
+
+        @Override
+        public void wrote(long imageBytes, long batchBytes, long snapshotNs) {
+            expenses.wrote(imageBytes, batchBytes, snapshotNs);
         }
 
         @Override

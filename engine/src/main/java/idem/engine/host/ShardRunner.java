@@ -57,6 +57,8 @@ final class ShardRunner implements Driver {
 
         void checkpointed(int epoch, Report.Checkpoint checkpoint);
 
+        void wrote(long imageBytes, long batchBytes, long snapshotNs);
+
         void fail(String why);
     }
 
@@ -144,6 +146,11 @@ final class ShardRunner implements Driver {
     @Override
     public void checkpointed(int epoch, Report.Checkpoint checkpoint) {
         overseer.checkpointed(epoch, checkpoint);
+    }
+
+    @Override
+    public void wrote(long imageBytes, long batchBytes, long snapshotNs) {
+        overseer.wrote(imageBytes, batchBytes, snapshotNs);
     }
 
     @Override

@@ -58,6 +58,10 @@ final class Checkpoints {
         return chain.newest(usable);
     }
 
+    List<Layer> committed() {
+        return committed;
+    }
+
     void taken(Taken checkpoint) {
         unsealed = checkpoint;
     }
@@ -71,8 +75,10 @@ final class Checkpoints {
         ImageChain next = unsealed.image().chain();
         Census census = unsealed.census();
         Report.Usage usage = unsealed.usage();
-        storing =
-                world.blobs().putCheckpoint(epoch, LayerBlob.of(unsealed.image().blob(), links.seal()));
+        byte[] image = unsealed.image().blob();
+        byte[] content = LayerBlob.of(image, links.seal());
+        driver.wrote(image.length, content.length - image.length, usage.snapshotNs());
+        storing = world.blobs().putCheckpoint(epoch, content);
         unsealed = null;
         var _ = storing.whenComplete((blob, failure) -> driver.post(() -> {
             if (storing == null || links.checkpointed() != epoch) {

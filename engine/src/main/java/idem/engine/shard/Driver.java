@@ -13,6 +13,9 @@ public interface Driver {
     /** The shard's checkpoint of {@code epoch} is stored. */
     void checkpointed(int epoch, Report.Checkpoint checkpoint);
 
+    /** The shard is storing a checkpoint, whose image kept it from running for {@code snapshotNs}. */
+    void wrote(long imageBytes, long batchBytes, long snapshotNs);
+
     /** The run can't go on. */
     void fail(String why);
 }
