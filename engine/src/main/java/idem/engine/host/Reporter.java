@@ -78,7 +78,7 @@ final class Reporter {
                 .toPacket());
     }
 
-    boolean isIdle(Collection<ShardRunner> runners) {
+    private boolean isIdle(Collection<ShardRunner> runners) {
         long nowNs = nanoClock.getAsLong();
         long total = 0;
         boolean idle = true;

@@ -9,7 +9,6 @@ import idem.engine.plan.LoadedProgram;
 import idem.engine.ports.BlobRef;
 import idem.engine.ports.Blobs;
 import idem.engine.ports.Network;
-import idem.engine.run.Checkpointing;
 import idem.engine.run.Direction;
 import idem.engine.run.Owner;
 import idem.engine.run.Report;
@@ -126,10 +125,6 @@ public final class RunHost implements AutoCloseable {
             }
         }
         inspector.tick(runners.values(), outlook.standing().committed());
-        boolean crowded = isCrowded();
-        if (Checkpointing.isIndependent() && (crowded || reporter.isIdle(runners.values()))) {
-            runners.values().forEach(runner -> runner.send(shard -> shard.hurry(crowded)));
-        }
         if (reporter.isDue(runners.values(), isCrowded())) {
             report();
         }
@@ -215,12 +210,6 @@ public final class RunHost implements AutoCloseable {
                     report();
                 } else if (view.standing().isAfter(outlook.standing())) {
                     adopt(view);
-                }
-            }
-            case Direction.Committed committed -> {
-                ShardRunner runner = runners.get(committed.shard());
-                if (runner != null && runner.incarnation() == committed.incarnation()) {
-                    runner.send(shard -> shard.committed(committed.serial()));
                 }
             }
             case Direction.Saved saved -> {

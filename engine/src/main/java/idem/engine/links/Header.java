@@ -28,10 +28,6 @@ public final class Header {
     static final int EPOCH = 40;
     static final int GAP = 44;
     static final int PROBE_BYTES = 40;
-
-    /** A probe of this length also asks for a checkpoint. */
-    static final int ASK_BYTES = 44;
-
     static final int ACK_BYTES = 48;
 
     private static final VarHandle INT = MethodHandles.byteArrayViewVarHandle(int[].class, ByteOrder.LITTLE_ENDIAN);

@@ -1,7 +1,6 @@
 package idem.engine.links;
 
 import idem.engine.ports.Network;
-import idem.engine.run.Checkpointing;
 import idem.engine.wire.PacketKind;
 
 /** The receiving end of a link, for one incarnation of the sender. */
@@ -12,7 +11,6 @@ final class InLink {
     private final Header.Route route;
     private long taken;
     private long takenAtCheckpoint;
-    private long durable;
     private long unackedBytes;
     private int roundOfLastGap = -1;
 
@@ -39,7 +37,11 @@ final class InLink {
         }
         unackedBytes += packet.length;
         if (probe || (gap ? round != roundOfLastGap : unackedBytes >= ACK_EVERY_BYTES)) {
-            acknowledge(round, checkpointed, gap);
+            byte[] ack = route.stamp(new byte[Header.ACK_BYTES], PacketKind.ACK, round, taken, takenAtCheckpoint);
+            Header.setInt(ack, Header.EPOCH, checkpointed);
+            Header.setInt(ack, Header.GAP, gap ? 1 : 0);
+            network.toHost(route.peerOwner().node(), ack);
+            unackedBytes = 0;
             roundOfLastGap = gap ? round : roundOfLastGap;
         }
         return next;
@@ -47,26 +49,5 @@ final class InLink {
 
     void checkpoint() {
         takenAtCheckpoint = taken;
-    }
-
-    /** Tells the sender what the independent checkpoint that was just committed holds. */
-    void commit(int checkpointed) {
-        if (takenAtCheckpoint > durable) {
-            durable = takenAtCheckpoint;
-            acknowledge(0, checkpointed, false);
-        }
-    }
-
-    boolean hasTakenSinceCheckpoint() {
-        return taken > takenAtCheckpoint;
-    }
-
-    private void acknowledge(int round, int checkpointed, boolean gap) {
-        long kept = Checkpointing.isIndependent() ? durable : takenAtCheckpoint;
-        byte[] ack = route.stamp(new byte[Header.ACK_BYTES], PacketKind.ACK, round, taken, kept);
-        Header.setInt(ack, Header.EPOCH, checkpointed);
-        Header.setInt(ack, Header.GAP, gap ? 1 : 0);
-        network.toHost(route.peerOwner().node(), ack);
-        unackedBytes = 0;
     }
 }

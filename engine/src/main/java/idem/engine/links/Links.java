@@ -2,7 +2,6 @@ package idem.engine.links;
 
 import idem.engine.futures.FutureName;
 import idem.engine.ports.Network;
-import idem.engine.run.Checkpointing;
 import idem.engine.run.Owner;
 import idem.engine.wire.PacketKind;
 import java.util.ArrayList;
@@ -25,11 +24,6 @@ public final class Links {
     private int checkpointed;
     private long logBytes;
     private boolean unacked;
-    private long undurableBytes;
-    private boolean asked;
-
-    /** A trimmed batch may have come after its receiver answered the open epoch, so the sender still pins for it. */
-    private final Set<FutureName> unsettledInTrimmed = new LinkedHashSet<>();
 
     /** Batches that a checkpoint must hold, in order, for one receiver. */
     public record InFlight(int receiver, List<Batch> batches) {}
@@ -66,8 +60,7 @@ public final class Links {
 
     /** Says whether a batch is in its receiver's committed checkpoint, so that it will never be sent again. */
     public boolean isDurable(int receiver, long batch) {
-        OutLink link = to(receiver);
-        return batch < (Checkpointing.isIndependent() ? link.logStartAtCheckpoint() : link.logStart());
+        return batch < to(receiver).logStart();
     }
 
     /** Takes a packet from another shard, and says whether it is a batch that must now be applied. */
@@ -78,22 +71,11 @@ public final class Links {
             return false;
         }
         if (PacketKind.of(packet) == PacketKind.ACK) {
-            OutLink link = to(peer);
-            link.acknowledge(packet, nanoClock.getAsLong());
-            if (Checkpointing.isIndependent()) {
-                logBytes -= link.logBytes();
-                link.trim(unsettledInTrimmed);
-                logBytes += link.logBytes();
-            }
+            to(peer).acknowledge(packet, nanoClock.getAsLong());
             return false;
         }
-        InLink link = incoming.computeIfAbsent(peer, _ -> new InLink(network, routeTo(peer)));
-        boolean next = link.take(packet, checkpointed);
-        undurableBytes += next ? packet.length : 0;
-        asked |= PacketKind.of(packet) == PacketKind.PROBE
-                && packet.length == Header.ASK_BYTES
-                && link.hasTakenSinceCheckpoint();
-        return next;
+        return incoming.computeIfAbsent(peer, _ -> new InLink(network, routeTo(peer)))
+                .take(packet, checkpointed);
     }
 
     public void follow(List<Owner> newOwners) {
@@ -127,8 +109,7 @@ public final class Links {
 
     /** Lists the futures that batches which may end up in the checkpoint of {@code epoch} mention unsettled. */
     public Set<FutureName> unsettledInFlight(int epoch) {
-        Set<FutureName> names = new LinkedHashSet<>(unsettledInTrimmed);
-        unsettledInTrimmed.clear();
+        Set<FutureName> names = new LinkedHashSet<>();
         outgoing.values()
                 .forEach(link -> link.uncovered(epoch, link.end()).forEach(batch -> names.addAll(batch.unsettled())));
         return names;
@@ -162,40 +143,6 @@ public final class Links {
     public void commit() {
         outgoing.values().forEach(OutLink::commit);
         logBytes = outgoing.values().stream().mapToLong(OutLink::logBytes).sum();
-    }
-
-    /** Marks the instant of an independent checkpoint. */
-    public void markImage() {
-        outgoing.values().forEach(OutLink::markImage);
-        incoming.values().forEach(InLink::checkpoint);
-        undurableBytes = 0;
-        asked = false;
-    }
-
-    /** Returns a view of the batches that the independent checkpoint must hold, if it is written now. */
-    public List<InFlight> undurable() {
-        List<InFlight> logs = new ArrayList<>();
-        outgoing.forEach((peer, link) -> logs.add(new InFlight(peer, link.undurable())));
-        return logs;
-    }
-
-    /** Lets senders trim their logs, now that the independent checkpoint is committed. */
-    public void acknowledgeDurably() {
-        incoming.values().forEach(link -> link.commit(checkpointed));
-    }
-
-    public void askForCheckpoints() {
-        outgoing.values().forEach(link -> link.inquire(true));
-    }
-
-    /** Says whether a sender that is short of memory waits for this shard's next checkpoint. */
-    public boolean isAsked() {
-        return asked;
-    }
-
-    /** Returns how much has arrived since the last independent checkpoint. */
-    public long undurableBytes() {
-        return undurableBytes;
     }
 
     public long logBytes() {

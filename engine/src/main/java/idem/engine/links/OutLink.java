@@ -1,13 +1,10 @@
 package idem.engine.links;
 
-import idem.engine.futures.FutureName;
 import idem.engine.ports.Network;
-import idem.engine.run.Checkpointing;
 import idem.engine.run.Owner;
 import idem.engine.wire.PacketKind;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Set;
 
 /** The sending end of a link. It never resends on a timer: it asks what arrived, so a slow receiver isn't flooded. */
 final class OutLink {
@@ -36,8 +33,6 @@ final class OutLink {
 
     private long endAtCheckpoint;
     private long coveredAtSeal;
-    private long endAtImage;
-    private long logStartAtCheckpoint;
 
     OutLink(Network network, Header.Route route) {
         this.network = network;
@@ -131,39 +126,7 @@ final class OutLink {
 
     void checkpoint(long nowNs) {
         endAtCheckpoint = end();
-        if (Checkpointing.isIndependent() && isAcked()) {
-            inquire(false);
-        }
         probe(nowNs);
-    }
-
-    /** Has the receiver repeat its durable ack, which may have been lost, and if {@code ask} take a checkpoint. */
-    void inquire(boolean ask) {
-        if (!log.isEmpty()) {
-            byte[] probe = new byte[ask ? Header.ASK_BYTES : Header.PROBE_BYTES];
-            network.toHost(node(), route.stamp(probe, PacketKind.PROBE, round, sent, logStart));
-        }
-    }
-
-    void markImage() {
-        endAtImage = end();
-    }
-
-    /** Returns what was sent before the image of an independent checkpoint, and the receiver doesn't have durably. */
-    List<Batch> undurable() {
-        logStartAtCheckpoint = logStart;
-        return log.subList(0, (int) Math.max(0, endAtImage - logStart));
-    }
-
-    long logStartAtCheckpoint() {
-        return logStartAtCheckpoint;
-    }
-
-    /** Drops what the receiver has acked as durable, and adds the futures that it mentioned to {@code unsettled}. */
-    void trim(Set<FutureName> unsettled) {
-        coveredAtSeal = Math.max(logStart, ackedAtCheckpoint);
-        log.subList(0, (int) (coveredAtSeal - logStart)).forEach(batch -> unsettled.addAll(batch.unsettled()));
-        commit();
     }
 
     boolean canSeal() {
@@ -187,9 +150,7 @@ final class OutLink {
 
     /** What a receiver took before it heard the call will be in its checkpoint, or the epoch will not commit. */
     private long covered(int epoch) {
-        return Checkpointing.isIndependent()
-                ? logStart
-                : Math.max(logStart, ackedCheckpointEpoch < epoch ? acked : ackedAtCheckpoint);
+        return Math.max(logStart, ackedCheckpointEpoch < epoch ? acked : ackedAtCheckpoint);
     }
 
     private void goBack() {

@@ -36,7 +36,6 @@ public final class Coordinator {
 
     private final Map<Integer, Report.Status> statuses = new HashMap<>();
     private final Map<Integer, Integer> coresByNode = new HashMap<>();
-    private final Offers offers;
     private final Ending ending = new Ending();
     private List<Member> live = List.of();
     private @Nullable Known known;
@@ -56,7 +55,6 @@ public final class Coordinator {
         this.blobs = blobs;
         this.propose = propose;
         this.nanoClock = nanoClock;
-        offers = new Offers(network, propose);
         checkpointDueNs = nanoClock.getAsLong() + LEAST_INTERVAL_NS;
     }
 
@@ -80,7 +78,6 @@ public final class Coordinator {
             checkpointWanted = false;
             announce(known, previous);
         }
-        offers.advance(course);
         decide(known);
     }
 
@@ -91,7 +88,6 @@ public final class Coordinator {
         switch (Report.CODEC.decode(packet)) {
             case Report.Status status -> hear(known, node, status);
             case Report.Published published -> save(node, published);
-            case Report.Offer offer -> offers.hear(offer);
             case Report.Ended ended -> ending.hear(ended);
             case Report.CheckpointLost lost -> startAfresh(known, lost);
             case Report.Failed failed -> attempt(() -> propose.apply(new RunCommand.Fail(failed.why())));
@@ -174,22 +170,18 @@ public final class Coordinator {
             placementReviewed = false;
             long costNs = now.epoch.costNs(coresByNode);
             LOG.log(Level.DEBUG, () -> now.epoch.describe(coresByNode));
-            long pauseNs = Math.max(2 * costNs, Math.clamp(10 * costNs, LEAST_INTERVAL_NS, USUAL_MAX_INTERVAL_NS));
-            checkpointDueNs = nanoClock.getAsLong() + (Checkpointing.isIndependent() ? 0 : pauseNs);
+            checkpointDueNs = nanoClock.getAsLong()
+                    + Math.max(2 * costNs, Math.clamp(10 * costNs, LEAST_INTERVAL_NS, USUAL_MAX_INTERVAL_NS));
         }
         RunCommand.Verdict verdict = stillness.verdict();
-        RunCommand command =
-                verdict == RunCommand.Verdict.ENDED && stillness.census().imbalance() != 0
-                        ? new RunCommand.Fail("at the end, what objects had sent differed from what was received: a"
-                                + " replay went another way, so the program or a machine is not deterministic")
-                        : new RunCommand.Commit(
-                                epoch,
-                                Checkpointing.isIndependent()
-                                        ? List.of()
-                                        : checkpoints.stream()
-                                                .map(Report.Checkpoint::layer)
-                                                .toList(),
-                                verdict);
+        RunCommand command = verdict == RunCommand.Verdict.ENDED
+                        && stillness.census().imbalance() != 0
+                ? new RunCommand.Fail("at the end, what objects had sent differed from what was received: a"
+                        + " replay went another way, so the program or a machine is not deterministic")
+                : new RunCommand.Commit(
+                        epoch,
+                        checkpoints.stream().map(Report.Checkpoint::layer).toList(),
+                        verdict);
         attempt(() -> propose.apply(command));
     }
 

@@ -55,31 +55,18 @@ public record Course(
         if (command.epoch() != epoch) {
             return this;
         }
-        List<ShardRecord> next = new ArrayList<>(shards);
-        for (int shard = 0; shard < command.layers().size(); shard++) {
+        List<ShardRecord> next = new ArrayList<>(shards.size());
+        for (int shard = 0; shard < shards.size(); shard++) {
             ShardRecord before = shards.get(shard);
-            next.set(
-                    shard,
-                    new ShardRecord(
-                            before.owner(),
-                            stack(before.checkpoint(), epoch, command.layers().get(shard))));
+            next.add(new ShardRecord(
+                    before.owner(),
+                    stack(before.checkpoint(), epoch, command.layers().get(shard))));
         }
         long slack = command.verdict() == RunCommand.Verdict.STALLED
                 ? Math.clamp(2 * slackWords, FIRST_SLACK_WORDS, MAX_SLACK_WORDS)
                 : slackWords;
         boolean last = command.verdict() == RunCommand.Verdict.ENDED;
         return new Course(epoch + 1, epoch, slack, last, recoveries, rollbacks, next);
-    }
-
-    Course commit(RunCommand.CommitShards command) {
-        List<ShardRecord> next = new ArrayList<>(shards);
-        for (Report.Offer offer : command.offers()) {
-            ShardRecord before = next.get(offer.shard());
-            if (before.owner().incarnation() == offer.incarnation() && before.serial() < offer.serial()) {
-                next.set(offer.shard(), new ShardRecord(before.owner(), offer.checkpoint(), offer.serial()));
-            }
-        }
-        return new Course(epoch, committed, slackWords, ended, recoveries, rollbacks, next);
     }
 
     /** Returns the checkpoint that results from putting {@code layer}, written in {@code epoch}, on another. */
@@ -94,13 +81,7 @@ public record Course(
         int oldest = epoch;
         for (ShardRecord shard : shards) {
             if (!shard.checkpoint().isEmpty()) {
-                int newest =
-                        shard.checkpoint().stream().mapToInt(Layer::epoch).max().orElseThrow();
                 oldest = Math.min(oldest, shard.checkpoint().getFirst().epoch());
-                oldest = Math.min(oldest, newest - Checkpointing.IMAGE_LEAD_EPOCHS);
-            } else if (Checkpointing.isIndependent()) {
-                // Its first checkpoint may be on its way since an earlier epoch.
-                oldest = Math.min(oldest, shard.owner().incarnation());
             }
         }
         return oldest;

@@ -24,9 +24,6 @@ public sealed interface Direction {
     /** The results of a shard are saved, up to and including the one named. */
     record Saved(int shard, int incarnation, String last) implements Direction {}
 
-    /** A shard's independent checkpoint is committed. */
-    record Committed(int shard, int incarnation, int serial) implements Direction {}
-
     /** A shard's new owner. Only that owner is told the checkpoint. */
     record Change(int shard, Owner owner, List<Layer> checkpoint) {}
 

@@ -36,9 +36,6 @@ public sealed interface Report {
     /** A shard's part of the outcome; {@code ids} are those of its histories. */
     record Ended(int shard, int[] ids, Outcome part) implements Report {}
 
-    /** An independent checkpoint whose blobs are stored; {@code serial} counts those of one incarnation from 1. */
-    record Offer(int shard, int incarnation, int serial, List<Layer> checkpoint) implements Report {}
-
     record CheckpointLost(int shard, int incarnation) implements Report {}
 
     record Failed(String why) implements Report {}

@@ -8,14 +8,11 @@ public sealed interface RunCommand {
     /** Gives shards new owners, who start them from their committed checkpoints. */
     record Reassign(int epoch, Cause cause, List<Move> moves) implements RunCommand {}
 
-    /** Commits a checkpoint of every shard, in shard order, or of none if they commit their own. */
+    /** Commits a checkpoint of every shard, in shard order. */
     record Commit(int epoch, List<NewLayer> layers, Verdict verdict) implements RunCommand {}
 
     /** Saves results, unless the shard has since been taken from the copy that published them. */
     record Save(int shard, int incarnation, List<SavedResult> results) implements RunCommand {}
-
-    /** Commits each independent checkpoint that is newer than its shard's, and comes from its current owner. */
-    record CommitShards(List<Report.Offer> offers) implements RunCommand {}
 
     record Finish(BlobRef outcome) implements RunCommand {}
 

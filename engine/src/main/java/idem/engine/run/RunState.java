@@ -37,7 +37,6 @@ public record RunState(
         return switch (command) {
             case RunCommand.Reassign reassign -> with(course.reassign(reassign), results);
             case RunCommand.Commit commit -> with(course.commit(commit), results);
-            case RunCommand.CommitShards commit -> with(course.commit(commit), results);
             case RunCommand.Save save -> save(save);
             case RunCommand.Finish finish -> stop(Phase.FINISHED, finish.outcome(), "");
             case RunCommand.Fail fail -> stop(Phase.FAILED, null, fail.why());

@@ -6,10 +6,5 @@ import java.util.List;
  * The control group's record of one shard.
  *
  * @param checkpoint its latest committed one, oldest layer first; empty means the state that the wiring left
- * @param serial how many checkpoints the owner has committed by itself
  */
-public record ShardRecord(Owner owner, List<Layer> checkpoint, int serial) {
-    public ShardRecord(Owner owner, List<Layer> checkpoint) {
-        this(owner, checkpoint, 0);
-    }
-}
+public record ShardRecord(Owner owner, List<Layer> checkpoint) {}

@@ -58,10 +58,6 @@ final class Checkpoints {
         return chain.newest(usable);
     }
 
-    List<Layer> committed() {
-        return committed;
-    }
-
     void taken(Taken checkpoint) {
         unsealed = checkpoint;
     }

@@ -18,7 +18,6 @@ import idem.engine.insight.Occupation;
 import idem.engine.links.Links;
 import idem.engine.plan.LoadedProgram;
 import idem.engine.run.Census;
-import idem.engine.run.Checkpointing;
 import idem.engine.run.Direction;
 import idem.engine.run.Layer;
 import idem.engine.run.Progress;
@@ -38,7 +37,6 @@ import idem.engine.wire.WordCursor;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import org.jspecify.annotations.Nullable;
 
 /**
  * One incarnation of one shard, as a state machine. Its driver calls {@link #enter}, then any of the methods that take
@@ -60,7 +58,6 @@ public final class Shard {
     private final Services services;
     private final Server server;
     private final Checkpoints checkpoints;
-    private final @Nullable OwnCheckpoints own;
 
     private volatile Occupation.Stage stage = Occupation.Stage.MESSAGES;
     private Direction.Standing standing;
@@ -91,10 +88,6 @@ public final class Shard {
         server = new Server(
                 population, services, this::isSliceOver, world.tuning().roundTrips());
         checkpoints = new Checkpoints(index, world, driver, links);
-        own = Checkpointing.isIndependent()
-                ? new OwnCheckpoints(
-                        index, outlook.owners().get(index).incarnation(), world, driver, links, checkpoints)
-                : null;
     }
 
     public void start(byte[] initialImage) {
@@ -104,17 +97,14 @@ public final class Shard {
     }
 
     public void restore(List<Layer> layers, List<byte[]> blobs) {
-        List<byte[]> images = blobs.stream()
-                .map(LayerBlob::image)
-                .filter(image -> image.length > 0)
-                .toList();
-        var in = new ImageReader(world.program().statics(), images);
+        var in = new ImageReader(
+                world.program().statics(), blobs.stream().map(LayerBlob::image).toList());
         LayerBlob.resend(blobs.getLast(), links);
         PostImage.read(post, links, in);
         PopulationImage.read(population, services, in);
         futures.restore(in);
         results.read(in);
-        checkpoints.startFrom(layers.subList(0, images.size()), in.chain());
+        checkpoints.startFrom(layers, in.chain());
         begin();
     }
 
@@ -156,29 +146,11 @@ public final class Shard {
                 subscriptions.commit(next.committed(), futures);
                 sweeper.commit();
                 population.commit();
-            } else if (own != null && own.close(next.committed())) {
-                subscriptions.commit(next.committed(), futures);
             }
             links.follow(outlook.owners());
             post.allowSlack(next.slackWords());
         }
         standing = next;
-    }
-
-    /** Hears that an independent checkpoint is committed. */
-    public void committed(int serial) {
-        if (own != null && own.commit(serial)) {
-            links.acknowledgeDurably();
-            sweeper.commit();
-            population.commit();
-        }
-    }
-
-    /** Hears that the node is idle or {@code crowded}, which only independent checkpoints need to know. */
-    public void hurry(boolean crowded) {
-        if (own != null) {
-            own.hurry(crowded, isCalled());
-        }
     }
 
     public void saved(String lastResult) {
@@ -195,14 +167,14 @@ public final class Shard {
 
     /** Says whether there is any point in calling {@link #tick}. */
     public boolean hasTimers() {
-        return own != null || links.hasTimers() || results.unsaved() > 0;
+        return links.hasTimers() || results.unsaved() > 0;
     }
 
     /** Takes a checkpoint if one is wanted, runs objects for a slice if it may, and sends what there is to send. */
     public void advance(boolean mayRun) {
-        if (own == null ? isCalled() : own.isDue(isCalled(), activity())) {
+        if (standing.checkpointWanted() && links.checkpointed() < standing.epoch()) {
             stage = Occupation.Stage.CHECKPOINT;
-            checkpoint(standing.epoch(), isCalled());
+            checkpoint(standing.epoch());
         }
         if (mayRun && isRunnable()) {
             sliceEndNs = world.nanoClock().getAsLong() + world.tuning().sliceNs();
@@ -214,18 +186,12 @@ public final class Shard {
         subscriptions.flush(links.checkpointed());
         results.advance();
         checkpoints.sealIfReady();
-        if (own != null) {
-            own.advance();
-        }
         busyNs += world.nanoClock().getAsLong() - enteredNs;
     }
 
     /** Gives up whatever is being stored. */
     public void dismiss() {
         results.cancel();
-        if (own != null) {
-            own.cancel();
-        }
         var _ = checkpoints.close(-1);
     }
 
@@ -277,22 +243,15 @@ public final class Shard {
         busySinceNs = enteredNs;
     }
 
-    private boolean isCalled() {
-        return standing.checkpointWanted() && links.checkpointed() < standing.epoch();
-    }
-
-    private void checkpoint(int epoch, boolean called) {
+    private void checkpoint(int epoch) {
         long startNs = world.nanoClock().getAsLong();
         dispatch.flush();
-        if (called) {
-            pin(epoch);
-            dispatch.flush();
-            links.checkpoint(epoch);
-            subscriptions.checkpoint(futures);
-        }
+        pin(epoch);
+        dispatch.flush();
+        links.checkpoint(epoch);
+        subscriptions.checkpoint(futures);
 
-        var out = new ImageWriter(
-                world.program().statics(), checkpoints.foundation(epoch + Checkpointing.IMAGE_LEAD_EPOCHS));
+        var out = new ImageWriter(world.program().statics(), checkpoints.foundation(epoch));
         var held = new CellWriter();
         PostImage.write(post, held, out);
         PopulationImage.write(population, services, held, out);
@@ -307,12 +266,7 @@ public final class Shard {
         var usage = new Report.Usage((double) busyNs / Math.max(1, endNs - busySinceNs), endNs - startNs);
         busyNs = 0;
         busySinceNs = endNs;
-        var taken = new Checkpoints.Taken(epoch, image, census, usage);
-        if (own == null) {
-            checkpoints.taken(taken);
-        } else {
-            own.taken(taken, called);
-        }
+        checkpoints.taken(new Checkpoints.Taken(epoch, image, census, usage));
     }
 
     private void pin(int epoch) {
