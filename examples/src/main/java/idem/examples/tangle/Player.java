@@ -21,6 +21,7 @@ final class Player extends Reactor implements Playing, Selective {
     /** Whose requests of this round are still to be served, one entry for each. */
     private final List<Sender> expected = new ArrayList<>();
 
+    private int playing;
     private Future<Note> knot = Future.of(new Note(0, 0, 0, new int[0], List.of()));
 
     record Target(int id, Peer peer) {}
@@ -60,6 +61,12 @@ final class Player extends Reactor implements Playing, Selective {
 
     @Override
     public Sender nextSender() {
+        if (!helpers.isEmpty() && dice.oneIn(4)) {
+            dice.pick(helpers).tell(playing, note(0, expected.isEmpty() && dice.oneIn(4) ? 20 * BURST_WORDS : 0));
+        }
+        if (dice.oneIn(4) && isTroubled(playing)) {
+            throw new IllegalStateException("undecided");
+        }
         return expected.isEmpty() ? new Sender(-1) : expected.getLast();
     }
 
@@ -92,13 +99,14 @@ final class Player extends Reactor implements Playing, Selective {
     }
 
     private void open(int round) {
+        playing = round;
         if (dice.oneIn(habits.waitOdds())) {
             collect(round);
         }
         for (Target target : targets) {
             send(target.peer(), round, habits.requests(id, target.id(), round));
             if (target.peer() instanceof Merging merger) {
-                merger.mark(round + 1L);
+                mark(merger, round + 1);
             }
         }
         for (Sender sender : senders) {
@@ -120,6 +128,18 @@ final class Player extends Reactor implements Playing, Selective {
             } else {
                 hold(new Claim(round, note.rank(), peer.ask(round, note)));
             }
+        }
+    }
+
+    /** Now and then it tries to go back on its word, which must fail and change nothing. */
+    private void mark(Merging merger, int round) {
+        merger.mark(round);
+        try {
+            if (dice.oneIn(10)) {
+                merger.tell(round - 1, note(0, 0));
+            }
+        } catch (IllegalStateException e) {
+            dice.stir(String.valueOf(e.getMessage()).hashCode());
         }
     }
 

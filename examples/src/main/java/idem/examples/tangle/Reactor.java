@@ -4,6 +4,8 @@ import idem.api.Future;
 import idem.api.Idem;
 import idem.api.Publisher;
 import idem.api.RequestFailedException;
+import idem.api.Selective;
+import idem.api.Sender;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -16,17 +18,17 @@ class Reactor implements Peer {
     final int id;
     final Habits habits;
     final Dice dice;
+    final List<Peer> helpers;
     final List<Claim> claims = new ArrayList<>();
 
     private final int generation;
-    private final List<Peer> helpers;
     private final List<Peer> children = new ArrayList<>();
     private final List<Publisher> publishers;
     private final long[] memory;
     private int published;
 
     /** All that a child is made from. */
-    record Birth(Habits habits, long seed, int generation, boolean stillborn) {}
+    record Birth(Habits habits, long seed, int generation, boolean troubled) {}
 
     /** The wiring's objects have one publisher each, and children none. */
     Reactor(int id, Habits habits, List<Peer> helpers, List<Publisher> publishers) {
@@ -34,9 +36,6 @@ class Reactor implements Peer {
     }
 
     private Reactor(int id, Birth birth, List<Peer> helpers, List<Publisher> publishers) {
-        if (birth.stillborn()) {
-            throw new IllegalStateException("stillborn");
-        }
         this.id = id;
         this.helpers = helpers;
         this.publishers = publishers;
@@ -88,6 +87,9 @@ class Reactor implements Peer {
         }
         if (generation < MOST_GENERATIONS && dice.oneIn(habits.childOdds())) {
             useChild(round);
+        }
+        if (dice.oneIn(20)) {
+            Idem.self(Peer.class).tell(round, note(0, 0));
         }
         if (dice.oneIn(habits.publishOdds())) {
             publish();
@@ -165,12 +167,31 @@ class Reactor implements Peer {
             return;
         }
         var birth = new Birth(habits, dice.next(), generation + 1, isTroubled(round));
-        Peer child = Idem.spawn(Peer.class, (Birth born) -> new Reactor(-1, born, List.of(), List.of()), birth);
+        Peer child = Idem.spawn(Peer.class, Reactor::bear, birth);
         if (!dice.oneIn(8)) {
             delegate(child, round);
         }
         if (dice.oneIn(2)) {
             dice.keep(child, children, MOST_CHILDREN);
+        }
+    }
+
+    private static Reactor bear(Birth birth) {
+        if (birth.troubled() && birth.seed() % 2 == 0) {
+            throw new IllegalStateException("stillborn");
+        }
+        return birth.troubled() ? new Sulker(birth) : new Reactor(-1, birth, List.of(), List.of());
+    }
+
+    /** A child that names senders at random, and so will soon wait for one that is not its parent. */
+    private static final class Sulker extends Reactor implements Selective {
+        Sulker(Birth birth) {
+            super(-1, birth, List.of(), List.of());
+        }
+
+        @Override
+        public Sender nextSender() {
+            return new Sender(dice.below(3) - 1);
         }
     }
 
