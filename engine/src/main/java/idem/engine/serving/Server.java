@@ -122,10 +122,12 @@ public final class Server {
             return false;
         }
         if (!isReady(inbox, object)) {
-            if (object.released) {
+            // A child that leaves requests unserved must stay, to be reported.
+            if (object.released && Findings.waitOf(object, population.program()) == null) {
                 population.retire(object);
             }
-            return false;
+            // If nextSender has sent too much, the turn must go on, so that the object waits for credit too.
+            return object.heldBy != null;
         }
         object.chosen = ActiveObject.NOT_CHOSEN;
         serve(object, requireNonNull(inbox));
