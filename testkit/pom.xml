@@ -10,6 +10,6 @@
     <dependency><groupId>dev.idem</groupId><artifactId>idem-reference</artifactId></dependency>
     <dependency><groupId>org.junit.jupiter</groupId><artifactId>junit-jupiter-api</artifactId><version>6.1.3</version><scope>provided</scope></dependency>
     <dependency><groupId>dev.idem</groupId><artifactId>idem-examples</artifactId><scope>test</scope></dependency>
-    <dependency><groupId>dev.idem</groupId><artifactId>idem-workloads</artifactId><scope>test</scope></dependency>
+    <dependency><groupId>dev.idem</groupId><artifactId>idem-corpus</artifactId><scope>test</scope></dependency>
   </dependencies>
 </project>

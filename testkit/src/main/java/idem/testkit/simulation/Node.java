@@ -19,6 +19,7 @@ final class Node implements Network {
     final RunHost host;
     final NodeBlobs blobs;
     boolean draining;
+    long bytesFromOthers;
 
     private final Cluster cluster;
     private final Timeline timeline;
@@ -76,7 +77,10 @@ final class Node implements Network {
     public void toHost(int node, byte[] packet) {
         timeline.witness(Arrays.hashCode(packet));
         Node receiver = cluster.nodes.get(node);
-        cluster.wires.send(machine, receiver, () -> receiver.host.receive(number, packet));
+        cluster.wires.send(machine, receiver, () -> {
+            receiver.bytesFromOthers += node == number ? 0 : packet.length;
+            receiver.host.receive(number, packet);
+        });
     }
 
     @Override

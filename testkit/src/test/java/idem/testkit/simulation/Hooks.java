@@ -1,0 +1,42 @@
+package idem.testkit.simulation;
+
+import idem.engine.links.Batch;
+import idem.engine.links.Links;
+import idem.engine.wire.WordCursor;
+import java.util.Arrays;
+
+/** What patched code calls. Each patched copy of Idem has a copy of this class, and so of its fields. */
+public final class Hooks {
+    static final Coverage REACHED = new Coverage();
+    static volatile int skew;
+
+    private Hooks() {}
+
+    public static void reach(String place) {
+        REACHED.count(place);
+    }
+
+    public static void resend(Links links, int receiver, Batch batch) {
+        reach("batches in flight restored from a checkpoint");
+        links.send(receiver, batch);
+    }
+
+    public static long skewed(long x) {
+        return x + skew;
+    }
+
+    public static int noIncarnation(Object packetOrOwner) {
+        return 0;
+    }
+
+    /** Copies a segment, but swaps its first two entries if they are requests for one method, and of one length. */
+    public static void copySwapped(WordCursor in, int[] words, int at, int length) {
+        in.copyTo(words, at, length);
+        int entry = length == 0 ? 1 : 1 + (words[at] >>> 16);
+        if (2 * entry <= length && words[at] == words[at + entry] && (short) words[at] >= 0) {
+            int[] first = Arrays.copyOfRange(words, at, at + entry);
+            System.arraycopy(words, at + entry, words, at, entry);
+            System.arraycopy(first, 0, words, at + entry, entry);
+        }
+    }
+}

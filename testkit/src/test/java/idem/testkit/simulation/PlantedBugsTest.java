@@ -1,0 +1,124 @@
+package idem.testkit.simulation;
+
+import static idem.testkit.simulation.Patch.field;
+import static idem.testkit.simulation.Patch.hook;
+import static idem.testkit.simulation.Patch.load;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import org.junit.jupiter.api.Test;
+import org.objectweb.asm.Opcodes;
+import org.objectweb.asm.tree.InsnNode;
+import org.objectweb.asm.tree.LdcInsnNode;
+import org.objectweb.asm.tree.MethodInsnNode;
+import org.objectweb.asm.tree.VarInsnNode;
+
+/** Shows that each checker can fail, by planting the bugs that it is there to catch. */
+class PlantedBugsTest {
+    private static final String INBOX = "idem/engine/channels/Inbox";
+    private static final String LINKS = "idem/engine/links/Links";
+    private static final String OUT_LINK = "idem/engine/links/OutLink";
+    private static final String COURSE = "idem/engine/run/Course";
+    private static final String MODEL = "idem/testkit/simulation/";
+
+    /** The engine's own audit at the end would stop the run before the checker saw it, so that goes too. */
+    @Test
+    void noDeduplication() throws Exception {
+        Patch everySegmentIsNew = Patch.prologue(
+                INBOX,
+                "take",
+                load(0),
+                field(INBOX, "received", "J"),
+                new VarInsnNode(Opcodes.LSTORE, 1),
+                load(0),
+                field(INBOX, "hash", "J"),
+                new VarInsnNode(Opcodes.LSTORE, 3));
+        Patch noAudit = Patch.result("idem/engine/channels/Post", "imbalance", new LdcInsnNode(0L));
+        assertThat(search("firehose", "P3", everySegmentIsNew, noAudit)).matches(".* served \\d+ requests, not \\d+");
+    }
+
+    @Test
+    void aSwappedPairOfRequests() throws Exception {
+        Patch swap = Patch.call(INBOX, "take", "copyTo", "copySwapped");
+        assertThat(search("firehose", "P3", swap)).contains("in another order");
+        assertThat(search("firehose", "P1", swap)).contains("is not the reference's");
+    }
+
+    @Test
+    void aDiskThatAcksBeforeItSyncs() throws Exception {
+        String put = MODEL + "NodeBlobs$Put";
+        var confirm =
+                new MethodInsnNode(Opcodes.INVOKEVIRTUAL, put, "confirm", "(L" + MODEL + "Node;Ljava/lang/Runnable;)V");
+        Patch early = Patch.prologue(put, "write", load(0), load(1), load(2), confirm);
+        assertThat(search("stencil", "P2", early)).contains("has not been synced on a quorum");
+    }
+
+    @Test
+    void aSenderThatTakesAnAckForDurability() throws Exception {
+        Patch trimsEarly = Patch.result(OUT_LINK, "covered", load(0), field(OUT_LINK, "acked", "J"));
+        assertThat(search("stencil", "P5", trimsEarly)).contains("could have been recovered");
+    }
+
+    @Test
+    void anUnfencedOldOwner() throws Exception {
+        Patch anySender = Patch.call(LINKS, "receive", "fromIncarnation", "noIncarnation");
+        Patch anyOwner = Patch.call(LINKS, "receive", "incarnation", "noIncarnation");
+        assertThat(search("stencil", "P5", anySender, anyOwner)).contains("could have been recovered");
+    }
+
+    @Test
+    void checkpointsDroppedTooSoon() throws Exception {
+        Patch dropsAll = Patch.result(COURSE, "oldestLayer", load(0), field(COURSE, "epoch", "I"));
+        assertThat(search("stencil", "LOCAL_RECOVERY", dropsAll)).contains("that is in use");
+    }
+
+    @Test
+    void aStaleVoter() throws Exception {
+        assertThat(Trials.wipeAVoter()).isEmpty();
+        Patch votesAtOnce = Patch.result(MODEL + "Voter", "mayVote", new InsnNode(Opcodes.ICONST_1));
+        List<String> violations = PatchedIdem.run(List.of(votesAtOnce), "wipeAVoter");
+        assertThat(violations).anyMatch(violation -> violation.matches("P2: .* some have been lost or changed"));
+    }
+
+    /** The one breach is that the run stopped: P1's checker has seen nothing divergent saved. */
+    @Test
+    void aReplayThatDisagreesStopsTheRun() throws Exception {
+        assertThat(Trials.replayAnotherWay()).isEmpty();
+        Patch skew = Patch.prologue(
+                "idem/engine/calls/WordWriter",
+                "putLong",
+                new VarInsnNode(Opcodes.LLOAD, 1),
+                hook("skewed"),
+                new VarInsnNode(Opcodes.LSTORE, 1));
+        List<String> violations = PatchedIdem.run(List.of(skew), "replayAnotherWay");
+        assertThat(violations)
+                .singleElement()
+                .asString()
+                .contains("the requests of source to sink: a replay sent other messages than were sent before");
+    }
+
+    @Test
+    void schedulesReachTheRarePathsOfRecovery() throws Exception {
+        List<Patch> probes = List.of(
+                probe("idem/engine/serving/Population", "retire", "children collected"),
+                probe("idem/engine/futures/FutureTable", "forget", "futures forgotten"),
+                probe("idem/engine/channels/Post", "forget", "channels forgotten"),
+                probe("idem/engine/channels/Dispatch", "give", "values given in answer to a pin"),
+                probe(OUT_LINK, "goBack", "links rewound"),
+                Patch.call("idem/engine/shard/LayerBlob", "resend", "send", "resend"));
+        Map<String, Long> reached = PatchedIdem.run(probes, "reach");
+        System.out.println(reached);
+        assertThat(reached.values()).hasSize(probes.size()).allMatch(count -> count >= 10);
+    }
+
+    private static Patch probe(String owner, String method, String place) {
+        return Patch.prologue(owner, method, new LdcInsnNode(place), hook("reach"));
+    }
+
+    private static String search(String example, String promise, Patch... bug) throws Exception {
+        Optional<String> breach = PatchedIdem.run(List.of(bug), "search", example, promise);
+        return breach.orElseThrow(() -> new AssertionError("no schedule showed a breach of " + promise));
+    }
+}

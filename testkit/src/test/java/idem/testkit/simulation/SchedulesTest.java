@@ -1,0 +1,47 @@
+package idem.testkit.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.fail;
+
+import java.util.Locale;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+
+/** Random schedules of faults. The properties {@code idem.tangles} and {@code idem.schedules} make a longer search. */
+class SchedulesTest {
+    private static final int TANGLES = Integer.getInteger("idem.tangles", 14);
+    private static final int SCHEDULES_EACH = Integer.getInteger("idem.schedules", 50);
+    private static final int THREADS = Math.min(10, Runtime.getRuntime().availableProcessors());
+    private static final Coverage TOTAL = new Coverage();
+
+    static Stream<Workload> workloads() {
+        return Stream.concat(
+                Workload.examples().stream(),
+                LongStream.range(0, TANGLES).mapToObj(index -> Workload.tangle(10 + index)));
+    }
+
+    @ParameterizedTest
+    @MethodSource("workloads")
+    void everyScheduleKeepsEveryPromise(Workload workload) {
+        long firstSeed = Integer.toUnsignedLong(workload.toString().hashCode()) * 100_000;
+        Campaign campaign = Campaign.run(workload.subject(), firstSeed, SCHEDULES_EACH, THREADS);
+        campaign.coverage().counts().forEach(TOTAL::add);
+        if (!campaign.failures().isEmpty()) {
+            fail(campaign.describeFailure(seed -> "./idem simulate " + workload + " --seed " + seed));
+        }
+    }
+
+    @AfterAll
+    static void theFaultsStruckWhileThereWasSomethingToLose() {
+        TOTAL.counts().forEach((what, count) -> System.out.printf(Locale.ROOT, "%,10d  %s%n", count, what));
+        long runs = TOTAL.of("runs finished");
+        assertThat(TOTAL.of("epochs committed")).isGreaterThan(6 * runs);
+        assertThat(TOTAL.of("recoveries from a lost node")).isGreaterThan(runs);
+        assertThat(TOTAL.of("shards restored from a checkpoint")).isGreaterThan(2 * runs);
+        assertThat(TOTAL.counts())
+                .containsKeys("epochs committed, widening a stall", "recoveries from a lost checkpoint", "runs failed");
+    }
+}

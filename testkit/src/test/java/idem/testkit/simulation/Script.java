@@ -1,0 +1,62 @@
+package idem.testkit.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import idem.engine.run.RunState;
+import idem.engine.shard.Tuning;
+import idem.verifier.outcome.History;
+import java.util.List;
+import java.util.function.BooleanSupplier;
+
+/** A calm simulation, in which a test strikes at the moments that it chooses. */
+final class Script {
+    private static final Tuning TUNING = new Tuning(Timeline.MS, 64, 1 << 20, false);
+
+    final Cluster cluster;
+    private final Subject subject;
+    private final Simulation simulation;
+
+    Script(Workload workload, int machines, int shards) {
+        subject = workload.subject();
+        simulation = new Simulation(subject, Conditions.calm(machines, shards, TUNING), 1);
+        cluster = simulation.cluster;
+    }
+
+    RunState state() {
+        return cluster.log.state();
+    }
+
+    void runUntil(BooleanSupplier condition) {
+        assertThat(simulation.runUntil(condition))
+                .as("the moment came before the run stopped")
+                .isTrue();
+    }
+
+    void runUntilSaved(int results) {
+        runUntil(() -> state().results().size() >= results);
+    }
+
+    Verdict finish() {
+        return simulation.finish();
+    }
+
+    Machine machineOf(String object) {
+        List<String> names =
+                subject.outcome().histories().stream().map(History::name).toList();
+        assertThat(names).contains(object);
+        int shard = cluster.layout.loadedOn(0).shardOf(names.indexOf(object));
+        return cluster.nodes.get(state().ownerOf(shard)).machine;
+    }
+
+    /** Sums a counter over every node that there has been. */
+    long count(String counter) {
+        return cluster.nodes.stream()
+                .mapToLong(node -> node.host.counters().get(counter))
+                .sum();
+    }
+
+    void restart(Machine machine) {
+        cluster.crash(machine);
+        cluster.boot(machine);
+    }
+}

@@ -1,0 +1,122 @@
+package idem.testkit.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import idem.api.Program;
+import idem.api.Publisher;
+import idem.api.Wiring;
+import idem.examples.stencil.Stencil;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.stream.IntStream;
+
+/** What is run inside a {@link PatchedIdem}. */
+public final class Trials {
+    private static final int BATCH = 10;
+    private static final int MOST_SCHEDULES = 400;
+
+    private Trials() {}
+
+    /** Runs random schedules of an example until {@code promise} is broken, and returns that breach, if it is. */
+    public static Optional<String> search(String example, String promise) {
+        Subject subject = Workload.examples().stream()
+                .filter(workload -> workload.toString().startsWith(example))
+                .findFirst()
+                .orElseThrow()
+                .subject();
+        return IntStream.range(0, MOST_SCHEDULES / BATCH)
+                .mapToObj(batch -> Campaign.run(subject, (long) batch * BATCH, BATCH, 4))
+                .flatMap(campaign -> campaign.failures().stream())
+                .flatMap(verdict -> verdict.violations().stream())
+                .filter(violation -> violation.promise().name().equals(promise))
+                .map(Violation::detail)
+                .findFirst();
+    }
+
+    /** Saves a result on two voters of three, wipes one of those, and keeps the other down for a while. */
+    public static List<String> wipeAVoter() {
+        var script = new Script(Workload.sized(Stencil.class, "width=3", "height=3", "steps=2000"), 3, 3);
+        Cluster cluster = script.cluster;
+        script.runUntilSaved(1);
+        List<Machine> machines = new ArrayList<>(cluster.machines);
+        Machine wiped = cluster.log.leader().node.machine;
+        machines.remove(wiped);
+        Machine behind = machines.get(0);
+        Machine current = machines.get(1);
+
+        cluster.crash(behind);
+        script.runUntilSaved(script.state().results().size() + 2);
+        cluster.crash(current);
+        cluster.crash(wiped);
+        cluster.spoilDisk(wiped, true);
+        cluster.boot(wiped);
+        cluster.boot(behind);
+        cluster.timeline.after(20 * Timeline.SECOND, () -> cluster.boot(current));
+        return describe(script.finish());
+    }
+
+    /** Kills a sender's node, and from then on has {@link Hooks#skewed} change the numbers that are sent. */
+    public static List<String> replayAnotherWay() {
+        var script = new Script(Workload.sized(Relayed.class), 3, 2);
+        script.runUntilSaved(3);
+        assertThat(script.machineOf("source")).isNotSameAs(script.machineOf("sink"));
+        script.cluster.crash(script.machineOf("source"));
+        Hooks.skew = 1;
+        return describe(script.finish());
+    }
+
+    /** Runs random schedules of some tangles, and returns how often each place called {@link Hooks#reach}. */
+    public static Map<String, Long> reach() {
+        for (long tangle : new long[] {5, 12}) {
+            assertThat(Campaign.run(Workload.tangle(tangle).subject(), 0, 20, 4).failures())
+                    .isEmpty();
+        }
+        return Hooks.REACHED.counts();
+    }
+
+    private static List<String> describe(Verdict verdict) {
+        return verdict.violations().stream().map(Violation::toString).toList();
+    }
+
+    /** A source of numbers, and a sink that publishes their running sum. */
+    public static final class Relayed implements Program {
+        public interface Step {
+            void take(long value);
+        }
+
+        @Override
+        public void wire(Wiring wiring) {
+            Step sink = wiring.create("sink", Step.class, new Sink(wiring.publisher("sum-*")));
+            wiring.create("source", Step.class, new Source(sink)).take(1_000_000);
+        }
+
+        private record Source(Step sink) implements Step {
+            @Override
+            public void take(long count) {
+                for (long value = 0; value < count; value++) {
+                    sink.take(value);
+                }
+            }
+        }
+
+        private static final class Sink implements Step {
+            private final Publisher results;
+            private long taken;
+            private long sum;
+
+            Sink(Publisher results) {
+                this.results = results;
+            }
+
+            @Override
+            public void take(long value) {
+                sum += value;
+                if (++taken % 10_000 == 0) {
+                    results.publish("sum-" + taken, Long.toString(sum));
+                }
+            }
+        }
+    }
+}
