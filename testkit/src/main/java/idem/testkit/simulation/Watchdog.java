@@ -1,8 +1,14 @@
 package idem.testkit.simulation;
 
-/** Decides that a run is stuck: for a long time no fault has struck, and it has got no further than it had been. */
+
+
+/**
+ * Decides that a run is stuck, counting from its last fault: nothing at all has happened for a long time, or, since one
+ * method may run for long, no new request has been served for far longer.
+ */
 final class Watchdog {
-    private static final long PATIENCE_NS = 600 * Timeline.SECOND;
+    private static final long STILL_NS = 600 * Timeline.SECOND;
+    private static final long FRUITLESS_NS = 40 * STILL_NS;
     private static final long LOOK_EVERY_NS = 5 * Timeline.SECOND;
 
     private final Cluster cluster;
@@ -10,8 +16,10 @@ final class Watchdog {
     private final long requestsInAll;
     private int faultsLeft;
     private int recoveries;
+    private long activity;
     private long furthest;
-    private long movedNs;
+    private long activeNs;
+    private long advancedNs;
 
     Watchdog(Cluster cluster, Faults faults, long requestsInAll) {
         this.cluster = cluster;
@@ -21,14 +29,19 @@ final class Watchdog {
     }
 
     boolean isStuck() {
-        return cluster.timeline.nowNs() - movedNs > PATIENCE_NS;
+        long nowNs = cluster.timeline.nowNs();
+        return nowNs - Math.max(activeNs, advancedNs) > STILL_NS || nowNs - advancedNs > FRUITLESS_NS;
     }
 
     private void look() {
         Leader leader = cluster.log.leader();
         long served = leader == null ? 0 : Math.min(leader.requestsServed(), requestsInAll);
         if (faults.left() != faultsLeft || served > furthest) {
-            movedNs = cluster.timeline.nowNs();
+            advancedNs = cluster.timeline.nowNs();
+        }
+        if (leader != null && leader.activity() != activity) {
+            activity = leader.activity();
+            activeNs = cluster.timeline.nowNs();
         }
         // A recovery may have put the count back.
         furthest = cluster.log.state().recoveries() == recoveries ? Math.max(furthest, served) : served;

@@ -87,11 +87,11 @@ class PlantedBugsTest {
     void aReplayThatDisagreesStopsTheRun() throws Exception {
         assertThat(Trials.replayAnotherWay()).isEmpty();
         Patch skew = Patch.prologue(
-                "idem/engine/calls/WordWriter",
-                "putLong",
-                new VarInsnNode(Opcodes.LLOAD, 1),
+                "idem/engine/calls/Words",
+                "setLong",
+                new VarInsnNode(Opcodes.LLOAD, 2),
                 hook("skewed"),
-                new VarInsnNode(Opcodes.LSTORE, 1));
+                new VarInsnNode(Opcodes.LSTORE, 2));
         List<String> violations = PatchedIdem.run(List.of(skew), "replayAnotherWay");
         assertThat(violations)
                 .singleElement()

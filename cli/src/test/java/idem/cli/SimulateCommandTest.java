@@ -1,0 +1,28 @@
+package idem.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import org.junit.jupiter.api.Test;
+
+class SimulateCommandTest {
+    @Test
+    void aSeedReplaysTheSameSchedules() {
+        Object[] command = {"simulate", "tangle", "--set", "seed=7", "--seed", 40, "--schedules", 3};
+        Invocation first = Invocation.of(command);
+        assertThat(first.exitCode()).as(first.err()).isZero();
+        assertThat(first.out()).contains("epochs committed", "tangle kept every promise (schedules: 3)");
+        assertThat(Invocation.of(command)).isEqualTo(first);
+    }
+
+    @Test
+    void aRefusedProgramIsNotSimulated() {
+        assertThat(Invocation.of("simulate", "racy").exitCode()).isEqualTo(3);
+    }
+
+    @Test
+    void settingsComeFromOnePlace() {
+        Invocation both = Invocation.of("simulate", "tangle", "--set", "seed=7", "--input", "src");
+        assertThat(both.exitCode()).isEqualTo(2);
+        assertThat(both.err()).contains("--set can't be used with --input").hasLineCount(1);
+    }
+}
