@@ -63,7 +63,9 @@ final class Leader {
     void receive(int from, byte[] packet) {
         if (!retired) {
             if (Report.CODEC.decode(packet) instanceof Report.Status status) {
-                status.checkpoints().forEach(each -> activity.put(each.shard(), each.census().activity()));
+                status.checkpoints()
+                        .forEach(
+                                each -> activity.put(each.shard(), each.census().activity()));
             }
             coordinator.receive(from, packet);
         }

@@ -1,7 +1,5 @@
 package idem.testkit.simulation;
 
-
-
 /**
  * Decides that a run is stuck, counting from its last fault: nothing at all has happened for a long time, or, since one
  * method may run for long, no new request has been served for far longer.
