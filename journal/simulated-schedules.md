@@ -42,3 +42,10 @@ schedules could not have. What `tangle` does not do is still the search's blind 
 
 In 40 schedules of two tangles, probes in the bytecode counted 213 batches in flight restored from checkpoints, 3,292
 children collected, 11,609 futures forgotten, 142 values given in answer to a pin, and 588 links rewound.
+
+## The long search
+
+After the four fixes, 100,000 schedules (the 8 examples and 92 tangles, 1,000 each) took 557 s on 10 threads. They
+committed 1.29 million epochs, recovered 261,315 times from a lost node and 5,785 times from a lost checkpoint, and
+restored 552,428 shards. 98,522 finished with the reference's answer, 1,472 stopped rightly because their program had been
+destroyed, and 6 were the watchdog's false alarms above, which pass with the corrected one.
