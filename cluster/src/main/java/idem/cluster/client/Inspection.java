@@ -27,7 +27,7 @@ public record Inspection(ClusterStatus status, Map<NodeRecord, Reply.Inspected> 
     private static final Duration LEAST_PATIENCE = Duration.ofSeconds(3);
 
     /** A new client must first shake hands with every node, on one thread. */
-    private static final Duration PATIENCE_PER_NODE = Duration.ofMillis(10);
+    private static final Duration PATIENCE_PER_NODE = Duration.ofMillis(20);
 
     static Inspection gather(ClusterStatus status, LongPredicate wanted, Calls calls) {
         List<RunStatus> running = status.runs().stream()
