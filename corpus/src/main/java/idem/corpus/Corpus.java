@@ -10,12 +10,12 @@ public final class Corpus {
 
     /** {@return everyday Java, which must publish what it computes as plain Java} */
     public static List<Class<? extends Scenario>> ordinary() {
-        return within(Language.class, Libraries.class, LookupTables.class, Waiting.class);
+        return within(Language.class, Libraries.class, LookupTables.class, Reports.class, Waiting.class);
     }
 
     /** {@return code that varies as plain Java, but is accepted because a rewrite makes it stable} */
     public static List<Class<? extends Scenario>> neutralised() {
-        return within(Addresses.class, HostDependence.class);
+        return within(Addresses.class, HostDependence.class, Corners.class);
     }
 
     /** {@return every scenario that the check accepts} */
@@ -25,7 +25,7 @@ public final class Corpus {
 
     /** {@return the scenarios that the check refuses, each annotated with {@link Refused}} */
     public static List<Class<? extends Scenario>> refused() {
-        return within(OutsideWorld.class, MutableStatics.class, BadWaits.class);
+        return within(OutsideWorld.class, MutableStatics.class, BadWaits.class, Disguises.class);
     }
 
     private static List<Class<? extends Scenario>> within(Class<?>... themes) {

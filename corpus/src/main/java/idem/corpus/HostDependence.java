@@ -86,16 +86,12 @@ final class HostDependence {
         }
     }
 
-    @Gives("refused")
+    @Gives("00")
     public static final class DefaultTimeZone extends Scenario {
 
         @Override
         public Object compute() {
-            try {
-                return String.format("%tH", 0L);
-            } catch (IllegalArgumentException e) {
-                return "refused";
-            }
+            return String.format("%tH", 0L);
         }
     }
 

@@ -15,7 +15,7 @@ class EndingsTest {
     @Test
     void failuresTravelThroughFuturesOrHaltAndAreReportedInWiringOrder() {
         Ran ran = Ran.of(Endings.Failures.class);
-        assertThat(ran.results()).isEqualTo(Map.of("caught", "java.lang.ArithmeticException: / by zero"));
+        assertThat(ran.results()).isEqualTo(Map.of("caught", "java.lang.ArithmeticException: / by zero, or overflow"));
         assertThat(ran.report())
                 .containsExactly(
                         "halter halted in run at Endings.java:N: java.lang.IllegalStateException: on purpose",

@@ -6,8 +6,10 @@ import static idem.engine.calls.Bytecode.method;
 
 import idem.api.Future;
 import idem.api.Merged;
+import java.io.Serializable;
 import java.lang.reflect.Method;
 import java.util.List;
+import java.util.stream.Stream;
 import org.objectweb.asm.ClassWriter;
 import org.objectweb.asm.Label;
 import org.objectweb.asm.Type;
@@ -52,7 +54,12 @@ final class StubWriter {
     static byte[] write(Class<?> type) {
         Generated stub = Generated.stubOf(type);
         Type self = Type.getObjectType(stub.internalName());
-        ClassWriter writer = Bytecode.beginClass(stub, Stub.class, Type.getInternalName(type));
+        // A program can test for this marker, and the proxy that is a reference in the wiring has it.
+        String[] interfaces = Stream.of(type, Serializable.class)
+                .distinct()
+                .map(Type::getInternalName)
+                .toArray(String[]::new);
+        ClassWriter writer = Bytecode.beginClass(stub, Stub.class, interfaces);
         Bytecode.inheritConstructor(writer, Stub.class, Bytecode.STUB_CONSTRUCTOR);
         List<Method> requests = Requests.of(type);
         for (int number = 0; number < requests.size(); number++) {

@@ -5,6 +5,7 @@ import idem.verifier.heap.RawFields;
 import idem.verifier.heap.StaticObjects;
 import java.lang.reflect.Array;
 import java.nio.charset.Charset;
+import java.time.ZoneId;
 import java.util.IdentityHashMap;
 import java.util.Locale;
 import org.jspecify.annotations.Nullable;
@@ -111,7 +112,7 @@ final class GraphWriter {
     @SuppressWarnings("EnumOrdinal") // Both sides run the same program and JDK.
     private void writeHead(Object object, Shape shape) {
         switch (shape.kind) {
-            case FIELDS -> {}
+            case FIELDS, SOFT_REFERENCE -> {}
             case REFERENCE_ARRAY -> out.writeCount(((Object[]) object).length);
             case PRIMITIVE_ARRAY -> {
                 out.writeCount(Array.getLength(object));
@@ -122,6 +123,7 @@ final class GraphWriter {
             case ENUM -> out.writeCount(((Enum<?>) object).ordinal());
             case CLASS -> out.writeString(ClassNames.nameOf((Class<?>) object));
             case LOCALE -> Locales.write((Locale) object, out);
+            case ZONE -> out.writeString(((ZoneId) object).getId());
             case CHARSET -> out.writeString(((Charset) object).name());
             case BOUND_TO_JVM ->
                 throw new ImageException("a checkpoint met a " + shape.type.getName() + ", which can't leave this JVM;"

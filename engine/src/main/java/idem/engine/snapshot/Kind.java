@@ -1,7 +1,9 @@
 package idem.engine.snapshot;
 
 import idem.verifier.heap.Nature;
+import java.lang.ref.SoftReference;
 import java.nio.charset.Charset;
+import java.time.ZoneId;
 import java.util.Hashtable;
 import java.util.IdentityHashMap;
 import java.util.List;
@@ -21,6 +23,10 @@ enum Kind {
     /** By name, since locales compare their parts as interned strings. */
     LOCALE,
     CHARSET,
+    /** By name, since its rules hold a cache that other threads may be filling. */
+    ZONE,
+    /** As one that has been cleared. Only the JDK's caches have them, and those must expect that at any time. */
+    SOFT_REFERENCE,
     /** Not at all, since they hold on to this JVM, or have a layout that depends on it. No checked program has one. */
     BOUND_TO_JVM;
 
@@ -54,6 +60,10 @@ enum Kind {
             return LOCALE;
         } else if (Charset.class.isAssignableFrom(type)) {
             return CHARSET;
+        } else if (ZoneId.class.isAssignableFrom(type)) {
+            return ZONE;
+        } else if (type == SoftReference.class) {
+            return SOFT_REFERENCE;
         }
         boolean bound = Nature.of(type) == Nature.OPAQUE
                 || IdentityHashMap.class.isAssignableFrom(type)

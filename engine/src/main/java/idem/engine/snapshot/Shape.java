@@ -47,7 +47,9 @@ final class Shape {
         Layout layout = Layout.of(hasFields ? type : Object.class);
         List<Slot> references = portable(layout.references());
         List<Slot> primitives = portable(layout.primitives());
-        fingerprint = 31 * fingerprint(references) + fingerprint(primitives);
+        // A builder's bytes mean something else in a JVM that does not compact its strings.
+        boolean wideText = (type == StringBuilder.class || type == StringBuffer.class) && !compactsStrings();
+        fingerprint = 31 * fingerprint(references) + fingerprint(primitives) + (wideText ? 1 : 0);
         referenceOffsets = offsets(references);
         primitiveOffsets = offsets(primitives);
         primitiveTypes = new char[primitives.size()];
@@ -107,6 +109,10 @@ final class Shape {
             case 'B' -> Byte.valueOf((byte) in.readNumber());
             default -> Boolean.valueOf(in.readNumber() != 0);
         };
+    }
+
+    private static boolean compactsStrings() {
+        return RawFields.getByte("a", Layout.of(String.class).offsetOf("coder")) == 0;
     }
 
     /** Leaves out an exception's backtrace, which points into the JVM. */

@@ -2,6 +2,7 @@ package idem.engine.frames;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.example.severity.Severity;
 import idem.api.Program;
 import idem.examples.catloss.CatLoss;
 import idem.examples.fanout.Fanout;
@@ -21,11 +22,21 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** The transform's real input is what the check has rewritten, which is not quite what javac writes. */
 class CheckedProgramsTest {
     @ParameterizedTest
-    @ValueSource(classes = {CatLoss.class, Fanout.class, Firehose.class, Stencil.class, Tally.class, Tree.class})
+    @ValueSource(
+            classes = {
+                CatLoss.class,
+                Fanout.class,
+                Firehose.class,
+                Severity.class,
+                Stencil.class,
+                Tally.class,
+                Tree.class
+            })
     void theJvmAcceptsEveryTransformedClass(Class<? extends Program> example) throws ClassNotFoundException {
         var source = ProgramSource.ofClass(example);
-        var classes = Suspendable.transform(
-                CodeCheck.check(source.entryClass(), source::classFile).classes());
+        var checked = CodeCheck.check(source.entryClass(), source::classFile);
+        assertThat(checked.refusals()).isEmpty();
+        var classes = Suspendable.transform(checked.classes());
         var loader = new ProgramLoader(classes, List.of("idem.engine.frames."));
         List<String> methods = new ArrayList<>();
         for (String name : classes.keySet()) {

@@ -115,6 +115,14 @@ public final class Hierarchy {
         return null;
     }
 
+    /** {@return the class, and its program's interfaces, whose default methods a reference to it runs by itself} */
+    public List<ClassNode> selfAndReferences(ClassNode type) {
+        return supertypes(type.name).stream()
+                .filter(ancestor -> ancestor.equals(type)
+                        || (!isPlatform(ancestor.name) && (ancestor.access & Opcodes.ACC_INTERFACE) != 0))
+                .toList();
+    }
+
     /** {@return the virtual methods that a class declares or inherits from the JDK or from Idem} */
     public List<Method> platformMethods(ClassNode type) {
         List<Method> methods = new ArrayList<>();

@@ -93,7 +93,8 @@ final class Outline extends Remapper {
             // The table of variables is kept for debuggers, but the JVM never loads the types that only it names.
             List<LocalVariableNode> variables = method.node().localVariables;
             method.node().localVariables = null;
-            method.node().accept(new MethodRemapper(new MethodNode(), this));
+            MethodNode discarded = new MethodNode(0, method.node().name, method.node().desc, null, null);
+            method.node().accept(new MethodRemapper(discarded, this));
             method.node().localVariables = variables;
         }
     }

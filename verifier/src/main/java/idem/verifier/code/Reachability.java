@@ -121,7 +121,9 @@ final class Reachability {
             return;
         }
         initialize(type, caller);
-        hierarchy.platformMethods(type).forEach(method -> dispatch(type, method, caller));
+        for (ClassNode receiver : hierarchy.selfAndReferences(type)) {
+            hierarchy.platformMethods(receiver).forEach(method -> dispatch(receiver, method, caller));
+        }
         virtualCalls.forEach((called, call) -> dispatch(type, called, call));
     }
 

@@ -40,6 +40,7 @@ final class CallGraph {
     final Set<String> activeClasses = new LinkedHashSet<>();
 
     private final Set<String> valueClasses = new LinkedHashSet<>();
+    private final Set<String> interfaces = new LinkedHashSet<>();
     private final Flow<String> flow;
 
     CallGraph(Hierarchy hierarchy, Collection<Method> methods, Collection<ClassNode> instantiated) {
@@ -47,6 +48,9 @@ final class CallGraph {
         for (Method method : methods) {
             if (!method.is(Opcodes.ACC_NATIVE)) {
                 bodies.put(method, new Body(method));
+            }
+            if ((method.owner().access & Opcodes.ACC_INTERFACE) != 0) {
+                interfaces.add(method.owner().name);
             }
         }
         flow = new Flow<>(hierarchy, bodies, this::mayBe);
@@ -99,7 +103,7 @@ final class CallGraph {
             String owner = overridden.owner().name;
             if (owner.equals("idem/api/Selective")
                     || (owner.startsWith("java/") && !JdkEffects.isCalledOnlyWhenHanded(owner))) {
-                callBack(type.name, overridden, null);
+                hierarchy.selfAndReferences(type).forEach(receiver -> callBack(receiver.name, overridden, null));
             }
         }
     }
@@ -198,10 +202,12 @@ final class CallGraph {
     private void hand(String value, String asType, @Nullable Site site) {
         flow.add(Body.HEAP, value);
         ClassNode declared = JdkEffects.isCalledOnlyWhenHanded(asType) ? hierarchy.find(asType) : null;
-        if (declared != null && hierarchy.isSubtype(value, asType)) {
-            for (Method method : hierarchy.platformMethods(declared)) {
-                if (!method.owner().name.equals(Hierarchy.OBJECT)) {
-                    callBack(value, method, site);
+        for (String receiver : value.equals(REFERENCE) ? interfaces : Set.of(value)) {
+            if (declared != null && hierarchy.isSubtype(receiver, asType)) {
+                for (Method method : hierarchy.platformMethods(declared)) {
+                    if (!method.owner().name.equals(Hierarchy.OBJECT)) {
+                        callBack(receiver, method, site);
+                    }
                 }
             }
         }
@@ -210,6 +216,9 @@ final class CallGraph {
     private void callBack(String type, Method overridden, @Nullable Site site) {
         Method method = hierarchy.resolve(type, overridden.node().name, overridden.node().desc);
         if (method != null && bodies.containsKey(method) && callbacks.add(new Callback(method, site))) {
+            if (interfaces.contains(type)) {
+                flow.add(flow.body(method).parameters().getFirst(), REFERENCE);
+            }
             flow.body(method).parameters().stream().skip(1).forEach(parameter -> flow.link(Body.HEAP, parameter));
             String result = Type.getReturnType(overridden.node().desc).getInternalName();
             flow.watch(method, value -> hand(value, result, site));

@@ -14,9 +14,13 @@ final class JdkEffects {
 
     private JdkEffects() {}
 
+    static List<String> words(String row) {
+        return Objects.requireNonNull(ROWS.get(row), row);
+    }
+
     /** {@return whether a row of the table has the word, or a word ending in {@code *} that begins it} */
     static boolean is(String row, String word) {
-        for (String listed : Objects.requireNonNull(ROWS.get(row), row)) {
+        for (String listed : words(row)) {
             if (listed.equals(word)
                     || (listed.endsWith("*") && word.regionMatches(0, listed, 0, listed.length() - 1))) {
                 return true;

@@ -8,8 +8,13 @@ import java.util.List;
  * @param origin the static or enum field that leads to it
  * @param type its declared type, as an internal name or an array's descriptor
  * @param contents the types of its elements, if it is an array or a container; none for a type that can't change
+ * @param hasPlainKeys whether it is a map whose contents are all values, since its keys can't change
  */
-record Shared(String origin, String type, Kind kind, List<Shared> contents) {
+record Shared(String origin, String type, Kind kind, List<Shared> contents, boolean hasPlainKeys) {
+    Shared(String origin, String type, Kind kind, List<Shared> contents) {
+        this(origin, type, kind, contents, false);
+    }
+
     enum Kind {
         MUTABLE,
         /** A collection that throws when asked to change. Its elements may still be mutable. */
@@ -26,6 +31,14 @@ record Shared(String origin, String type, Kind kind, List<Shared> contents) {
 
     List<Shared> elements() {
         return kind == Kind.OPAQUE ? List.of(anything(origin)) : contents;
+    }
+
+    Shared frozenAs(String viewType) {
+        return new Shared(origin, viewType, Kind.UNMODIFIABLE, elements(), hasPlainKeys);
+    }
+
+    Shared keys() {
+        return hasPlainKeys ? new Shared(origin, type, kind, List.of()) : this;
     }
 
     Shared viewedAs(String viewType, boolean ofEntries) {

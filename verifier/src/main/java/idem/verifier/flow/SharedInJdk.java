@@ -3,7 +3,11 @@ package idem.verifier.flow;
 import idem.verifier.classes.Hierarchy;
 import idem.verifier.classes.Method;
 import idem.verifier.classes.Site;
+import idem.verifier.rewrite.Lambdas;
+import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.BiConsumer;
 import org.objectweb.asm.Opcodes;
 import org.objectweb.asm.Type;
@@ -14,14 +18,28 @@ import org.objectweb.asm.tree.MethodInsnNode;
  * else the JDK is given joins {@link Body#HEAP}, from where any container or callback may produce it.
  */
 final class SharedInJdk {
+    private static final String STREAM = "java/util/stream/Stream";
+
+    private final Map<Site, List<Method>> handed = new HashMap<>();
     private final Flow<Shared> flow;
     private final SharedTypes types;
     private final BiConsumer<Site, Shared> onChange;
 
-    SharedInJdk(Flow<Shared> flow, SharedTypes types, BiConsumer<Site, Shared> onChange) {
+    SharedInJdk(CallGraph graph, Flow<Shared> flow, SharedTypes types, BiConsumer<Site, Shared> onChange) {
+        for (CallGraph.Callback callback : graph.callbacks) {
+            if (callback.handedAt() != null) {
+                handed.computeIfAbsent(callback.handedAt(), _ -> new ArrayList<>())
+                        .add(callback.method());
+            }
+        }
         this.flow = flow;
         this.types = types;
         this.onChange = onChange;
+        flow.watch(Body.HEAP, shared -> {
+            if (JdkEffects.is("unpacked", shared.type())) {
+                scatter(shared);
+            }
+        });
     }
 
     void call(Site site, Method callee) {
@@ -51,13 +69,43 @@ final class SharedInJdk {
     void callBack(CallGraph.Callback callback) {
         Method method = callback.method();
         flow.body(method).parameters().stream().skip(1).forEach(parameter -> flow.link(Body.HEAP, parameter));
-        flow.link(method, Body.HEAP);
+        flow.watch(method, shared -> giveBack(method, shared));
         Site site = callback.handedAt();
         boolean supplies =
                 method.node().desc.startsWith("()") || method.node().desc.startsWith("(I)");
         if (site != null && supplies && JdkEffects.is("fills-supplied", ((MethodInsnNode) site.instruction()).name)) {
             flow.watch(method, shared -> onChange.accept(site, shared));
+            if (((MethodInsnNode) site.instruction()).name.equals("groupingBy") && !isConstructorReference(method)) {
+                // The map may come with groups in it, which the collector adds to.
+                flow.watch(Body.HEAP, shared -> {
+                    if (types.isContainer(shared.type())) {
+                        onChange.accept(site, shared);
+                    }
+                });
+            }
         }
+    }
+
+    /** The JDK may unpack what a callback returns, and a collection's inherited methods write through its views. */
+    private void giveBack(Method callback, Shared shared) {
+        flow.add(Body.HEAP, shared);
+        String result = Type.getReturnType(callback.node().desc).getInternalName();
+        if (JdkEffects.is("view", result) || result.startsWith("[")) {
+            scatter(shared);
+        }
+        if (JdkEffects.is("view", result)
+                && types.isContainer(callback.owner().name)
+                && Hierarchy.isPlatform(shared.type())) {
+            onChange.accept(flow.body(callback).sites().getLast(), shared);
+        }
+    }
+
+    private boolean isConstructorReference(Method supplier) {
+        return supplier.owner().fields.isEmpty()
+                && flow.body(supplier).sites().getFirst().instruction().getOpcode() == Opcodes.NEW
+                && flow.body(supplier).sites().stream()
+                        .noneMatch(site -> site.instruction() instanceof MethodInsnNode call
+                                && !(Hierarchy.isPlatform(call.owner) && call.desc.equals("()V")));
     }
 
     private void receive(Site site, Method callee, Shared shared) {
@@ -67,8 +115,17 @@ final class SharedInJdk {
         }
         Type result = Type.getReturnType(callee.node().desc);
         boolean isCopied = name.equals("clone");
-        if (isCopied && !shared.type().startsWith("[") && callee.owner().name.equals(Hierarchy.OBJECT)) {
+        if (isCopied && !shared.type().startsWith("[") && types.mayBeOfTheProgram(shared, callee.owner().name)) {
             flow.add(site.instruction(), shared);
+        }
+        Type held = result.getSort() == Type.ARRAY ? result.getElementType() : result;
+        if (JdkEffects.is("held-unseen", held.getInternalName())) {
+            flow.add(
+                    held.equals(result) ? site.instruction() : Body.HEAP,
+                    new Shared(shared.origin(), held.getInternalName(), Shared.Kind.MUTABLE, List.of()));
+        }
+        if (visit(site, callee, shared)) {
+            return;
         }
         boolean isLookup = result.getSort() < Type.ARRAY
                 || JdkEffects.is("immutable", result.getInternalName())
@@ -99,13 +156,45 @@ final class SharedInJdk {
         }
     }
 
+    /** Hands the elements straight to a lambda that is written in the call, where nothing else can see them. */
+    private boolean visit(Site site, Method callee, Shared shared) {
+        String name = callee.node().name;
+        boolean narrows = JdkEffects.is("narrows", name) && callee.owner().name.equals(STREAM);
+        if (!narrows && !JdkEffects.is("visits", name)) {
+            return false;
+        }
+        if (JdkEffects.takesFunction(callee)) {
+            if (!flow.body(site.method()).operand(site.instruction(), 0).stream()
+                    .allMatch(Lambdas::isCreation)) {
+                return false;
+            }
+            for (Method lambda : handed.getOrDefault(site, List.of())) {
+                flow.body(lambda).parameters().stream()
+                        .skip(1)
+                        .forEach(parameter -> shared.elements().forEach(element -> flow.add(parameter, element)));
+            }
+        }
+        if (narrows) {
+            flow.add(site.instruction(), shared);
+        }
+        return true;
+    }
+
     private boolean view(Site site, Method callee, Shared shared) {
         String name = callee.node().name;
         String result = Type.getReturnType(callee.node().desc).getInternalName();
-        if (!JdkEffects.is("view", result) || JdkEffects.is("copies", name)) {
+        if (result.equals(STREAM) && name.equals("stream")) {
+            flow.add(site.instruction(), shared.frozenAs(STREAM));
+            return true;
+        } else if (name.startsWith("unmodifiable") && callee.owner().name.equals("java/util/Collections")) {
+            flow.add(site.instruction(), shared.frozenAs(result));
+            return true;
+        } else if (!JdkEffects.is("view", result) || JdkEffects.is("copies", name)) {
             return false;
         }
-        flow.add(site.instruction(), shared.viewedAs(result, name.endsWith("ntrySet")));
+        flow.add(
+                site.instruction(),
+                (name.endsWith("eySet") ? shared.keys() : shared).viewedAs(result, name.endsWith("ntrySet")));
         return true;
     }
 

@@ -4,6 +4,7 @@ import idem.verifier.classes.Hierarchy;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.objectweb.asm.Opcodes;
 import org.objectweb.asm.Type;
 import org.objectweb.asm.signature.SignatureReader;
@@ -36,6 +37,16 @@ final class SharedTypes {
         return !isImmutable(type) && areRelated(shared.type(), type);
     }
 
+    /** {@return whether the object may be of a program's class, and so have fields that a JDK superclass's clone copies} */
+    boolean mayBeOfTheProgram(Shared shared, String superclass) {
+        return constantClasses.stream()
+                .anyMatch(constant -> hierarchy.isSubtype(constant, superclass) && mayBe(shared, constant));
+    }
+
+    boolean isContainer(String type) {
+        return hierarchy.isSubtype(type, "java/util/Collection") || hierarchy.isSubtype(type, "java/util/Map");
+    }
+
     private boolean areRelated(String declared, String type) {
         if (declared.startsWith("[") && type.startsWith("[")) {
             Type left = Type.getType(declared.substring(1));
@@ -48,18 +59,8 @@ final class SharedTypes {
         }
         return hierarchy.isSubtype(declared, type)
                 || hierarchy.isSubtype(type, declared)
-                || (isCollection(declared) && isCollection(type) && (isQueue(declared) || isQueue(type)))
-                || constantClasses.stream()
+                || Stream.concat(constantClasses.stream(), JdkEffects.words("behind-interfaces").stream())
                         .anyMatch(both -> hierarchy.isSubtype(both, declared) && hierarchy.isSubtype(both, type));
-    }
-
-    private boolean isCollection(String type) {
-        return hierarchy.isSubtype(type, "java/util/Collection");
-    }
-
-    /** A linked list is both a list and a queue, though neither extends the other. */
-    private boolean isQueue(String type) {
-        return hierarchy.isSubtype(type, "java/util/Queue");
     }
 
     private boolean isImmutable(String type) {
@@ -126,8 +127,12 @@ final class SharedTypes {
             }
             List<Shared> contents = new ArrayList<>();
             arguments.forEach(argument -> contents.addAll(argument.shared()));
-            return List.of(
-                    new Shared(origin, type, hidesContents(type) ? Shared.Kind.OPAQUE : Shared.Kind.MUTABLE, contents));
+            return List.of(new Shared(
+                    origin,
+                    type,
+                    hidesContents(type) ? Shared.Kind.OPAQUE : Shared.Kind.MUTABLE,
+                    contents,
+                    arguments.size() == 2 && arguments.getFirst().shared().isEmpty()));
         }
 
         private boolean hidesContents(String type) {

@@ -10,6 +10,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import org.objectweb.asm.Opcodes;
+import org.objectweb.asm.Type;
 import org.objectweb.asm.tree.AbstractInsnNode;
 import org.objectweb.asm.tree.FieldInsnNode;
 import org.objectweb.asm.tree.FieldNode;
@@ -48,7 +49,7 @@ final class StaticState {
     void check() {
         phases.initializing.forEach(method -> flow.body(method).sites().forEach(this::noteInitialization));
         graph.bodies.values().forEach(body -> body.sites().forEach(this::noteAssignment));
-        SharedInJdk jdk = new SharedInJdk(flow, types, this::refuseChange);
+        SharedInJdk jdk = new SharedInJdk(graph, flow, types, this::refuseChange);
         for (Method method : phases.running) {
             for (Site site : flow.body(method).sites()) {
                 follow(site);
@@ -85,6 +86,12 @@ final class StaticState {
                 && call.desc.equals("(IFZ)V")) {
             findings.refuse(
                     RefusalCode.STATIC_STATE, site, "a static map in access order changes when it is read", ADVICE);
+        } else if (site.instruction() instanceof MethodInsnNode call
+                && call.owner.equals("java/util/stream/Collectors")
+                && call.desc.startsWith("(Ljava/lang/Object;")
+                && !literals(site).isFrozen(call, Type.getArgumentCount(call.desc) - 1)) {
+            findings.refuse(
+                    RefusalCode.STATIC_STATE, site, "a static collector shares its identity among its uses", ADVICE);
         }
     }
 
@@ -93,7 +100,7 @@ final class StaticState {
                 && (access.getOpcode() == Opcodes.PUTSTATIC || access.getOpcode() == Opcodes.PUTFIELD)) {
             Hierarchy.Field field = hierarchy.resolve(access);
             for (AbstractInsnNode origin : flow.body(site.method()).operand(access, 0)) {
-                if (field == null || holdsNothing(origin)) {
+                if (field == null || literals(site).isFrozen(origin)) {
                     continue;
                 }
                 mayHoldContents.add(field.node());
@@ -105,13 +112,8 @@ final class StaticState {
         }
     }
 
-    /** Recognises a plain {@code new Object()} and an array of length 0. */
-    private static boolean holdsNothing(AbstractInsnNode origin) {
-        return switch (origin.getOpcode()) {
-            case Opcodes.NEW -> ((TypeInsnNode) origin).desc.equals(Hierarchy.OBJECT);
-            case Opcodes.NEWARRAY, Opcodes.ANEWARRAY -> origin.getPrevious().getOpcode() == Opcodes.ICONST_0;
-            default -> false;
-        };
+    private Literals literals(Site site) {
+        return new Literals(hierarchy, flow.body(site.method()));
     }
 
     private void follow(Site site) {
@@ -119,7 +121,7 @@ final class StaticState {
         flow.move(site);
         if (site.instruction() instanceof FieldInsnNode access) {
             Hierarchy.Field field = hierarchy.resolve(access);
-            if (field != null && !Hierarchy.isPlatform(field.owner().name)) {
+            if (field != null && (opcode == Opcodes.PUTFIELD || !Hierarchy.isPlatform(field.owner().name))) {
                 followField(site, field);
             }
         } else if (opcode == Opcodes.AALOAD) {
@@ -167,8 +169,7 @@ final class StaticState {
                 flow.add(site.instruction(), held);
             } else if (mayHoldContents.contains(field.node())
                     && !held.elements().isEmpty()) {
-                flow.add(
-                        site.instruction(), new Shared(origin, held.type(), Shared.Kind.UNMODIFIABLE, held.elements()));
+                flow.add(site.instruction(), held.frozenAs(held.type()));
             }
         }
     }

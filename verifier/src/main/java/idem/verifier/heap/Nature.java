@@ -6,6 +6,7 @@ import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.nio.Buffer;
 import java.nio.charset.Charset;
+import java.time.ZoneId;
 import java.util.List;
 import java.util.Locale;
 import java.util.Set;
@@ -44,7 +45,10 @@ public enum Nature {
             }
             boolean ofJdk = type.getClassLoader() == null;
             if (ATOMS.contains(type)
-                    || (ofJdk && (Charset.class.isAssignableFrom(type) || Enum.class.isAssignableFrom(type)))) {
+                    || (ofJdk
+                            && (Charset.class.isAssignableFrom(type)
+                                    || ZoneId.class.isAssignableFrom(type)
+                                    || Enum.class.isAssignableFrom(type)))) {
                 return ATOM;
             }
             boolean opaque = OPAQUE_FAMILIES.stream().anyMatch(family -> family.isAssignableFrom(type))

@@ -1,10 +1,17 @@
 package idem.verifier.heap;
 
+import java.time.temporal.TemporalAdjusters;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.SortedMap;
 import java.util.SortedSet;
 import java.util.TreeSet;
+import java.util.function.DoubleUnaryOperator;
+import java.util.function.Function;
+import java.util.function.IntUnaryOperator;
+import java.util.function.LongUnaryOperator;
+import java.util.function.UnaryOperator;
 import org.objectweb.asm.ClassReader;
 
 /** Finds the classes outside a program whose constants its objects may come to hold. */
@@ -40,6 +47,22 @@ final class SentinelHolders {
             "java.util.TreeSet",
             "java.util.regex.Pattern",
             "java.util.stream.Collectors");
+
+    /** The lambdas without captures that a program can get from the JDK. Each is one object, which no field holds. */
+    static final List<Object> LAMBDAS = List.of(
+            Function.identity(),
+            UnaryOperator.identity(),
+            IntUnaryOperator.identity(),
+            LongUnaryOperator.identity(),
+            DoubleUnaryOperator.identity(),
+            Map.Entry.<String, String>comparingByKey(),
+            Map.Entry.<String, String>comparingByValue(),
+            TemporalAdjusters.firstDayOfMonth(),
+            TemporalAdjusters.lastDayOfMonth(),
+            TemporalAdjusters.firstDayOfNextMonth(),
+            TemporalAdjusters.firstDayOfYear(),
+            TemporalAdjusters.lastDayOfYear(),
+            TemporalAdjusters.firstDayOfNextYear());
 
     private SentinelHolders() {}
 

@@ -13,6 +13,7 @@ import java.util.HashSet;
 import java.util.IdentityHashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.function.BiConsumer;
@@ -58,6 +59,7 @@ public final class StaticObjects {
         } catch (ClassNotFoundException e) {
             throw new IllegalArgumentException("the loader does not define the program's classes", e);
         }
+        SentinelHolders.LAMBDAS.forEach(index::add);
         Set<Object> sentinels = Collections.newSetFromMap(new IdentityHashMap<>());
         sentinels.addAll(index.numbers.keySet());
         index.walk(sentinels, (field, object) -> index.add(object));
@@ -67,6 +69,11 @@ public final class StaticObjects {
     /** Returns the loader that defines the program's classes. */
     public ClassLoader loader() {
         return loader;
+    }
+
+    /** Returns the program's static fields of reference type. */
+    public List<Field> programFields() {
+        return List.copyOf(programFields);
     }
 
     /** Returns how many numbers are in use. */
@@ -114,6 +121,10 @@ public final class StaticObjects {
             while (!pending.isEmpty()) {
                 Object object = pending.remove();
                 visitor.accept(field, object);
+                if (object instanceof Map<?, ?> map && map.getClass().getClassLoader() == null) {
+                    // A map makes its views when first asked, and keeps them. They are constants too.
+                    var _ = List.of(map.keySet(), map.values(), map.entrySet());
+                }
                 if (object instanceof LinkedHashMap) {
                     // Before its buckets, whose order differs between JVMs if the keys are enums.
                     for (Object node = HashTables.first(object); node != null; node = HashTables.after(node)) {
@@ -126,11 +137,21 @@ public final class StaticObjects {
                     }
                 } else if (!object.getClass().isArray() && Nature.of(object.getClass()) == Nature.PLAIN) {
                     for (Layout.Slot slot : Layout.of(object.getClass()).references()) {
-                        offer(RawFields.getReference(object, slot.offset()), seen, pending);
+                        if (!variesByProcess(slot.field())) {
+                            offer(RawFields.getReference(object, slot.offset()), seen, pending);
+                        }
                     }
                 }
             }
         }
+    }
+
+    /** Zones, formatters and number formats lead to caches that the whole process fills. A backtrace is its thread's. */
+    private static boolean variesByProcess(Field field) {
+        Class<?> owner = field.getDeclaringClass();
+        return owner.getName().startsWith("java.time.")
+                || owner.getName().startsWith("java.text.")
+                || (owner == Throwable.class && Modifier.isTransient(field.getModifiers()));
     }
 
     private static void offer(@Nullable Object object, Set<Object> seen, Deque<Object> pending) {

@@ -22,8 +22,13 @@ import org.objectweb.asm.tree.VarInsnNode;
 
 /** Rewrites the calls in one method. No rewrite adds a branch, so the method's stack map frames stay valid. */
 final class Calls {
-    static final Map<String, String> INSERTION_ORDERED =
-            Map.of("java/util/HashMap", "java/util/LinkedHashMap", "java/util/HashSet", "java/util/LinkedHashSet");
+    static final Map<String, String> REPLACED_CLASSES = Map.of(
+            "java/util/HashMap",
+            "java/util/LinkedHashMap",
+            "java/util/HashSet",
+            "java/util/LinkedHashSet",
+            "java/io/PrintWriter",
+            RUNTIME + "PortablePrintWriter");
     static final String HASH = "(Ljava/lang/Object;)I";
     static final String TEXT = "(Ljava/lang/Object;)Ljava/lang/String;";
 
@@ -38,6 +43,7 @@ final class Calls {
             "java/lang/String.<init>([B)V",
             "java/lang/String.<init>([BII)V",
             "java/io/InputStreamReader.<init>(Ljava/io/InputStream;)V",
+            "java/io/OutputStreamWriter.<init>(Ljava/io/OutputStream;)V",
             "java/util/Scanner.<init>(Ljava/io/InputStream;)V");
 
     private final Hierarchy hierarchy;
@@ -58,8 +64,8 @@ final class Calls {
         boolean isText = call.name.equals("toString") && call.desc.equals("()Ljava/lang/String;");
         if ((isHash || isText) && called.isVirtual()) {
             rewriteObjectMethod(called, call, isHash);
-        } else if (call.name.equals("<init>") && INSERTION_ORDERED.containsKey(call.owner)) {
-            call.owner = INSERTION_ORDERED.get(call.owner);
+        } else if (call.name.equals("<init>") && REPLACED_CLASSES.containsKey(call.owner)) {
+            call.owner = REPLACED_CLASSES.get(call.owner);
         } else if (member.equals("java/util/Set.of") || member.equals("java/util/Map.of")) {
             if (!call.desc.startsWith("([")) {
                 packArguments(call);

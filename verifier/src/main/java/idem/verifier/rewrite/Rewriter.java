@@ -27,13 +27,34 @@ public final class Rewriter {
         if (type.superName.equals("java/lang/Record")) {
             RawConstructor.addToRecord(type);
         }
-        type.superName = Calls.INSERTION_ORDERED.getOrDefault(type.superName, type.superName);
-        if (type.signature != null && Calls.INSERTION_ORDERED.containsValue(type.superName)) {
+        type.superName = Calls.REPLACED_CLASSES.getOrDefault(type.superName, type.superName);
+        if (type.signature != null && Calls.REPLACED_CLASSES.containsValue(type.superName)) {
             type.signature = null;
         }
-        ClassWriter writer = new ClassWriter(ClassWriter.COMPUTE_MAXS);
+        ClassWriter writer = (type.version & 0xFFFF) < Opcodes.V1_8
+                ? upgrade(type, hierarchy)
+                : new ClassWriter(ClassWriter.COMPUTE_MAXS);
         type.accept(writer);
         return writer.toByteArray();
+    }
+
+    /** Many libraries are compiled for Java 5, without the stack map frames that the engine needs to suspend them. */
+    private static ClassWriter upgrade(ClassNode type, Hierarchy hierarchy) {
+        type.version = Opcodes.V1_8;
+        if ((type.access & Opcodes.ACC_INTERFACE) != 0) {
+            type.access = (type.access | Opcodes.ACC_ABSTRACT) & ~Opcodes.ACC_SUPER;
+        }
+        return new ClassWriter(ClassWriter.COMPUTE_FRAMES) {
+            @Override
+            protected String getCommonSuperClass(String first, String second) {
+                for (ClassNode ancestor : hierarchy.supertypes(first)) {
+                    if (hierarchy.isSubtype(second, ancestor.name)) {
+                        return ancestor.name;
+                    }
+                }
+                return Hierarchy.OBJECT;
+            }
+        };
     }
 
     private static void rewrite(MethodNode method, Hierarchy hierarchy) {
@@ -47,7 +68,7 @@ public final class Rewriter {
                 case Opcodes.IF_ACMPEQ, Opcodes.IF_ACMPNE -> compareByValue(method, (JumpInsnNode) instruction);
                 case Opcodes.NEW -> {
                     TypeInsnNode creation = (TypeInsnNode) instruction;
-                    creation.desc = Calls.INSERTION_ORDERED.getOrDefault(creation.desc, creation.desc);
+                    creation.desc = Calls.REPLACED_CLASSES.getOrDefault(creation.desc, creation.desc);
                 }
                 case Opcodes.INVOKEDYNAMIC -> {
                     InvokeDynamicInsnNode site = (InvokeDynamicInsnNode) instruction;

@@ -1,7 +1,11 @@
 package idem.verifier.runtime;
 
+import java.time.DateTimeException;
+import java.time.format.DateTimeParseException;
 import java.util.List;
 import java.util.Objects;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import java.util.regex.PatternSyntaxException;
 import org.jspecify.annotations.Nullable;
 
@@ -10,7 +14,14 @@ import org.jspecify.annotations.Nullable;
  * or cast) after the code and loader at hand, and once that code is hot it throws a shared instance with no message.
  */
 public final class Exceptions {
-    private static final String DIVISION_BY_ZERO = "/ by zero";
+    /** Hot code throws the same instance for a division by zero as for an overflow in {@link Math#addExact}. */
+    private static final String BAD_ARITHMETIC = "/ by zero, or overflow";
+
+    private static final List<String> ARITHMETIC_WORDINGS = List.of("/ by zero", "integer overflow", "long overflow");
+
+    /** What follows these in a message of {@code java.time} is in the order of a table keyed by enums. */
+    private static final Pattern PARSED_FIELDS = Pattern.compile("(?<=Conflict found):.*|:? \\{.*}.*", Pattern.DOTALL);
+
     private static final List<String> NULL_POINTER_WORDINGS = List.of(
             "Cannot invoke \"",
             "Cannot read field \"",
@@ -24,8 +35,12 @@ public final class Exceptions {
 
     /** {@return a message that is the same in every run, or the empty string if there is none} */
     public static String message(Throwable thrown) {
-        String message = settle(thrown).getMessage();
-        return message == null ? "" : message;
+        try {
+            return Objects.requireNonNullElse(settle(thrown).getMessage(), "");
+        } catch (RuntimeException _) {
+            // The program's own getMessage threw, which must not cost the run its report.
+            return "";
+        }
     }
 
     /** {@return the innermost frame of program code, as {@code Book.java:12}, or the empty string} */
@@ -72,7 +87,7 @@ public final class Exceptions {
         }
         settled.setStackTrace(thrown.getStackTrace());
         if (thrown.getCause() != null) {
-            settled.initCause(thrown.getCause());
+            settled.initCause(settle(thrown.getCause()));
         }
         return settled;
     }
@@ -87,10 +102,25 @@ public final class Exceptions {
             return new ArrayIndexOutOfBoundsException("");
         } else if (type == ArrayStoreException.class && !"".equals(thrown.getMessage())) {
             return new ArrayStoreException("");
-        } else if (type == ArithmeticException.class && thrown.getMessage() == null) {
-            return new ArithmeticException(DIVISION_BY_ZERO);
+        } else if (type == ArithmeticException.class && isImplicit(thrown, ARITHMETIC_WORDINGS)) {
+            return BAD_ARITHMETIC.equals(thrown.getMessage()) ? null : new ArithmeticException(BAD_ARITHMETIC);
+        } else if (type == PatternSyntaxException.class) {
+            return new BadPatternException((PatternSyntaxException) thrown);
+        } else if (type == DateTimeException.class || type == DateTimeParseException.class) {
+            return withoutParsedFields(thrown);
         }
         return null;
+    }
+
+    private static @Nullable Throwable withoutParsedFields(Throwable thrown) {
+        Matcher fields = PARSED_FIELDS.matcher(String.valueOf(thrown.getMessage()));
+        if (!fields.find()) {
+            return null;
+        }
+        return thrown instanceof DateTimeParseException parsing
+                ? new DateTimeParseException(
+                        fields.replaceFirst(""), parsing.getParsedString(), parsing.getErrorIndex())
+                : new DateTimeException(fields.replaceFirst(""));
     }
 
     private static boolean isImplicit(Throwable thrown, List<String> wordings) {

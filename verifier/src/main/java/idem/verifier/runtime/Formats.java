@@ -1,15 +1,20 @@
 package idem.verifier.runtime;
 
+import java.text.FieldPosition;
+import java.text.Format;
+import java.text.MessageFormat;
+import java.text.NumberFormat;
 import java.time.temporal.TemporalAccessor;
 import java.util.Locale;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
-/** {@code String.format}, without the host's line separator or time zone, and without addresses. */
+/** The JDK's formatting, without the host's line separator, and without addresses. */
 @SuppressWarnings("AnnotateFormatMethod")
 public final class Formats {
-    private static final Pattern SPECIFIER = Pattern.compile("%[-#+ 0,(<$.\\d]*([a-zA-Z%])");
+    private static final Pattern SPECIFIER = Pattern.compile("%[-#+ 0,(<$.\\d]*[a-zA-Z%]");
+    private static final Pattern LINE_BREAK = Pattern.compile("%(\\d+\\$)?n");
 
     /** Stands in for an argument that can only be printed by {@code %s} or {@code %h}. */
     private record Shown(Object value) {
@@ -33,28 +38,51 @@ public final class Formats {
 
     /** Replaces {@code String.format}. */
     public static String format(@Nullable Locale locale, String format, @Nullable Object @Nullable [] arguments) {
-        @Nullable Object[] shown = new Object[arguments == null ? 1 : arguments.length];
-        boolean hasLong = false;
-        for (int i = 0; arguments != null && i < shown.length; i++) {
-            Object argument = arguments[i];
-            shown[i] = argument == null || isFormattable(argument) ? argument : new Shown(argument);
-            hasLong |= argument instanceof Long;
-        }
+
         StringBuilder portable = new StringBuilder();
         Matcher specifier = SPECIFIER.matcher(format);
         while (specifier.find()) {
-            if (hasLong && specifier.group(1).equalsIgnoreCase("t")) {
-                throw new IllegalArgumentException("%t would show a long in the host's time zone; pass a java.time"
-                        + " value, and format any long in another call");
-            }
-            specifier.appendReplacement(portable, specifier.group().equals("%n") ? "\n" : "$0");
+            specifier.appendReplacement(
+                    portable, LINE_BREAK.matcher(specifier.group()).matches() ? "\n" : "$0");
         }
-        return String.format(locale, specifier.appendTail(portable).toString(), shown);
+        return String.format(locale, specifier.appendTail(portable).toString(), shown(arguments));
+    }
+
+    /** Replaces {@code MessageFormat.format}. */
+    public static String message(String pattern, @Nullable Object @Nullable [] arguments) {
+        return message(new MessageFormat(pattern, Locale.US), arguments);
+    }
+
+    /** Replaces {@code Format.format}. A format writes to itself as it works, and may be a constant, so a copy is used. */
+    public static String message(Format format, @Nullable Object argument) {
+        return ((Format) format.clone())
+                .format(format instanceof MessageFormat && argument instanceof Object[] all ? shown(all) : argument);
+    }
+
+    public static String number(NumberFormat format, double number) {
+        return ((NumberFormat) format.clone()).format(number);
+    }
+
+    public static String number(NumberFormat format, long number) {
+        return ((NumberFormat) format.clone()).format(number);
+    }
+
+    public static StringBuffer number(NumberFormat format, double number, StringBuffer text, FieldPosition field) {
+        return ((NumberFormat) format.clone()).format(number, text, field);
+    }
+
+    private static @Nullable Object[] shown(@Nullable Object @Nullable [] arguments) {
+        @Nullable Object[] shown = new Object[arguments == null ? 1 : arguments.length];
+        for (int i = 0; arguments != null && i < shown.length; i++) {
+            Object argument = arguments[i];
+            shown[i] = argument == null || isFormattable(argument) ? argument : new Shown(argument);
+        }
+        return shown;
     }
 
     private static boolean isFormattable(Object argument) {
-        return Identities.isPlainValue(argument)
-                && !(argument instanceof Enum)
+        return !(argument instanceof Enum)
+                && Identities.isPlainValue(argument)
                 && (argument instanceof Number
                         || argument instanceof Boolean
                         || argument instanceof Character

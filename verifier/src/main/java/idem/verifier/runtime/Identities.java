@@ -5,6 +5,7 @@ import idem.api.Sender;
 import idem.api.spi.NamedFuture;
 import idem.api.spi.Ready;
 import java.nio.charset.Charset;
+import java.util.Arrays;
 import java.util.Collection;
 import java.util.Map;
 import java.util.Optional;
@@ -34,6 +35,16 @@ public final class Identities {
             "java.util.OptionalDouble",
             "java.util.UUID");
 
+    /** The packages of values also hold exceptions, queries and lambdas, which hash and print their addresses. */
+    private static final ClassValue<Boolean> HASHES_ITS_CONTENT = new ClassValue<>() {
+        @Override
+        protected Boolean computeValue(Class<?> type) {
+            return Arrays.stream(type.getMethods())
+                    .anyMatch(method ->
+                            method.getName().equals("hashCode") && method.getDeclaringClass() != Object.class);
+        }
+    };
+
     private Identities() {}
 
     /** Replaces {@code ==} on references. */
@@ -57,7 +68,7 @@ public final class Identities {
     static boolean isPlainValue(Object object) {
         Class<?> type = object.getClass();
         return VALUE_CLASSES.contains(type.getName())
-                || (!type.isArray() && VALUE_PACKAGES.contains(type.getPackageName()))
+                || (!type.isArray() && VALUE_PACKAGES.contains(type.getPackageName()) && HASHES_ITS_CONTENT.get(type))
                 || object instanceof Charset
                 || object instanceof Sender;
     }
@@ -76,8 +87,13 @@ public final class Identities {
         } else if (left instanceof NamedFuture || isPlainValue(left) || !isOfTheJdk(left.getClass())) {
             // The last case is an array, or an executor's reference or publisher, which is equal to its copies.
             return left.equals(right);
+        } else if (isStatelessLambda(left) && isStatelessLambda(right)) {
+            // A restored lambda is of a new class, so all that can be compared is what made it, and as what.
+            return left.getClass().getNestHost() == right.getClass().getNestHost()
+                    && Arrays.equals(
+                            left.getClass().getInterfaces(), right.getClass().getInterfaces());
         }
-        return left.getClass() == right.getClass() && isSingleton(left);
+        return left.getClass() == right.getClass() && isSingleton(left) && isSingleton(right);
     }
 
     private static boolean isSingleton(Object object) {
@@ -88,6 +104,10 @@ public final class Identities {
                     || name.contains("$Empty")
                     || name.endsWith("$ReverseComparator");
         }
+        return false;
+    }
+
+    private static boolean isStatelessLambda(Object object) {
         return object.getClass().isHidden() && object.getClass().getDeclaredFields().length == 0;
     }
 }

@@ -1,8 +1,13 @@
 package idem.verifier.runtime;
 
+import java.io.BufferedWriter;
+import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.util.Locale;
+import java.util.MissingResourceException;
 import java.util.Objects;
 import java.util.Random;
+import java.util.ResourceBundle;
 import java.util.random.RandomGenerator;
 
 /** Replacements, by the same names, for methods of the JDK that depend on the host or on the JIT. */
@@ -11,6 +16,16 @@ public final class Portable {
 
     public static String lineSeparator() {
         return "\n";
+    }
+
+    public static void newLine(BufferedWriter writer) throws IOException {
+        writer.write(lineSeparator());
+    }
+
+    /** A program is only its classes. Libraries that look for translations of their messages expect this. */
+    @SuppressWarnings("DoNotCallSuggester")
+    public static ResourceBundle getBundle(String name, Locale locale) {
+        throw new MissingResourceException("a program has no resources, in " + locale + " or any locale", name, "");
     }
 
     /** Assertions are always on, whatever the JVM's flags. */

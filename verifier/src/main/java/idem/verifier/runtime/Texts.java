@@ -2,6 +2,8 @@ package idem.verifier.runtime;
 
 import idem.api.spi.NamedFuture;
 import idem.api.spi.Ready;
+import java.io.ByteArrayOutputStream;
+import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 import java.util.Collection;
 import java.util.Map;
@@ -15,7 +17,6 @@ import org.jspecify.annotations.Nullable;
 /** The text that a program sees for an object. It is the JDK's, except where that would show an address. */
 public final class Texts {
     private static final Set<String> SELF_DESCRIBING = Set.of(
-            "java.io.ByteArrayOutputStream",
             "java.io.StringWriter",
             "java.lang.Class",
             "java.util.BitSet",
@@ -75,6 +76,7 @@ public final class Texts {
             case Map.Entry<?, ?> entry -> of(entry.getKey()) + "=" + of(entry.getValue());
             case Optional<?> optional -> optional.isEmpty() ? "Optional.empty" : "Optional[" + of(optional.get()) + "]";
             case AtomicReference<?> reference -> of(reference.get());
+            case ByteArrayOutputStream bytes -> bytes.toString(StandardCharsets.UTF_8);
             case Ready<?> ready -> "future of " + of(ready.value());
             case CharSequence _, Number _, Enum<?> _, Throwable _, NamedFuture<?> _ -> object.toString();
             default ->
