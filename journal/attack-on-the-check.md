@@ -1,0 +1,52 @@
+# An independent review of the check
+
+**Problem.** The corpus was written with the check, so it holds only the mistakes that were foreseen. The review read
+the check, the rewrites and the snapshots, and wrote 173 small programs against them. Each was checked and run on the
+reference in one JVM. Each accepted one was run again in a second JVM with another JIT tier, locale, time zone, charset,
+line separator and identity hashes: on the reference, and in the engine from the first JVM's submission, restored from
+a snapshot at every wait. Results and receipts were compared, and ordinary programs were also run as plain Java.
+
+## Found and closed
+
+Each was seen to happen, unless it is marked as found by reading.
+
+| what went wrong | how it was closed |
+| --- | --- |
+| **Static state could be changed**, in 14 of the first 31 attempts: through a cast to an unrelated interface, a container returned to the JDK, a collection's inherited `clear`, a shallow clone, an exception's cause, a set's comparator, a `TemporalAdjuster`, a collector's identity or supplied map, an unchecked cast | the flow follows each of those routes, and constants are compared with their generic types once they exist |
+| A static `ZoneId` or formatter **broke the engine in another JVM**: constants were numbered through the JDK's caches | numbering stops at `java.time`, `java.text` and backtraces; zones travel by name |
+| A formatter that had parsed a zone's name could not be checkpointed | soft references are restored as cleared |
+| **A hot `Math.addExact` threw "/ by zero"**, and a cold one "integer overflow" | one message for both, which also covers the JDK's own uses; own versions of `addExact` would not have |
+| A failed parse of a date listed its fields in hash order | the list is cut off |
+| `%1$n`, `PatternSyntaxException` and `"" + byteArrayOutputStream` used host settings | rewritten |
+| Lambdas and exceptions in `java.time` showed their addresses | only a class with its own `hashCode` counts as a value |
+| A reference was `Serializable` in the reference executor only | it is in both |
+| A constant map's views, and `Function.identity()`, lost their identity in a restore | they are numbered as constants |
+| `List.of() == List.of(1, 2, 3)` was true | both sides must be empty |
+| A `StringBuilder` was garbled by a JVM without compact strings | the restore stops with an error |
+| A default method that the JDK calls on a reference was deleted, and its waits were not seen | references count as receivers |
+| By reading: Java 5 and 7 libraries passed the check and failed at submission; `modCount` of a constant could be written | old classes are upgraded; inherited fields are followed |
+
+## Needless refusals removed
+
+Any method with an annotated parameter was refused as corrupt. So was all of Commons Math that can throw, for its
+translated messages. Reading a static table through a stream or `forEach` forbade writing to any array or list of the
+same type. Also allowed now: static number formats, `PrintWriter` and `BufferedWriter`, `MessageFormat`, `%t` beside a
+`long`, `TemporalQuery` lambdas, and constants as a child's argument.
+
+## What held
+
+Forged senders, NaNs in requests, polluted arguments, hash keys of 26 kinds across a restore, and live matchers,
+scanners, readers and streams all gave equal receipts. Waits beneath `forEach`, `mapMulti` and gatherers were refused.
+No hole was found in the graph rules.
+
+## Left
+
+- Still refused, though deterministic: a write to `grid[i][j]` once a constant `double[]` has been put in a container;
+  `setValue` once a constant map's entries have been sorted; a program's own iterator used by an initializer; a record
+  that serves requests and changes an array that began as a constant; `MessageDigest`, `ConcurrentHashMap`, adders,
+  primality tests, a program's own `RandomGenerator`; Guava's collections; Commons Math's `Well` generators and
+  `DescriptiveStatistics`, which name the clock and reflection.
+- `%tA` of a `DayOfWeek` throws, in every run alike.
+- The rule on static state rests on a table of what the JDK does. A second round of 26 attempts found three more routes,
+  now closed, so a third would probably find another.
+- Hand-assembled bytecode was reviewed by reading only. That reserved the name of the lambdas' factory method.
