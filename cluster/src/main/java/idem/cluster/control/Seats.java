@@ -184,7 +184,8 @@ public final class Seats implements AutoCloseable {
                 Thread.sleep(TURN.multipliedBy(turn));
                 voter.succeed(dead);
             }
-        } catch (IOException e) {
+        } catch (IOException | IllegalStateException e) {
+            // Ratis throws the latter if the seat was closed while it waited for its turn.
             LOG.debug("{} can't stand for election yet, and leaves it to the timeout", address, e);
         } catch (InterruptedException e) {
             Thread.currentThread().interrupt();
