@@ -15,13 +15,14 @@ import org.jspecify.annotations.Nullable;
 @SuppressWarnings("AnnotateFormatMethod") // The annotation would be a dependency of its own.
 record Printout(Report report) {
     /** Prints each fault with the longest wait after it, and with its stall if the wait without faults is known. */
-    void faults(@Nullable Double calmWaitSeconds) {
+    void faults(@Nullable Double usualWaitSeconds) {
         Waits waits = new Waits(report.history());
         for (History.Entry entry : report.history().entries()) {
             if (entry.event() instanceof Event.Struck(String fault)) {
                 double wait = waits.longestAfter(entry.seconds());
-                String stall = calmWaitSeconds == null ? "" : format(", stall %5.2f s", wait - calmWaitSeconds);
-                line("at %6.2f s: longest wait %5.2f s%s: %s", entry.seconds(), wait, stall, fault);
+                String stall = usualWaitSeconds == null ? "" : format(", stall %5.2f s", wait - usualWaitSeconds);
+                String effect = wait == 0 ? "no later result" : format("longest wait %5.2f s%s", wait, stall);
+                line("at %6.2f s: %s: %s", entry.seconds(), effect, fault);
             } else if (entry.event() instanceof Event.Unanswered(String why)) {
                 line("at %6.2f s: a client gave up: %s", entry.seconds(), why);
             }

@@ -46,6 +46,7 @@ class ExamplesTest {
         for (var program : List.of(Hello.class, Tree.class, Stencil.class, Tally.class, Fanout.class, Firehose.class)) {
             jobs.add(new Job(program, nothing, "", ""));
         }
+        jobs.add(Workload.TANGLE.prepare(0, Map.of(), folder.resolve("tangle")));
         jobs.add(Workload.SMALL.prepare(2, Map.of(), folder.resolve("catloss")));
         jobs.add(new Job(Oasis.class, OasisInput.write(folder.resolve("oasis")), "", ""));
         for (Job job : jobs) {

@@ -113,8 +113,11 @@ public final class Promises {
                     .map(ended -> ended.phase() + " " + ended.error())
                     .toList();
             broke(Promise.FINISHES, "the run did not finish: " + ends);
-        } else if (history.all(Event.Delivered.class).stream().noneMatch(delivered -> delivered.exitCode() == 0)) {
-            broke(Promise.FINISHES, "the run finished, but its submitter did not succeed");
+            return;
+        }
+        int exitCode = outcome().get().succeeded() ? 0 : 1;
+        if (history.all(Event.Delivered.class).stream().noneMatch(delivered -> delivered.exitCode() == exitCode)) {
+            broke(Promise.FINISHES, "the run finished, but its submitter did not end with code " + exitCode);
         }
     }
 

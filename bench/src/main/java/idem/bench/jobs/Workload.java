@@ -6,6 +6,7 @@ import idem.examples.fanout.Fanout;
 import idem.examples.firehose.Firehose;
 import idem.examples.stencil.Stencil;
 import idem.examples.tally.Tally;
+import idem.examples.tangle.Tangle;
 import idem.examples.tree.Tree;
 import idem.workloads.Generator;
 import idem.workloads.Size;
@@ -30,11 +31,13 @@ public enum Workload {
     FLOOD(Size.FLOOD),
     NIGHT(Size.NIGHT),
     TENFOLD(Size.TENFOLD),
-    TREE(Tree.class, "root", "report", "below,30000000", "leaf,100"),
+    TREE(Tree.class, "root", "report", "below,30000000", "leaf,1000"),
     STENCIL(Stencil.class, "cell-0-0", "observer", "width,64", "height,64", "steps,2000", "report_every,50"),
     TALLY(Tally.class, "till-0", "ledger", "senders,64", "requests,40000000", "state_mib,64", "reports,400"),
     FANOUT(Fanout.class, "origin", "source", "holders,50000", "forwarders,1000", "value_bytes,100000", "work,0"),
-    FIREHOSE(Firehose.class, "producer", "consumer", "requests,10000000", "futures,10000000");
+    FIREHOSE(Firehose.class, "producer", "consumer", "requests,10000000", "futures,10000000"),
+    /** A random program, which its setting {@code seed} draws. It is small, and there for faults rather than timing. */
+    TANGLE(Tangle.class, "player-0", "player-1", "seed,1");
 
     private static final String SETTINGS = "settings.csv";
 
