@@ -137,6 +137,6 @@ public final class Dispatch {
     private void end(int receiver, WordBuffer out, CellWriter cells) {
         out.set(Header.WORDS, out.size());
         List<FutureName> unsettled = cells.writeTo(out);
-        links.send(receiver, new Batch(out.toBytes(), unsettled));
+        links.send(receiver, new Batch(out.toBytes(), List.copyOf(unsettled)));
     }
 }

@@ -1,5 +1,6 @@
 package idem.engine.host;
 
+import idem.engine.links.Slabs;
 import idem.engine.futures.FutureName;
 import idem.engine.futures.Parcel;
 import idem.engine.futures.Relay;
@@ -44,6 +45,7 @@ public final class RunHost implements AutoCloseable {
     private final Launcher launcher;
     private final Reporter reporter;
     private final Inspector inspector;
+    private final Slabs slabs = new Slabs();
     private final Oversight oversight = new Oversight();
 
     private final Map<Integer, ShardRunner> runners = new ConcurrentHashMap<>();
@@ -92,7 +94,7 @@ public final class RunHost implements AutoCloseable {
         inspector = new Inspector(nanoClock);
         planFetch = blobs.get(plan);
         world = planFetch.thenApplyAsync(
-                bytes -> new Surroundings(loader.apply(bytes), network, blobs, relay, nanoClock, settings.tuning()),
+                bytes -> new Surroundings(loader.apply(bytes), network, blobs, relay, slabs, nanoClock, settings.tuning()),
                 workers);
         launcher = new Launcher(world, blobs, nanoClock);
     }
@@ -245,6 +247,7 @@ public final class RunHost implements AutoCloseable {
         }
         if (view.standing().epoch() > known) {
             blobs.dropCheckpointsBefore(view.standing().oldestLayer());
+            slabs.dropIdle();
         }
         if (view.standing().ended()) {
             report();

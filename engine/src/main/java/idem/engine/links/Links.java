@@ -17,6 +17,7 @@ public final class Links {
     private final int shard;
     private final int incarnation;
     private final Network network;
+    private final Spool spool;
     private final LongSupplier nanoClock;
     private final Map<Integer, OutLink> outgoing = new HashMap<>();
     private final Map<Integer, InLink> incoming = new HashMap<>();
@@ -29,12 +30,13 @@ public final class Links {
     public record InFlight(int receiver, List<Batch> batches) {}
 
     /** Opens no link yet. {@code checkpointed} is the epoch of the checkpoint that the shard starts from. */
-    public Links(int shard, List<Owner> owners, int checkpointed, Network network, LongSupplier nanoClock) {
+    public Links(int shard, List<Owner> owners, int checkpointed, Network network, Slabs slabs, LongSupplier nanoClock) {
         this.shard = shard;
         this.owners = owners;
         this.checkpointed = checkpointed;
         this.network = network;
         this.nanoClock = nanoClock;
+        spool = new Spool(slabs);
         incarnation = owners.get(shard).incarnation();
     }
 
@@ -111,7 +113,7 @@ public final class Links {
     public Set<FutureName> unsettledInFlight(int epoch) {
         Set<FutureName> names = new LinkedHashSet<>();
         outgoing.values()
-                .forEach(link -> link.uncovered(epoch, link.end()).forEach(batch -> names.addAll(batch.unsettled())));
+                .forEach(link -> link.addUnsettled(epoch, names));
         return names;
     }
 
@@ -133,7 +135,7 @@ public final class Links {
         outgoing.forEach((peer, link) -> {
             List<Batch> batches = link.seal(checkpointed);
             if (!batches.isEmpty()) {
-                inFlight.add(new InFlight(peer, List.copyOf(batches)));
+                inFlight.add(new InFlight(peer, batches));
             }
         });
         return inFlight;
@@ -143,6 +145,7 @@ public final class Links {
     public void commit() {
         outgoing.values().forEach(OutLink::commit);
         logBytes = outgoing.values().stream().mapToLong(OutLink::logBytes).sum();
+        spool.dropBefore(outgoing.values().stream().mapToLong(OutLink::spooledFrom).min().orElse(0));
     }
 
     public long logBytes() {
@@ -152,7 +155,7 @@ public final class Links {
     private OutLink to(int peer) {
         OutLink link = outgoing.get(peer);
         if (link == null) {
-            link = new OutLink(network, routeTo(peer));
+            link = new OutLink(network, spool, routeTo(peer));
             outgoing.put(peer, link);
         }
         return link;

@@ -1,5 +1,7 @@
 package idem.engine.links;
 
+import java.util.Set;
+import idem.engine.futures.FutureName;
 import idem.engine.ports.Network;
 import idem.engine.run.Owner;
 import idem.engine.wire.PacketKind;
@@ -16,13 +18,13 @@ final class OutLink {
     private static final long URGENT_PROBE_NS = 200_000_000;
 
     private final Network network;
+    private final Spool spool;
     private Header.Route route;
-    private final List<Batch> log = new ArrayList<>();
+    private final List<Logged> log = new ArrayList<>();
     private long logStart;
     private long logBytes;
 
     private long sent;
-    private long everSent;
     private long unackedBytes;
     private int round;
     private long probedNs;
@@ -34,8 +36,12 @@ final class OutLink {
     private long endAtCheckpoint;
     private long coveredAtSeal;
 
-    OutLink(Network network, Header.Route route) {
+    /** A batch whose packet is in the spool. */
+    private record Logged(long position, int bytes, List<FutureName> unsettled) {}
+
+    OutLink(Network network, Spool spool, Header.Route route) {
         this.network = network;
+        this.spool = spool;
         this.route = route;
     }
 
@@ -56,13 +62,22 @@ final class OutLink {
         return logBytes;
     }
 
+    /** Returns the first position in the spool that this link still needs. */
+    long spooledFrom() {
+        return log.isEmpty() ? Long.MAX_VALUE : log.getFirst().position();
+    }
+
     void send(Batch batch, long nowNs) {
         if (isAcked()) {
             probedNs = nowNs;
         }
-        log.add(batch);
-        logBytes += batch.packet().length;
-        pump();
+        byte[] packet = batch.packet();
+        boolean isNext = sent == end();
+        log.add(new Logged(spool.append(packet), packet.length, batch.unsettled()));
+        logBytes += packet.length;
+        if (isNext && unackedBytes < WINDOW_BYTES) {
+            transmit(packet);
+        }
     }
 
     boolean isAcked() {
@@ -76,7 +91,7 @@ final class OutLink {
             return;
         }
         for (; acked < taken; acked++) {
-            unackedBytes -= acked < sent ? at(acked).packet().length : 0;
+            unackedBytes -= acked < sent ? at(acked).bytes() : 0;
             probedNs = nowNs;
         }
         sent = Math.max(sent, acked);
@@ -119,9 +134,9 @@ final class OutLink {
         }
     }
 
-    /** Lists the batches not known to be covered by the receiver's checkpoint of {@code epoch}, up to {@code limit}. */
-    List<Batch> uncovered(int epoch, long limit) {
-        return log.subList((int) (Math.min(covered(epoch), limit) - logStart), (int) (limit - logStart));
+    /** Adds the unsettled futures of the batches that the receiver's checkpoint of {@code epoch} may not cover. */
+    void addUnsettled(int epoch, Set<FutureName> names) {
+        uncovered(epoch, end()).forEach(batch -> names.addAll(batch.unsettled()));
     }
 
     void checkpoint(long nowNs) {
@@ -136,16 +151,21 @@ final class OutLink {
     /** Returns the batches that the sender's checkpoint must hold, because the receiver's doesn't. */
     List<Batch> seal(int epoch) {
         coveredAtSeal = covered(epoch);
-        return uncovered(epoch, Math.max(endAtCheckpoint, logStart));
+        return uncovered(epoch, Math.max(endAtCheckpoint, logStart)).stream().map(batch -> new Batch(packetOf(batch), batch.unsettled())).toList();
     }
 
     void commit() {
         if (coveredAtSeal > logStart) {
-            List<Batch> covered = log.subList(0, (int) (coveredAtSeal - logStart));
-            covered.forEach(batch -> logBytes -= batch.packet().length);
+            List<Logged> covered = log.subList(0, (int) (coveredAtSeal - logStart));
+            covered.forEach(batch -> logBytes -= batch.bytes());
             covered.clear();
             logStart = coveredAtSeal;
         }
+    }
+
+    /** Lists the batches not known to be covered by the receiver's checkpoint of {@code epoch}, up to {@code limit}. */
+    private List<Logged> uncovered(int epoch, long limit) {
+        return log.subList((int) (Math.min(covered(epoch), limit) - logStart), (int) (limit - logStart));
     }
 
     /** What a receiver took before it heard the call will be in its checkpoint, or the epoch will not commit. */
@@ -160,16 +180,21 @@ final class OutLink {
     }
 
     private void pump() {
-        for (; sent < end() && unackedBytes < WINDOW_BYTES; sent++) {
-            // The network may still be reading a packet that was sent before.
-            byte[] packet = sent < everSent ? at(sent).packet().clone() : at(sent).packet();
-            network.toHost(node(), route.stamp(packet, PacketKind.BATCH, round, sent, logStart));
-            unackedBytes += packet.length;
+        while (sent < end() && unackedBytes < WINDOW_BYTES) {
+            transmit(packetOf(at(sent)));
         }
-        everSent = Math.max(everSent, sent);
     }
 
-    private Batch at(long number) {
+    private void transmit(byte[] packet) {
+        network.toHost(node(), route.stamp(packet, PacketKind.BATCH, round, sent++, logStart));
+        unackedBytes += packet.length;
+    }
+
+    private byte[] packetOf(Logged batch) {
+        return spool.read(batch.position(), batch.bytes());
+    }
+
+    private Logged at(long number) {
         return log.get((int) (number - logStart));
     }
 }

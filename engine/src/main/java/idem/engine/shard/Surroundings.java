@@ -1,5 +1,6 @@
 package idem.engine.shard;
 
+import idem.engine.links.Slabs;
 import idem.engine.futures.Relay;
 import idem.engine.plan.LoadedProgram;
 import idem.engine.ports.Blobs;
@@ -8,4 +9,4 @@ import java.util.function.LongSupplier;
 
 /** All that a shard is handed. It touches nothing else, so a simulator can stand in for the world. */
 public record Surroundings(
-        LoadedProgram program, Network network, Blobs blobs, Relay relay, LongSupplier nanoClock, Tuning tuning) {}
+        LoadedProgram program, Network network, Blobs blobs, Relay relay, Slabs slabs, LongSupplier nanoClock, Tuning tuning) {}
