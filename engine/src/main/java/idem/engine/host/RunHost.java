@@ -94,7 +94,7 @@ public final class RunHost implements AutoCloseable {
         inspector = new Inspector(nanoClock);
         planFetch = blobs.get(plan);
         world = planFetch.thenApplyAsync(
-                bytes -> new Surroundings(loader.apply(bytes), network, blobs, relay, slabs, nanoClock, settings.tuning()),
+                bytes -> new Surroundings(loader.apply(bytes), new Shortcut(), blobs, relay, slabs, nanoClock, settings.tuning()),
                 workers);
         launcher = new Launcher(world, blobs, nanoClock);
     }
@@ -344,6 +344,21 @@ public final class RunHost implements AutoCloseable {
         @Override
         public void fail(String why) {
             RunHost.this.fail(why);
+        }
+    }
+
+    /** Hands what a shard sends to another of this node straight over. Shards hold no locks, and routing takes none. */
+    private final class Shortcut implements Network {
+        @Override
+        public void toHost(int to, byte[] packet) {
+            if (to != node || !route(node, packet)) {
+                network.toHost(to, packet);
+            }
+        }
+
+        @Override
+        public void toCoordinator(byte[] packet) {
+            network.toCoordinator(packet);
         }
     }
 
