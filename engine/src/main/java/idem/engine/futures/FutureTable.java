@@ -23,6 +23,7 @@ public final class FutureTable {
     private final Listener listener;
     private final Consumer<Cell> suspension;
     private final Map<FutureName, Cell> cells = new HashMap<>();
+    private final RecentCells recent = new RecentCells();
 
     /** Hears of changes that other shards may care about. */
     public interface Listener {
@@ -112,7 +113,7 @@ public final class FutureTable {
         for (int i = 0; i < read.length; i++) {
             FutureName name = FutureName.read(in);
             kinds[i] = in.getInt();
-            read[i] = kinds[i] == CellWriter.UNSETTLED ? named(name) : cells.getOrDefault(name, new Cell(this, name));
+            read[i] = kinds[i] == CellWriter.UNSETTLED ? named(name) : toSettle(name);
             read[i].escaped = true;
         }
         for (int i = 0; i < read.length; i++) {
@@ -210,6 +211,15 @@ public final class FutureTable {
         suspension.accept(cell);
     }
 
+    /** Returns a cell for a future that has come settled, which need not be findable by name. */
+    private Cell toSettle(FutureName name) {
+        Cell cell = cells.get(name);
+        if (cell == null) {
+            cell = recent.find(name);
+        }
+        return cell == null ? new Cell(this, name) : cell;
+    }
+
     @SuppressWarnings("ReferenceEquality") // Two cells may have one name.
     private void settle(Cell cell, int @Nullable [] words, Cell[] nested, @Nullable Cell forward) {
         if (cell.isSettled()) {
@@ -221,7 +231,10 @@ public final class FutureTable {
         cell.wakeWaiters();
         if (isHome.test(cell.caller())) {
             listener.available(cell);
-        } else if (cells.get(cell.name()) == cell) {
+            return;
+        }
+        recent.offer(cell);
+        if (cells.get(cell.name()) == cell) {
             cells.remove(cell.name());
             listener.noLongerWanted(cell.name());
         }
