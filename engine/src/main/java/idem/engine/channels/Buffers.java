@@ -1,5 +1,7 @@
 package idem.engine.channels;
 
+import java.util.Arrays;
+
 /**
  * A worker thread's spare arrays. A channel holds one only while it has words in it, so the few that are in use stay in
  * the cache, and 100,000 quiet channels cost no memory.
@@ -10,17 +12,16 @@ final class Buffers {
     private static final ThreadLocal<Buffers> OF_THREAD = ThreadLocal.withInitial(Buffers::new);
     private static final int LEAST_SHIFT = 5;
     private static final int MOST_SHIFT = 17;
-    private static final int WORDS_PER_SIZE = 1 << 18;
-    private static final int MOST_PER_SIZE = 1024;
 
-    private final int[][][] spare = new int[MOST_SHIFT + 1][][];
+    /** Queues fill and drain in waves. What doesn't fit here between two waves is allocated again, and promoted. */
+    private static final long MOST_WORDS =
+            Runtime.getRuntime().maxMemory() / 16 / Runtime.getRuntime().availableProcessors() / Integer.BYTES;
+
+    private final int[][][] spare = new int[MOST_SHIFT + 1][1][];
     private final int[] counts = new int[MOST_SHIFT + 1];
+    private long spareWords;
 
-    private Buffers() {
-        for (int shift = LEAST_SHIFT; shift <= MOST_SHIFT; shift++) {
-            spare[shift] = new int[Math.min(WORDS_PER_SIZE >> shift, MOST_PER_SIZE)][];
-        }
-    }
+    private Buffers() {}
 
     static Buffers ofThisThread() {
         return OF_THREAD.get();
@@ -31,21 +32,21 @@ final class Buffers {
         if (shift > MOST_SHIFT) {
             return new int[(int) Math.min(5L * words / 4, Integer.MAX_VALUE - 8)];
         }
-        if (counts[shift] == 0) {
-            return new int[1 << shift];
-        }
-        int[] array = spare[shift][--counts[shift]];
-        spare[shift][counts[shift]] = NONE;
-        return array;
+        return counts[shift] == 0 ? new int[1 << shift] : pop(shift);
     }
 
     void give(int[] array) {
         int shift = Integer.numberOfTrailingZeros(array.length);
-        if (shift >= LEAST_SHIFT
-                && shift <= MOST_SHIFT
-                && array.length == 1 << shift
-                && counts[shift] < spare[shift].length) {
-            spare[shift][counts[shift]++] = array;
+        if (shift < LEAST_SHIFT || shift > MOST_SHIFT || array.length != 1 << shift) {
+            return;
+        }
+        if (counts[shift] == spare[shift].length) {
+            spare[shift] = Arrays.copyOf(spare[shift], 2 * counts[shift]);
+        }
+        spare[shift][counts[shift]++] = array;
+        spareWords += array.length;
+        while (spareWords > MOST_WORDS) {
+            var _ = pop(bulkiestShift());
         }
     }
 
@@ -55,5 +56,22 @@ final class Buffers {
         System.arraycopy(old, from, array, 0, to - from);
         give(old);
         return array;
+    }
+
+    private int[] pop(int shift) {
+        int[] array = spare[shift][--counts[shift]];
+        spare[shift][counts[shift]] = NONE;
+        spareWords -= 1 << shift;
+        return array;
+    }
+
+    private int bulkiestShift() {
+        int bulkiest = LEAST_SHIFT;
+        for (int shift = LEAST_SHIFT; shift <= MOST_SHIFT; shift++) {
+            if ((long) counts[shift] << shift > (long) counts[bulkiest] << bulkiest) {
+                bulkiest = shift;
+            }
+        }
+        return bulkiest;
     }
 }

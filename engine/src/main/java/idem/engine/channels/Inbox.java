@@ -9,12 +9,14 @@ import idem.engine.futures.FutureName;
 import idem.engine.wire.WordCursor;
 import java.util.ArrayDeque;
 import java.util.Arrays;
-import java.util.Collection;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** The receiving end of a channel, and the queue of what has come and has not been served. */
 public final class Inbox extends WordReader {
+    private static final int CACHE_LINE_WORDS = 16;
+    private static final int WARM_WORDS = 16 * CACHE_LINE_WORDS;
+
     final Channel channel;
     private final Post post;
 
@@ -36,6 +38,14 @@ public final class Inbox extends WordReader {
 
     private @Nullable Cell firstAttached;
     private int end;
+    private @Nullable Overflow overflow;
+
+    /** Reading up to here needs no {@link #tidy}. It is never past {@link #end}. */
+    private int tidyAt;
+
+    @SuppressWarnings("UnusedVariable") // It keeps the JIT from removing the loads of warmUp.
+    private int warmth;
+
     private int entryEnd;
     private boolean discarding;
     private @Nullable Runnable waiter;
@@ -79,7 +89,7 @@ public final class Inbox extends WordReader {
     /** Removes the open entry. */
     public void finish() {
         at = entryEnd;
-        if (received - (end - at) >= creditAt || at == end) {
+        if (at >= tidyAt) {
             tidy();
         }
     }
@@ -109,6 +119,7 @@ public final class Inbox extends WordReader {
 
     /** Says whether a request is queued, and not only marks. */
     public boolean hasRequest() {
+        gather();
         for (int entry = at; entry < end; entry = Entry.end(words, entry)) {
             if (Entry.code(words[entry]) < Entry.REPLY) {
                 return true;
@@ -119,6 +130,7 @@ public final class Inbox extends WordReader {
 
     /** Counts the queued requests, one by one. */
     public int countRequests() {
+        gather();
         int count = 0;
         for (int entry = at; entry < end; entry = Entry.end(words, entry)) {
             count += Entry.code(words[entry]) < Entry.REPLY ? 1 : 0;
@@ -129,6 +141,7 @@ public final class Inbox extends WordReader {
     /** Drops all that is queued or ever comes, because the receiver has halted. Its senders must not be held up. */
     public void discard() {
         discarding = true;
+        overflow = null;
         at = end;
         tidy();
     }
@@ -136,7 +149,9 @@ public final class Inbox extends WordReader {
     /** Queues a request of the wiring's. */
     public void preload(int method, int[] arguments, long future, List<Cell> mentioned) {
         int length = arguments.length + (future < 0 ? 0 : 2);
-        makeRoom(2 + length);
+        if (words.length - end < 2 + length) {
+            words = Arrays.copyOf(words, Math.addExact(end + end / 2, 2 + length));
+        }
         words[end] = Entry.LONG << 16 | method;
         words[end + 1] = length;
         System.arraycopy(arguments, 0, words, end + 2, arguments.length);
@@ -153,19 +168,11 @@ public final class Inbox extends WordReader {
         return cell != null && cell.number() == number && cell.caller() == caller ? cell : advanceTo(caller, number);
     }
 
-    /** Takes what an outbox of the same shard has gathered, and its very array if this queue is empty. */
+    /** Takes what an outbox of the same shard has gathered. */
     void takeFrom(Outbox outbox) {
         int count = outbox.size();
         attach(outbox.attached);
-        int[] array = outbox.detach();
-        if (words.length == 0) {
-            words = array;
-        } else {
-            makeRoom(count);
-            System.arraycopy(array, 0, words, end, count);
-            post.buffers().give(array);
-        }
-        added(count);
+        add(outbox.detach(), count);
     }
 
     /** Takes the new part of a segment from another shard, and says whether there was any. */
@@ -179,19 +186,38 @@ public final class Inbox extends WordReader {
         if (overlap < 0) {
             throw new DivergenceException(channel, "some of its messages are missing");
         }
-        makeRoom(length);
-        in.copyTo(words, end, length);
-        if (startHash + Channel.hash(words, end, end + (int) overlap, start) != hash) {
+        int[] array = post.buffers().take(length);
+        in.copyTo(array, 0, length);
+        if (startHash + Channel.hash(array, 0, (int) overlap, start) != hash) {
             throw new DivergenceException(channel, "a replay sent other messages than were sent before");
         }
         int count = length - (int) overlap;
         if (overlap > 0) {
-            System.arraycopy(words, end + (int) overlap, words, end, count);
+            System.arraycopy(array, (int) overlap, array, 0, count);
         }
         hash = endHash;
         attach(mentioned);
-        added(count);
+        add(array, count);
         return count > 0;
+    }
+
+    /** Moves the whole queue into {@link #array}. No entry may be open. */
+    void gather() {
+        Overflow rest = overflow;
+        if (rest == null) {
+            return;
+        }
+        words = post.buffers().exchange(words, at, end, Math.addExact(end - at, rest.words()));
+        end -= at;
+        at = 0;
+        tidyAt = 0;
+        while (rest.words() > 0) {
+            Overflow.Piece piece = rest.removeFirst();
+            System.arraycopy(piece.array(), 0, words, end, piece.end());
+            end += piece.end();
+            post.buffers().give(piece.array());
+        }
+        overflow = null;
     }
 
     int queueStart() {
@@ -207,15 +233,28 @@ public final class Inbox extends WordReader {
         end = queue.length;
     }
 
-    private void attach(Collection<Cell> cells) {
-        for (Cell cell : cells) {
-            attached.addLast(cell);
+    private void attach(List<Cell> cells) {
+        for (int i = 0; i < cells.size(); i++) {
+            attached.addLast(cells.get(i));
         }
     }
 
-    private void added(int count) {
-        end += count;
+    /** Queues the first {@code count} words of an array that nobody else holds. */
+    private void add(int[] array, int count) {
         received += count;
+        if (words.length == 0) {
+            words = array;
+            end = count;
+        } else if (count == 0 || (overflow == null && words.length - end >= count)) {
+            System.arraycopy(array, 0, words, end, count);
+            end += count;
+            post.buffers().give(array);
+        } else {
+            if (overflow == null) {
+                overflow = new Overflow();
+            }
+            post.buffers().give(overflow.add(array, count));
+        }
         if (discarding || at == end) {
             at = end;
             tidy();
@@ -255,27 +294,44 @@ public final class Inbox extends WordReader {
     }
 
     private void tidy() {
-        long consumed = received - (end - at);
+        if (at == end) {
+            nextArray();
+        }
+        long consumed = received - (end - at) - (overflow == null ? 0 : overflow.words());
         if (consumed >= creditAt) {
             creditAt = consumed + post.credit(this, consumed) / 2;
         }
-        if (at == end) {
-            post.buffers().give(words);
+        tidyAt = at + (int) Math.min(Math.min(end - at, WARM_WORDS), creditAt - consumed);
+        warmUp();
+    }
+
+    private void nextArray() {
+        post.buffers().give(words);
+        at = 0;
+        if (overflow == null) {
             words = Buffers.NONE;
-            at = 0;
             end = 0;
             attached.clear();
             firstAttached = null;
+            return;
+        }
+        Overflow.Piece piece = overflow.removeFirst();
+        words = piece.array();
+        end = piece.end();
+        if (overflow.words() == 0) {
+            overflow = null;
         }
     }
 
-    private void makeRoom(int more) {
-        if (words.length - end < more) {
-            int queued = end - at;
-            // Room to spare keeps a queue that never empties from being copied at every segment.
-            words = post.buffers().exchange(words, at, end, Math.addExact(queued + queued / 2, more));
-            at = 0;
-            end = queued;
+    /**
+     * Fetches the next few cache lines all at once. A merge reads too many queues in turn for the processor to see a
+     * pattern, and would wait for memory at each line.
+     */
+    private void warmUp() {
+        int sum = 0;
+        for (int i = at + CACHE_LINE_WORDS; i < tidyAt; i += CACHE_LINE_WORDS) {
+            sum += words[i];
         }
+        warmth = sum;
     }
 }

@@ -30,6 +30,7 @@ public final class PostImage {
             out.writeLong(inbox.creditAt);
             out.writeLong(inbox.lastKey);
             out.writeBoolean(inbox.closed);
+            inbox.gather();
             out.writeInts(inbox.array(), inbox.queueStart(), inbox.queueEnd());
             out.writeInt(inbox.attached.size());
             for (Cell cell : inbox.attached) {

@@ -1,11 +1,11 @@
 package idem.engine.host;
 
-import idem.engine.links.Slabs;
 import idem.engine.futures.FutureName;
 import idem.engine.futures.Parcel;
 import idem.engine.futures.Relay;
 import idem.engine.insight.HostView;
 import idem.engine.links.Header;
+import idem.engine.links.Slabs;
 import idem.engine.plan.LoadedProgram;
 import idem.engine.ports.BlobRef;
 import idem.engine.ports.Blobs;
@@ -94,7 +94,8 @@ public final class RunHost implements AutoCloseable {
         inspector = new Inspector(nanoClock);
         planFetch = blobs.get(plan);
         world = planFetch.thenApplyAsync(
-                bytes -> new Surroundings(loader.apply(bytes), new Shortcut(), blobs, relay, slabs, nanoClock, settings.tuning()),
+                bytes -> new Surroundings(
+                        loader.apply(bytes), new Shortcut(), blobs, relay, slabs, nanoClock, settings.tuning()),
                 workers);
         launcher = new Launcher(world, blobs, nanoClock);
     }

@@ -30,7 +30,8 @@ public final class Links {
     public record InFlight(int receiver, List<Batch> batches) {}
 
     /** Opens no link yet. {@code checkpointed} is the epoch of the checkpoint that the shard starts from. */
-    public Links(int shard, List<Owner> owners, int checkpointed, Network network, Slabs slabs, LongSupplier nanoClock) {
+    public Links(
+            int shard, List<Owner> owners, int checkpointed, Network network, Slabs slabs, LongSupplier nanoClock) {
         this.shard = shard;
         this.owners = owners;
         this.checkpointed = checkpointed;
@@ -112,8 +113,7 @@ public final class Links {
     /** Lists the futures that batches which may end up in the checkpoint of {@code epoch} mention unsettled. */
     public Set<FutureName> unsettledInFlight(int epoch) {
         Set<FutureName> names = new LinkedHashSet<>();
-        outgoing.values()
-                .forEach(link -> link.addUnsettled(epoch, names));
+        outgoing.values().forEach(link -> link.addUnsettled(epoch, names));
         return names;
     }
 
@@ -145,7 +145,8 @@ public final class Links {
     public void commit() {
         outgoing.values().forEach(OutLink::commit);
         logBytes = outgoing.values().stream().mapToLong(OutLink::logBytes).sum();
-        spool.dropBefore(outgoing.values().stream().mapToLong(OutLink::spooledFrom).min().orElse(0));
+        spool.dropBefore(
+                outgoing.values().stream().mapToLong(OutLink::spooledFrom).min().orElse(0));
     }
 
     public long logBytes() {

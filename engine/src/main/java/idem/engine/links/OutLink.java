@@ -1,12 +1,12 @@
 package idem.engine.links;
 
-import java.util.Set;
 import idem.engine.futures.FutureName;
 import idem.engine.ports.Network;
 import idem.engine.run.Owner;
 import idem.engine.wire.PacketKind;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 
 /** The sending end of a link. It never resends on a timer: it asks what arrived, so a slow receiver isn't flooded. */
 final class OutLink {
@@ -151,7 +151,9 @@ final class OutLink {
     /** Returns the batches that the sender's checkpoint must hold, because the receiver's doesn't. */
     List<Batch> seal(int epoch) {
         coveredAtSeal = covered(epoch);
-        return uncovered(epoch, Math.max(endAtCheckpoint, logStart)).stream().map(batch -> new Batch(packetOf(batch), batch.unsettled())).toList();
+        return uncovered(epoch, Math.max(endAtCheckpoint, logStart)).stream()
+                .map(batch -> new Batch(packetOf(batch), batch.unsettled()))
+                .toList();
     }
 
     void commit() {

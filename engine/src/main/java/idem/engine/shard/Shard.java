@@ -73,7 +73,8 @@ public final class Shard {
         this.driver = driver;
         LoadedProgram program = world.program();
         standing = outlook.standing();
-        links = new Links(index, outlook.owners(), standing.committed(), world.network(), world.slabs(), world.nanoClock());
+        links = new Links(
+                index, outlook.owners(), standing.committed(), world.network(), world.slabs(), world.nanoClock());
         subscriptions = new Subscriptions(index, world.relay(), world.nanoClock());
         futures = new FutureTable(program.values(), id -> program.shardOf(id) == index, subscriptions, this::await);
         dispatch = new Dispatch(links);

@@ -1,7 +1,7 @@
 package idem.engine.shard;
 
-import idem.engine.links.Slabs;
 import idem.engine.futures.Relay;
+import idem.engine.links.Slabs;
 import idem.engine.plan.LoadedProgram;
 import idem.engine.ports.Blobs;
 import idem.engine.ports.Network;
@@ -9,4 +9,10 @@ import java.util.function.LongSupplier;
 
 /** All that a shard is handed. It touches nothing else, so a simulator can stand in for the world. */
 public record Surroundings(
-        LoadedProgram program, Network network, Blobs blobs, Relay relay, Slabs slabs, LongSupplier nanoClock, Tuning tuning) {}
+        LoadedProgram program,
+        Network network,
+        Blobs blobs,
+        Relay relay,
+        Slabs slabs,
+        LongSupplier nanoClock,
+        Tuning tuning) {}
