@@ -16,8 +16,6 @@ import org.jspecify.annotations.Nullable;
  */
 public record NodeOptions(int heapMiB, int cores, @Nullable Faults faults, List<String> jvmOptions) {
     private static final int LEAST_HEAP_MIB = 32;
-    /** Below this, a collection is too short to be worth sharing among threads. */
-    private static final int PARALLEL_HEAP_MIB = 256;
 
     public NodeOptions {
         if (heapMiB < LEAST_HEAP_MIB || cores < 1) {
@@ -55,20 +53,10 @@ public record NodeOptions(int heapMiB, int cores, @Nullable Faults faults, List<
     List<String> javaCommand() {
         List<String> command = new ArrayList<>(List.of(
                 Path.of(System.getProperty("java.home"), "bin", "java").toString(),
-                "-Xmx" + heapMiB + "m",
-                "-Xms" + Math.min(heapMiB / 4, 256 * cores) + "m",
                 "-XX:ActiveProcessorCount=" + cores,
-                "-XX:-OmitStackTraceInFastThrow",
-                // Making a method suspendable can take it over the size at which the JIT gives up.
-                "-XX:-DontCompileHugeMethods",
                 // A killed JVM would leave its statistics behind in the temporary folder.
-                "-XX:-UsePerfData",
-                "--sun-misc-unsafe-memory-access=allow",
-                "--enable-native-access=ALL-UNNAMED"));
-        if (jvmOptions.stream().noneMatch(option -> option.matches("-XX:\\+Use\\w+GC"))) {
-            command.add(cores > 1 && heapMiB >= PARALLEL_HEAP_MIB ? "-XX:+UseParallelGC" : "-XX:+UseSerialGC");
-        }
-        command.addAll(jvmOptions);
+                "-XX:-UsePerfData"));
+        command.addAll(NodeJvm.options(heapMiB, cores, jvmOptions));
         return command;
     }
 }

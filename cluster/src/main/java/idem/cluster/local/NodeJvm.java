@@ -1,0 +1,81 @@
+package idem.cluster.local;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+
+/** The options that suit a node's JVM, whether a local cluster or the launcher starts it. */
+public final class NodeJvm {
+    /** Below this, a collection is too short to be worth sharing among threads. */
+    private static final int PARALLEL_HEAP_MIB = 256;
+
+    /** Below this, a node is one of many on its machine, and staying small matters more than pauses do. */
+    private static final int ROOMY_HEAP_MIB = 1024;
+
+    private static final int YOUNG_MIB_PER_CORE = 192;
+
+    private static final List<String> ALWAYS = List.of(
+            "-XX:-OmitStackTraceInFastThrow",
+            "--sun-misc-unsafe-memory-access=allow",
+            "--enable-native-access=ALL-UNNAMED",
+            // Making a method suspendable can take it over the size at which the JIT gives up.
+            "-XX:-DontCompileHugeMethods",
+            // Loading classes would otherwise cause a full collection early in the first run.
+            "-XX:MetaspaceSize=128m",
+            // Ten times the usual. What is hot still gets there at once, and no longer queues behind what is lukewarm.
+            "-XX:Tier4InvocationThreshold=50000",
+            "-XX:Tier4MinInvocationThreshold=6000",
+            "-XX:Tier4CompileThreshold=150000",
+            "-XX:Tier4BackEdgeThreshold=400000");
+
+    private NodeJvm() {}
+
+    /** Prints, for the launcher, the options for a node with this JVM's heap and cores and with the options given. */
+    public static void main(String[] chosen) {
+        Runtime runtime = Runtime.getRuntime();
+        int heapMiB = (int) (runtime.maxMemory() >> 20);
+        System.out.println(String.join(" ", options(heapMiB, runtime.availableProcessors(), List.of(chosen))));
+    }
+
+    /** Returns the usual options, and then {@code chosen}, which override them. */
+    static List<String> options(int heapMiB, int cores, List<String> chosen) {
+        List<String> options = new ArrayList<>(ALWAYS);
+        options.add("-Xmx" + heapMiB + "m");
+        boolean ownCollector = chosen.stream().anyMatch(option -> option.matches("-XX:\\+Use\\w+GC"));
+        if (!ownCollector) {
+            options.add(cores > 1 && heapMiB >= PARALLEL_HEAP_MIB ? "-XX:+UseParallelGC" : "-XX:+UseSerialGC");
+        }
+        options.addAll(
+                heapMiB < ROOMY_HEAP_MIB || ownCollector
+                        ? List.of("-Xms" + Math.min(heapMiB / 4, 256 * cores) + "m")
+                        : roomy(heapMiB, cores));
+        options.addAll(chosen);
+        return options;
+    }
+
+    /** A heap that starts small grows by full collections, and a pause on one node soon holds up all the others. */
+    private static List<String> roomy(int heapMiB, int cores) {
+        int youngMiB = Math.min(heapMiB / 5, YOUNG_MIB_PER_CORE * cores);
+        List<String> options = new ArrayList<>(List.of(
+                "-Xms" + 4 * youngMiB + "m",
+                "-Xmn" + youngMiB + "m",
+                "-XX:-UseAdaptiveSizePolicy",
+                // What survives twice is state, or an array that will be used again.
+                "-XX:MaxTenuringThreshold=2"));
+        if (offersHugePages()) {
+            options.add("-XX:+UseTransparentHugePages");
+        }
+        return options;
+    }
+
+    /** Asking for them where there are none is a warning on Linux, and an error elsewhere. */
+    private static boolean offersHugePages() {
+        try {
+            return !Files.readString(Path.of("/sys/kernel/mm/transparent_hugepage/enabled")).contains("[never]");
+        } catch (IOException none) {
+            return false;
+        }
+    }
+}
