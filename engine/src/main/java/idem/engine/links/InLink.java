@@ -1,21 +1,20 @@
 package idem.engine.links;
 
-import idem.engine.ports.Network;
 import idem.engine.wire.PacketKind;
 
 /** The receiving end of a link, for one incarnation of the sender. */
 final class InLink {
     private static final int ACK_EVERY_BYTES = OutLink.WINDOW_BYTES / 4;
 
-    private final Network network;
+    private final Burst burst;
     private final Header.Route route;
     private long taken;
     private long takenAtCheckpoint;
     private long unackedBytes;
     private int roundOfLastGap = -1;
 
-    InLink(Network network, Header.Route route) {
-        this.network = network;
+    InLink(Burst burst, Header.Route route) {
+        this.burst = burst;
         this.route = route;
     }
 
@@ -40,7 +39,7 @@ final class InLink {
             byte[] ack = route.stamp(new byte[Header.ACK_BYTES], PacketKind.ACK, round, taken, takenAtCheckpoint);
             Header.setInt(ack, Header.EPOCH, checkpointed);
             Header.setInt(ack, Header.GAP, gap ? 1 : 0);
-            network.toHost(route.peerOwner().node(), ack);
+            burst.add(route.peerOwner().node(), ack);
             unackedBytes = 0;
             roundOfLastGap = gap ? round : roundOfLastGap;
         }

@@ -16,7 +16,7 @@ import java.util.function.LongSupplier;
 public final class Links {
     private final int shard;
     private final int incarnation;
-    private final Network network;
+    private final Burst burst;
     private final Spool spool;
     private final LongSupplier nanoClock;
     private final Map<Integer, OutLink> outgoing = new HashMap<>();
@@ -35,8 +35,8 @@ public final class Links {
         this.shard = shard;
         this.owners = owners;
         this.checkpointed = checkpointed;
-        this.network = network;
         this.nanoClock = nanoClock;
+        burst = new Burst(network);
         spool = new Spool(slabs);
         incarnation = owners.get(shard).incarnation();
     }
@@ -54,6 +54,11 @@ public final class Links {
         to(receiver).send(batch, nanoClock.getAsLong());
         logBytes += batch.packet().length;
         unacked = true;
+    }
+
+    /** Hands the network all that the other methods have sent. */
+    public void flush() {
+        burst.flush();
     }
 
     /** Returns the number that the next batch to {@code receiver} will get. */
@@ -77,7 +82,7 @@ public final class Links {
             to(peer).acknowledge(packet, nanoClock.getAsLong());
             return false;
         }
-        return incoming.computeIfAbsent(peer, _ -> new InLink(network, routeTo(peer)))
+        return incoming.computeIfAbsent(peer, _ -> new InLink(burst, routeTo(peer)))
                 .take(packet, checkpointed);
     }
 
@@ -156,7 +161,7 @@ public final class Links {
     private OutLink to(int peer) {
         OutLink link = outgoing.get(peer);
         if (link == null) {
-            link = new OutLink(network, spool, routeTo(peer));
+            link = new OutLink(burst, spool, routeTo(peer));
             outgoing.put(peer, link);
         }
         return link;

@@ -1,7 +1,6 @@
 package idem.engine.links;
 
 import idem.engine.futures.FutureName;
-import idem.engine.ports.Network;
 import idem.engine.run.Owner;
 import idem.engine.wire.PacketKind;
 import java.util.ArrayList;
@@ -17,7 +16,7 @@ final class OutLink {
 
     private static final long URGENT_PROBE_NS = 200_000_000;
 
-    private final Network network;
+    private final Burst burst;
     private final Spool spool;
     private Header.Route route;
     private final List<Logged> log = new ArrayList<>();
@@ -39,8 +38,8 @@ final class OutLink {
     /** A batch whose packet is in the spool. */
     private record Logged(long position, int bytes, List<FutureName> unsettled) {}
 
-    OutLink(Network network, Spool spool, Header.Route route) {
-        this.network = network;
+    OutLink(Burst burst, Spool spool, Header.Route route) {
+        this.burst = burst;
         this.spool = spool;
         this.route = route;
     }
@@ -117,7 +116,7 @@ final class OutLink {
     void probe(long nowNs) {
         if (!isAcked()) {
             probedNs = nowNs;
-            network.toHost(node(), route.stamp(new byte[Header.PROBE_BYTES], PacketKind.PROBE, round, sent, logStart));
+            burst.add(node(), route.stamp(new byte[Header.PROBE_BYTES], PacketKind.PROBE, round, sent, logStart));
         }
     }
 
@@ -188,7 +187,7 @@ final class OutLink {
     }
 
     private void transmit(byte[] packet) {
-        network.toHost(node(), route.stamp(packet, PacketKind.BATCH, round, sent++, logStart));
+        burst.add(node(), route.stamp(packet, PacketKind.BATCH, round, sent++, logStart));
         unackedBytes += packet.length;
     }
 

@@ -14,9 +14,9 @@ public final class Slabs {
     private final ArrayDeque<byte[]> spare = new ArrayDeque<>();
     private int fewestSpare;
 
-    /** Leaves to the collector as many slabs as nobody has needed since the last call. */
+    /** Leaves to the collector half of the slabs that nobody has needed since the last call. */
     public synchronized void dropIdle() {
-        for (; fewestSpare > 0; fewestSpare--) {
+        for (int left = Math.ceilDiv(fewestSpare, 2); left > 0; left--) {
             spare.removeLast();
         }
         fewestSpare = spare.size();

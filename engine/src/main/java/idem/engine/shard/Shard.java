@@ -178,12 +178,14 @@ public final class Shard {
             checkpoint(standing.epoch());
         }
         if (mayRun && isRunnable()) {
+            links.flush();
             sliceEndNs = world.nanoClock().getAsLong() + world.tuning().sliceNs();
             stage = Occupation.Stage.OBJECTS;
             server.runSlice(world.tuning().pollQuantum());
         }
         stage = Occupation.Stage.MESSAGES;
         dispatch.flush();
+        links.flush();
         subscriptions.flush(links.checkpointed());
         results.advance();
         checkpoints.sealIfReady();
@@ -250,6 +252,7 @@ public final class Shard {
         pin(epoch);
         dispatch.flush();
         links.checkpoint(epoch);
+        links.flush();
         subscriptions.checkpoint(futures);
 
         var out = new ImageWriter(world.program().statics(), checkpoints.foundation(epoch));
