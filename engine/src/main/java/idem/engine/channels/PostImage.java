@@ -31,7 +31,8 @@ public final class PostImage {
             out.writeLong(inbox.lastKey);
             out.writeBoolean(inbox.closed);
             inbox.gather();
-            out.writeInts(inbox.array(), inbox.queueStart(), inbox.queueEnd());
+            out.writeInt(inbox.queueEnd() - inbox.queueStart());
+ out.writeBytes(QueueCodec.pack(inbox.array(), inbox.queueStart(), inbox.queueEnd()));
             out.writeInt(inbox.attached.size());
             for (Cell cell : inbox.attached) {
                 held.add(cell);
@@ -60,7 +61,8 @@ public final class PostImage {
             inbox.creditAt = in.readLong();
             inbox.lastKey = in.readLong();
             inbox.closed = in.readBoolean();
-            inbox.restore(in.readInts());
+            int queued = in.readInt();
+inbox.restore(QueueCodec.unpack(in.readBytes(), queued));
             for (int cells = in.readInt(); cells > 0; cells--) {
                 inbox.attached.add(post.futures().named(new FutureName(in.readLong(), in.readLong())));
             }
