@@ -20,6 +20,9 @@ public final class Inbox extends WordReader {
     final Channel channel;
     private final Post post;
 
+    /** Every request needs this, and the channel would be one more cache line to fetch. */
+    private final long sender;
+
     /** How many words have come, and, if from another shard, their hash. */
     long received;
 
@@ -53,10 +56,11 @@ public final class Inbox extends WordReader {
     Inbox(Post post, Channel channel) {
         this.post = post;
         this.channel = channel;
+        sender = channel.sender();
     }
 
     public long sender() {
-        return channel.sender();
+        return sender;
     }
 
     public boolean isEmpty() {
