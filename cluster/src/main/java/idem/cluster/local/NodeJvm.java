@@ -73,7 +73,8 @@ public final class NodeJvm {
     /** Asking for them where there are none is a warning on Linux, and an error elsewhere. */
     private static boolean offersHugePages() {
         try {
-            return !Files.readString(Path.of("/sys/kernel/mm/transparent_hugepage/enabled")).contains("[never]");
+            return !Files.readString(Path.of("/sys/kernel/mm/transparent_hugepage/enabled"))
+                    .contains("[never]");
         } catch (IOException none) {
             return false;
         }

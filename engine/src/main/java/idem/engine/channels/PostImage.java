@@ -32,7 +32,7 @@ public final class PostImage {
             out.writeBoolean(inbox.closed);
             inbox.gather();
             out.writeInt(inbox.queueEnd() - inbox.queueStart());
- out.writeBytes(QueueCodec.pack(inbox.array(), inbox.queueStart(), inbox.queueEnd()));
+            out.writeBytes(QueueCodec.pack(inbox.array(), inbox.queueStart(), inbox.queueEnd()));
             out.writeInt(inbox.attached.size());
             for (Cell cell : inbox.attached) {
                 held.add(cell);
@@ -62,7 +62,7 @@ public final class PostImage {
             inbox.lastKey = in.readLong();
             inbox.closed = in.readBoolean();
             int queued = in.readInt();
-inbox.restore(QueueCodec.unpack(in.readBytes(), queued));
+            inbox.restore(QueueCodec.unpack(in.readBytes(), queued));
             for (int cells = in.readInt(); cells > 0; cells--) {
                 inbox.attached.add(post.futures().named(new FutureName(in.readLong(), in.readLong())));
             }

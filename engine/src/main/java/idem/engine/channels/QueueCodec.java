@@ -18,7 +18,8 @@ final class QueueCodec {
 
     /** Packs the whole entries from {@code from} up to {@code to}. */
     static byte[] pack(int[] words, int from, int to) {
-        byte[] bytes = new byte[Math.toIntExact((long) Integer.BYTES * (to - from) + (to - from) / WORDS_PER_GROUP + 1)];
+        byte[] bytes =
+                new byte[Math.toIntExact((long) Integer.BYTES * (to - from) + (to - from) / WORDS_PER_GROUP + 1)];
         int size = 0;
         int group = 0;
         for (int entry = from, stride = 0; entry < to; entry += stride) {
@@ -29,10 +30,12 @@ final class QueueCodec {
                     group = size++;
                 }
                 int difference = words[at] - (stride == 0 ? 0 : words[at - stride]);
-                int code = difference == 0 ? 0 : difference == (byte) difference ? 1 : difference == (short) difference ? 2 : 3;
-                bytes[group] |= (byte) (code << 2 * place);
+                int code = difference == 0
+                        ? 0
+                        : difference == (byte) difference ? 1 : difference == (short) difference ? 2 : 3;
+                bytes[group] |= (byte) (code << (2 * place));
                 for (int i = 0; i < lengthOf(code); i++) {
-                    bytes[size++] = (byte) (difference >> Byte.SIZE * i);
+                    bytes[size++] = (byte) (difference >> (Byte.SIZE * i));
                 }
             }
             stride = end - entry;
