@@ -49,3 +49,7 @@ After the four fixes, 100,000 schedules (the 8 examples and 92 tangles, 1,000 ea
 committed 1.29 million epochs, recovered 261,315 times from a lost node and 5,785 times from a lost checkpoint, and
 restored 552,428 shards. 98,522 finished with the reference's answer, 1,472 stopped rightly because their program had been
 destroyed, and 6 were the watchdog's false alarms above, which pass with the corrected one.
+
+At commit `d36c2e2`, **100,000 schedules passed and none failed** (the 8 examples and 192 tangles, 500 each; 411 s on 10
+threads): 98,490 finished, and 1,510 stopped rightly. Both searches ran `SchedulesTest`'s workloads and seeds from a plain
+`main`, to show progress. Later changes to the engine have had only the suite's 1,100.
