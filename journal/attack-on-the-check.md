@@ -1,7 +1,7 @@
 # An independent review of the check
 
 **Problem.** The corpus was written with the check, so it holds only the mistakes that were foreseen. The review read
-the check, the rewrites and the snapshots, and wrote 173 small programs against them. Each was checked and run on the
+the check, the rewrites and the snapshots, and wrote 213 small programs against them. Each was checked and run on the
 reference in one JVM. Each accepted one was run again in a second JVM with another JIT tier, locale, time zone, charset,
 line separator and identity hashes: on the reference, and in the engine from the first JVM's submission, restored from
 a snapshot at every wait. Results and receipts were compared, and ordinary programs were also run as plain Java.
@@ -24,6 +24,7 @@ Each was seen to happen, unless it is marked as found by reading.
 | `List.of() == List.of(1, 2, 3)` was true | both sides must be empty |
 | A `StringBuilder` was garbled by a JVM without compact strings | the restore stops with an error |
 | A default method that the JDK calls on a reference was deleted, and its waits were not seen | references count as receivers |
+| A wait 5,000 calls deep finished in the engine and overflowed the reference's stack | `./idem` asks for 8 MiB stacks |
 | By reading: Java 5 and 7 libraries passed the check and failed at submission; `modCount` of a constant could be written | old classes are upgraded; inherited fields are followed |
 
 ## Needless refusals removed
@@ -46,7 +47,8 @@ No hole was found in the graph rules.
   that serves requests and changes an array that began as a constant; `MessageDigest`, `ConcurrentHashMap`, adders,
   primality tests, a program's own `RandomGenerator`; Guava's collections; Commons Math's `Well` generators and
   `DescriptiveStatistics`, which name the clock and reflection.
-- `%tA` of a `DayOfWeek` throws, in every run alike.
+- `%tA` of a `DayOfWeek` throws, and `new AssertionError(throwable)` keeps no cause, in every run alike.
 - The rule on static state rests on a table of what the JDK does. A second round of 26 attempts found three more routes,
-  now closed, so a third would probably find another.
+  and a third of 40 found two (a key shown to a comparator, and a program's own `TemporalAdjuster`). All are closed, but
+  a fourth round might well find another.
 - Hand-assembled bytecode was reviewed by reading only. That reserved the name of the lambdas' factory method.

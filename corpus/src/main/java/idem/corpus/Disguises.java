@@ -3,6 +3,7 @@ package idem.corpus;
 import idem.api.Future;
 import idem.api.Idem;
 import java.time.LocalDate;
+import java.time.temporal.Temporal;
 import java.time.temporal.TemporalAdjuster;
 import java.time.temporal.TemporalAdjusters;
 import java.util.AbstractCollection;
@@ -16,6 +17,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.RandomAccess;
+import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -270,6 +272,36 @@ final class Disguises {
         public Object compute() {
             SHARED.forEach(l -> l.stream().filter(a -> true).forEach(a -> a[0]++));
             return 1;
+        }
+    }
+
+    @Refused("static-state")
+    public static final class KeyShownToComparator extends Scenario {
+        static final int[] KEY = {0};
+
+        @Override
+        public Object compute() {
+            var map = new TreeMap<int[], Integer>((left, _) -> left[0]++);
+            return map.get(KEY);
+        }
+    }
+
+    @Refused("static-state")
+    public static final class OwnAdjuster extends Scenario {
+        static final class Counting implements TemporalAdjuster {
+            int uses;
+
+            @Override
+            public Temporal adjustInto(Temporal time) {
+                return time;
+            }
+        }
+
+        static final TemporalAdjuster ADJUSTER = new Counting();
+
+        @Override
+        public Object compute() {
+            return ((Counting) ADJUSTER).uses++;
         }
     }
 

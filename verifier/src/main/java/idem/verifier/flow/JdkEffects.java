@@ -34,6 +34,10 @@ final class JdkEffects {
         return is("handed", type);
     }
 
+    static boolean isImmutable(String type) {
+        return is("immutable", type) && !is("function", type);
+    }
+
     static boolean activatesItsLastArgument(Method callee) {
         return callee.owner().name.equals("idem/api/Wiring")
                 && (callee.node().name.equals("create") || callee.node().name.equals("define"));

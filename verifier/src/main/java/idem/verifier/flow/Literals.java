@@ -52,7 +52,7 @@ final class Literals {
     }
 
     private boolean isImmutable(String type) {
-        return JdkEffects.is("immutable", type) || hierarchy.isSubtype(type, "java/lang/Enum");
+        return JdkEffects.isImmutable(type) || hierarchy.isSubtype(type, "java/lang/Enum");
     }
 
     private boolean isFrozenContainer(MethodInsnNode call) {

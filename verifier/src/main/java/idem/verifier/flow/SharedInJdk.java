@@ -8,6 +8,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.BiConsumer;
 import org.objectweb.asm.Opcodes;
 import org.objectweb.asm.Type;
@@ -19,6 +20,11 @@ import org.objectweb.asm.tree.MethodInsnNode;
  */
 final class SharedInJdk {
     private static final String STREAM = "java/util/stream/Stream";
+
+    /** The place of what the JDK does not keep, but may compare, and so show to the program's comparisons. */
+    private static final Object COMPARED = new Object();
+
+    private static final Set<String> COMPARISONS = Set.of("compare", "compareTo", "equals");
 
     private final Map<Site, List<Method>> handed = new HashMap<>();
     private final Flow<Shared> flow;
@@ -71,6 +77,10 @@ final class SharedInJdk {
         flow.body(method).parameters().stream().skip(1).forEach(parameter -> flow.link(Body.HEAP, parameter));
         flow.watch(method, shared -> giveBack(method, shared));
         Site site = callback.handedAt();
+        if (COMPARISONS.contains(method.node().name)
+                || (site != null && ((MethodInsnNode) site.instruction()).owner.equals("java/util/Comparator"))) {
+            flow.body(method).parameters().stream().skip(1).forEach(parameter -> flow.link(COMPARED, parameter));
+        }
         boolean supplies =
                 method.node().desc.startsWith("()") || method.node().desc.startsWith("(I)");
         if (site != null && supplies && JdkEffects.is("fills-supplied", ((MethodInsnNode) site.instruction()).name)) {
@@ -128,7 +138,7 @@ final class SharedInJdk {
             return;
         }
         boolean isLookup = result.getSort() < Type.ARRAY
-                || JdkEffects.is("immutable", result.getInternalName())
+                || JdkEffects.isImmutable(result.getInternalName())
                 || JdkEffects.is("element", result.getInternalName());
         if (JdkEffects.is("element", result.getInternalName()) && !isCopied) {
             shared.elements().forEach(element -> flow.add(site.instruction(), element));
@@ -146,6 +156,7 @@ final class SharedInJdk {
         String parameter = Type.getArgumentTypes(callee.node().desc)[argument].getInternalName();
         boolean isElement = JdkEffects.is("element", parameter) && !name.equals("arraycopy");
         if (JdkEffects.is("keeps-nothing", callee.owner().name) || JdkEffects.is("keeps-nothing", name)) {
+            compare(shared);
             if (name.startsWith("requireNonNull") || (name.equals("getOrDefault") && argument == 1)) {
                 flow.add(site.instruction(), shared);
             }
@@ -175,6 +186,7 @@ final class SharedInJdk {
             }
         }
         if (narrows) {
+            compare(shared);
             flow.add(site.instruction(), shared);
         }
         return true;
@@ -196,6 +208,11 @@ final class SharedInJdk {
                 site.instruction(),
                 (name.endsWith("eySet") ? shared.keys() : shared).viewedAs(result, name.endsWith("ntrySet")));
         return true;
+    }
+
+    private void compare(Shared shared) {
+        flow.add(COMPARED, shared);
+        shared.elements().forEach(element -> flow.add(COMPARED, element));
     }
 
     private void scatter(Shared container) {

@@ -65,7 +65,7 @@ final class SharedTypes {
 
     private boolean isImmutable(String type) {
         if (type.startsWith("[") || Hierarchy.isPlatform(type)) {
-            return JdkEffects.is("immutable", type);
+            return JdkEffects.isImmutable(type);
         }
         return hierarchy.isSubtype(type, "java/lang/Enum")
                 || constantClasses.stream().noneMatch(constant -> hierarchy.isSubtype(constant, type));
