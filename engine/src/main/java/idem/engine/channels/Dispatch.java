@@ -126,7 +126,7 @@ public final class Dispatch {
     private static void writeSegment(Outbox outbox, CellWriter cells, WordBuffer out) {
         outbox.channel.write(out.putInt(SEGMENT));
         out.putLong(outbox.position).putLong(outbox.hash);
-        outbox.hash += Channel.hash(outbox.array(), 0, outbox.size(), outbox.position);
+        outbox.hash += StreamHash.of(outbox.array(), outbox.size(), outbox.position);
         out.putLong(outbox.hash).putInt(outbox.attached.size());
         for (int i = 0; i < outbox.attached.size(); i++) {
             out.putInt(cells.add(outbox.attached.get(i)));

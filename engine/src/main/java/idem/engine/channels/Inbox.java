@@ -192,7 +192,7 @@ public final class Inbox extends WordReader {
         }
         int[] array = post.buffers().take(length);
         in.copyTo(array, 0, length);
-        if (startHash + Channel.hash(array, 0, (int) overlap, start) != hash) {
+        if (startHash + StreamHash.of(array, (int) overlap, start) != hash) {
             throw new DivergenceException(channel, "a replay sent other messages than were sent before");
         }
         int count = length - (int) overlap;
