@@ -61,7 +61,7 @@ public final class Node implements AutoCloseable {
         DataFolder data = new DataFolder(settings.data(), settings.config());
         Transport transport = null;
         try {
-            int threads = Math.clamp(settings.cores() / 2, 1, 8);
+            int threads = Math.clamp(settings.cores() / 4, 1, 8);
             transport = Transport.listen(settings.config(), settings.address(), threads, settings.allowFaults());
             return new Node(settings, data, transport);
         } catch (IOException | RuntimeException e) {
