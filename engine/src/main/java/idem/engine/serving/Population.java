@@ -25,6 +25,14 @@ public final class Population implements Post.Nursery {
     private final FutureTable futures;
     private final Map<Long, ActiveObject> objects = new LinkedHashMap<>();
     private final ArrayDeque<ActiveObject> turns = new ArrayDeque<>();
+
+    /**
+     * Children are born newest first, so that a tree of them is walked depth first and only a little of it is alive at
+     * once. Each adds {@link #birth} to the turns, which stands for whichever is newest when it comes up.
+     */
+    private final ArrayDeque<ActiveObject> unborn = new ArrayDeque<>();
+
+    private final ActiveObject birth = new ActiveObject(ActiveObject.NOBODY, new Inbox[0], this);
     private final Map<Protocol, long[]> servedByProtocol = new LinkedHashMap<>();
 
     /** Counts from before the checkpoint that this shard started from. */
@@ -42,7 +50,11 @@ public final class Population implements Post.Nursery {
     @Override
     public void conceive(long child, Inbox fromParent) {
         newChildren++;
-        add(child, new Inbox[] {fromParent});
+        var object = new ActiveObject(child, new Inbox[] {fromParent}, this);
+        objects.put(child, object);
+        object.queued = true;
+        unborn.addLast(object);
+        turns.addLast(birth);
     }
 
     @Override
@@ -113,7 +125,9 @@ public final class Population implements Post.Nursery {
         for (int i = 0; i < senders.length; i++) {
             inboxes[i] = post.inbox(Channel.requests(senders[i], id));
         }
-        ActiveObject object = add(id, inboxes);
+        var object = new ActiveObject(id, inboxes, this);
+        objects.put(id, object);
+        wake(object);
         object.name = program.isWired(id) ? program.nameOf(id) : "";
         object.fromWiring = post.existingInbox(Channel.requests(ObjectIds.WIRING, id));
         object.fromSelf = post.existingInbox(Channel.requests(id, id));
@@ -146,6 +160,9 @@ public final class Population implements Post.Nursery {
     @Nullable
     ActiveObject nextTurn() {
         ActiveObject object = turns.pollFirst();
+        if (object != null && object.id == birth.id) {
+            object = unborn.removeLast();
+        }
         if (object != null) {
             object.queued = false;
         }
@@ -171,12 +188,5 @@ public final class Population implements Post.Nursery {
 
     FutureTable futures() {
         return futures;
-    }
-
-    private ActiveObject add(long id, Inbox[] inboxes) {
-        var object = new ActiveObject(id, inboxes, this);
-        objects.put(id, object);
-        wake(object);
-        return object;
     }
 }
