@@ -26,9 +26,10 @@ public final class NodeJvm {
             "-XX:MetaspaceSize=128m",
             // Ten times the usual. What is hot still gets there at once, and no longer queues behind what is lukewarm.
             "-XX:Tier4InvocationThreshold=50000",
-            "-XX:Tier4MinInvocationThreshold=6000",
             "-XX:Tier4CompileThreshold=150000",
-            "-XX:Tier4BackEdgeThreshold=400000");
+            "-XX:Tier4BackEdgeThreshold=400000",
+            // A third of the usual, since a method that is hot by its loops runs slowly until it has had this many calls.
+            "-XX:Tier4MinInvocationThreshold=200");
 
     private NodeJvm() {}
 
