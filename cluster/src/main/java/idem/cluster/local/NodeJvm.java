@@ -28,7 +28,8 @@ public final class NodeJvm {
             "-XX:Tier4InvocationThreshold=50000",
             "-XX:Tier4CompileThreshold=150000",
             "-XX:Tier4BackEdgeThreshold=400000",
-            // A third of the usual, since a method that is hot by its loops runs slowly until it has had this many calls.
+            // A third of the usual, since a method that is hot by its loops runs slowly until it has had this many
+            // calls.
             "-XX:Tier4MinInvocationThreshold=200");
 
     private NodeJvm() {}

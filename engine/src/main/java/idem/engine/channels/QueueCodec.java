@@ -1,5 +1,8 @@
 package idem.engine.channels;
 
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
+import java.nio.ByteOrder;
 import java.util.Arrays;
 
 /**
@@ -13,6 +16,7 @@ import java.util.Arrays;
  */
 final class QueueCodec {
     private static final int WORDS_PER_GROUP = 4;
+    private static final VarHandle INT = MethodHandles.byteArrayViewVarHandle(int[].class, ByteOrder.LITTLE_ENDIAN);
 
     private QueueCodec() {}
 
@@ -28,15 +32,15 @@ final class QueueCodec {
                 int place = (at - from) % WORDS_PER_GROUP;
                 if (place == 0) {
                     group = size++;
+                    bytes[group] = 0;
                 }
                 int difference = words[at] - (stride == 0 ? 0 : words[at - stride]);
                 int code = difference == 0
                         ? 0
                         : difference == (byte) difference ? 1 : difference == (short) difference ? 2 : 3;
                 bytes[group] |= (byte) (code << (2 * place));
-                for (int i = 0; i < lengthOf(code); i++) {
-                    bytes[size++] = (byte) (difference >> (Byte.SIZE * i));
-                }
+                INT.set(bytes, size, difference);
+                size += lengthOf(code);
             }
             stride = end - entry;
         }
