@@ -31,7 +31,8 @@ public final class NodeJvm {
             // A third of the usual, since a method that is hot by its loops runs slowly until it has had this many
             // calls.
             "-XX:Tier4MinInvocationThreshold=200",
-            // Only the optimising JIT uses the processor's SHA instructions, and callers that hash in bulk get there late.
+            // Only the optimising JIT uses the processor's SHA instructions, and callers that hash in bulk get there
+            // late.
             "-XX:CompileCommand=quiet",
             "-XX:CompileCommand=dontinline,sun.security.provider.SHA2::implCompress");
 
