@@ -23,6 +23,7 @@
     <module>testkit</module>
     <module>cli</module>
     <module>bench</module>
+    <module>audit</module>
   </modules>
 
   <properties>

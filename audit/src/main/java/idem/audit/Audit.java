@@ -1,0 +1,72 @@
+package idem.audit;
+
+import idem.audit.clients.Crowd;
+import idem.audit.record.Checker;
+import idem.audit.record.Logbook;
+import idem.audit.record.Observation;
+import idem.audit.record.Promise;
+import idem.cluster.net.ClusterConfig;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.concurrent.Callable;
+import java.util.concurrent.ExecutionException;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+
+/** The command behind {@code scripts/audit}. */
+@Command(
+        name = "scripts/audit",
+        mixinStandardHelpOptions = true,
+        showDefaultValues = true,
+        description = "Keeps a cluster busy while its nodes fail, and checks all that clients are told against the"
+                + " promises. It exits with 0 if all held.")
+public final class Audit implements Callable<Integer> {
+    @Option(names = "--seed", description = "Chooses programs, inputs and faults. Use a new one on a used cluster.")
+    private long seed = System.currentTimeMillis();
+
+    @Option(names = "--minutes", description = "How long faults go on. With --cluster, end yours by then.")
+    private double minutes = 4;
+
+    @Option(names = "--cluster", description = "Use the cluster that this folder describes, and leave faults to you.")
+    private @Nullable Path cluster;
+
+    @Option(names = "--runs", description = "How many runs to keep going at once.")
+    private int runs = 3;
+
+    @Option(names = "--scale", description = "The average length of a run. The reference repeats each in this process.")
+    private int scale = 20;
+
+    @Option(names = "--keep", description = "A new folder for the record and any logs; by default, a temporary one.")
+    private @Nullable Path keep;
+
+    public static void main(String[] arguments) {
+        System.exit(new CommandLine(new Audit()).execute(arguments));
+    }
+
+    @Override
+    public Integer call() throws IOException, InterruptedException, ExecutionException {
+        Path folder = keep == null ? Files.createTempDirectory("idem-audit-") : Files.createDirectories(keep);
+        System.out.println("seed " + seed + "; the record is in " + folder);
+        Duration time = Duration.ofSeconds(Math.round(60 * minutes));
+        SplittableRandom seeds = new SplittableRandom(seed);
+        try (Logbook logbook = new Logbook(folder.resolve("record.txt"))) {
+            if (cluster != null) {
+                Crowd crowd = new Crowd(ClusterConfig.load(cluster), logbook, seeds, runs, scale);
+                Thread.sleep(time);
+                crowd.finish();
+            }
+            if (logbook.all(Observation.Ended.class).isEmpty()) {
+                logbook.breach(Promise.CARRIES_ON, "no run finished");
+            }
+            List<Observation.Breach> breaches = Checker.check(logbook.all(Observation.class));
+            Summary.print(logbook, breaches, System.out);
+            return breaches.isEmpty() ? 0 : 1;
+        }
+    }
+}

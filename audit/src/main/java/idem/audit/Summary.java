@@ -1,0 +1,48 @@
+package idem.audit;
+
+import static java.util.stream.Collectors.counting;
+import static java.util.stream.Collectors.groupingBy;
+import static java.util.stream.Collectors.toMap;
+
+import idem.audit.record.Logbook;
+import idem.audit.record.Observation;
+import idem.audit.record.Observation.Breach;
+import idem.audit.record.Observation.Fault;
+import idem.audit.record.Observation.Listed;
+import java.io.PrintStream;
+import java.util.Collection;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+
+/** Says how much an audit saw, since a record with nothing in it breaks no promise. */
+final class Summary {
+    private static final int MOST_BREACHES_SHOWN = 30;
+
+    private Summary() {}
+
+    static void print(Logbook logbook, List<Breach> breaches, PrintStream out) {
+        List<Listed> listings = logbook.all(Listed.class);
+        Collection<Listed> runs = listings.stream()
+                .collect(toMap(Listed::run, each -> each, (_, later) -> later))
+                .values();
+        Map<String, Long> faults =
+                logbook.all(Fault.class).stream().collect(groupingBy(Fault::kind, TreeMap::new, counting()));
+        if (!faults.isEmpty()) {
+            out.println("faults: " + logbook.all(Fault.class).size() + " " + faults);
+        }
+        out.println("runs: " + runs.size() + " "
+                + runs.stream().collect(groupingBy(Listed::phase, TreeMap::new, counting()))
+                + ", of " + logbook.all(Observation.Offered.class).size() + " offered; "
+                + runs.stream().filter(run -> run.recoveries() > 0).count() + " of them made "
+                + runs.stream().mapToInt(Listed::recoveries).sum() + " recoveries");
+        out.println("results saved: "
+                + runs.stream().mapToInt(run -> run.results().size()).sum() + ", listings: " + listings.size()
+                + ", fetches: " + logbook.all(Observation.Fetched.class).size());
+        breaches.stream()
+                .limit(MOST_BREACHES_SHOWN)
+                .forEach(breach ->
+                        out.println("! " + breach.promise() + " at " + breach.atMs() + " ms: " + breach.what()));
+        out.println(breaches.isEmpty() ? "every promise held" : "breaches: " + breaches.size());
+    }
+}

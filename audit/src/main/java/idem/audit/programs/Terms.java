@@ -1,0 +1,47 @@
+package idem.audit.programs;
+
+import idem.api.Input;
+import idem.api.Publisher;
+import java.nio.charset.StandardCharsets;
+
+/**
+ * A run's input. No two runs have the same seed, and it heads every result, so that one run can't supply a blob that
+ * another has lost.
+ *
+ * @param scale multiplies the length of the run
+ */
+public record Terms(long seed, int scale) {
+    public static final String FILE = "terms.txt";
+    public static final String HEADING = "audit of seed ";
+
+    static Terms in(Input input) {
+        String[] words = new String(input.bytes(FILE), StandardCharsets.UTF_8).split(" ", -1);
+        return new Terms(Long.parseLong(words[0]), Integer.parseInt(words[1]));
+    }
+
+    /** Stirs a value into a hash, so that the order of values matters. */
+    static long stir(long hash, long value) {
+        long mixed = (hash ^ value) * 0x9E3779B97F4A7C15L + 1;
+        return mixed ^ (mixed >>> 29);
+    }
+
+    /** Halts the calling object, which shows in the run's report, unless a sender's next request is the one due. */
+    static void requireTurn(long number, long due) {
+        if (number != due) {
+            throw new IllegalStateException("request " + number + " came when " + due + " was due");
+        }
+    }
+
+    public String text() {
+        return seed + " " + scale;
+    }
+
+    /** Draws a number from {@code least} to {@code most}, the same one for each use of {@code purpose}. */
+    int draw(int purpose, int least, int most) {
+        return least + Math.floorMod(stir(stir(seed, purpose), seed), most - least + 1);
+    }
+
+    void publish(Publisher results, String name, String text) {
+        results.publish(name, HEADING + seed + ", " + name + "\n" + text + "\n");
+    }
+}

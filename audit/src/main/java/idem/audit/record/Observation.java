@@ -1,0 +1,53 @@
+package idem.audit.record;
+
+import idem.engine.run.Phase;
+import java.util.List;
+import java.util.Map;
+
+/** One line of the record. Times are milliseconds on the auditor's own monotonic clock. */
+public sealed interface Observation {
+    /** A result's name, and the SHA-256 of its bytes. */
+    record Result(String name, String sha256) {}
+
+    /** How a run ended: the hash of all histories, the requests served, and who halted or was left waiting. */
+    record End(String receipt, Map<String, Long> requests, List<String> report) {}
+
+    /** A submission was begun. Its label is unique. Unless it is {@link Accepted}, it may or may not take effect. */
+    record Offered(long atMs, String label) implements Observation {}
+
+    record Accepted(long atMs, String label, long run) implements Observation {}
+
+    /** What the reference made of the same program and input. */
+    record Expected(String label, Map<String, String> sha256ByName, End end) implements Observation {}
+
+    /** The label of each run that the cluster knows. */
+    record Roll(long askedMs, Map<Long, String> labels) implements Observation {}
+
+    /** One answer about a run, with all of its saved results in the order saved. */
+    record Listed(
+            long askedMs, long answeredMs, long run, Phase phase, String error, int recoveries, List<Result> results)
+            implements Observation {}
+
+    /** The hash is the auditor's own, of the bytes that came. */
+    record Fetched(long atMs, long run, Result result) implements Observation {}
+
+    /** The cluster said that a saved result is gone, or failed to supply it once all faults had ended. */
+    record Withheld(long atMs, long run, String name, String why) implements Observation {}
+
+    record Ended(long atMs, long run, End end) implements Observation {}
+
+    record CancelAsked(long atMs, long run) implements Observation {}
+
+    record Cancelled(long atMs, long run) implements Observation {}
+
+    record Fault(long atMs, String kind, String detail) implements Observation {}
+
+    /** Between these times every copy of the programs' initial states and checkpoints was destroyed. */
+    record Doom(long fromMs, long untilMs) implements Observation {}
+
+    /** Something that needs no other observation to be judged, such as an intruder being answered. */
+    record Breach(long atMs, Promise promise, String what) implements Observation {}
+
+    /** All faults have ended, and runs have had time to end. Each is read once more after this. */
+    record Calm(long atMs) implements Observation {}
+}
