@@ -1,6 +1,7 @@
 package idem.audit;
 
 import idem.audit.clients.Crowd;
+import idem.audit.faults.Havoc;
 import idem.audit.record.Checker;
 import idem.audit.record.Logbook;
 import idem.audit.record.Observation;
@@ -14,6 +15,7 @@ import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ExecutionException;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
@@ -35,6 +37,9 @@ public final class Audit implements Callable<Integer> {
 
     @Option(names = "--cluster", description = "Use the cluster that this folder describes, and leave faults to you.")
     private @Nullable Path cluster;
+
+    @Option(names = "--faults", description = "Deal only the faults in whose names this regular expression is found.")
+    private Pattern faults = Pattern.compile("");
 
     @Option(names = "--runs", description = "How many runs to keep going at once.")
     private int runs = 3;
@@ -60,6 +65,12 @@ public final class Audit implements Callable<Integer> {
                 Crowd crowd = new Crowd(ClusterConfig.load(cluster), logbook, seeds, runs, scale);
                 Thread.sleep(time);
                 crowd.finish();
+            } else {
+                try (Havoc havoc = new Havoc(folder.resolve("cluster"), logbook, seeds.split())) {
+                    Crowd crowd = new Crowd(havoc.config(), logbook, seeds, runs, scale);
+                    havoc.wreak(faults, time);
+                    crowd.finish();
+                }
             }
             if (logbook.all(Observation.Ended.class).isEmpty()) {
                 logbook.breach(Promise.CARRIES_ON, "no run finished");

@@ -40,7 +40,7 @@ public sealed interface Observation {
 
     record Cancelled(long atMs, long run) implements Observation {}
 
-    record Fault(long atMs, String kind, String detail) implements Observation {}
+    record Fault(long atMs, String kind) implements Observation {}
 
     /** Between these times every copy of the programs' initial states and checkpoints was destroyed. */
     record Doom(long fromMs, long untilMs) implements Observation {}

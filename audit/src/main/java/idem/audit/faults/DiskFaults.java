@@ -1,0 +1,169 @@
+package idem.audit.faults;
+
+import idem.audit.programs.Terms;
+import idem.audit.record.Observation;
+import idem.cluster.local.LocalNode;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.io.RandomAccessFile;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.Stream;
+
+/** Faults of disks. Only one disk loses results at a time, and repair must make that good before the next does. */
+record DiskFaults(Site site, Copies copies) {
+    interface Damage {
+        void inflict(LocalNode node) throws IOException, InterruptedException;
+    }
+
+    /** Damages a disk while its node is down, and with it the whole cluster if so wanted. */
+    void damage(Damage damage, boolean allStop) throws IOException, InterruptedException {
+        LocalNode node = site.draw(1).getFirst();
+        if (!Files.exists(backupOf(node))) {
+            backUp(node);
+            site.linger(1_000, 3_000);
+            site.awaitWhole();
+        }
+        List<LocalNode> stopped = allStop ? site.cluster().nodes() : List.of(node);
+        site.kill(stopped);
+        damage.inflict(node);
+        site.restart(stopped);
+        site.awaitWhole();
+        copies.awaitThree();
+    }
+
+    void rollBack(LocalNode node) throws IOException, InterruptedException {
+        node.wipe();
+        Files.move(backupOf(node), node.data());
+    }
+
+    void tear(LocalNode node) throws IOException {
+        for (Path file : someFilesIn(node.data())) {
+            try (RandomAccessFile content = new RandomAccessFile(file.toFile(), "rw")) {
+                content.setLength(site.random().nextLong(writtenBytes(file) + 1));
+            }
+        }
+    }
+
+    void corrupt(LocalNode node) throws IOException {
+        for (Path file : someFilesIn(node.data())) {
+            byte[] content = Files.readAllBytes(file);
+            if (content.length > 0) {
+                content[site.random().nextInt(Math.max(1, writtenBytes(file)))] ^= (byte) (1 << site.random().nextInt(8));
+                Files.write(file, content);
+            }
+        }
+    }
+
+    /** Moves a node's folder to a small file system in memory, which is filled to its last byte. It needs root. */
+    void fill() throws IOException, InterruptedException {
+        List<LocalNode> node = site.draw(1);
+        Path data = node.getFirst().data();
+        Path aside = data.resolveSibling("aside");
+        site.kill(node);
+        Files.move(data, aside);
+        Shell.run("mount", "-t", "tmpfs", "-o", "size=400m", "tmpfs", Files.createDirectory(data));
+        try {
+            Shell.run("cp", "-a", aside + "/.", data);
+            Shell.run("rm", "-r", aside);
+            site.restart(node);
+            site.awaitWhole();
+            Path ballast = data.resolve("ballast");
+            for (int i = 0; i < 5; i++) {
+                fillUp(ballast.toString() + i);
+                site.linger(500, 1_500);
+            }
+            Shell.run("find", data, "-name", "ballast*", "-delete");
+            site.awaitWhole();
+            site.kill(node);
+            Shell.run("cp", "-a", data, aside);
+        } finally {
+            site.kill(node);
+            Shell.run("umount", data);
+        }
+        Files.delete(data);
+        Files.move(aside, data);
+        site.restart(node);
+    }
+
+    /** Stops all nodes, and destroys every checkpoint. If {@code inputToo}, the runs' initial states go as well. */
+    void destroyState(boolean inputToo) throws IOException, InterruptedException {
+        long fromMs = site.logbook().nowMs();
+        site.kill(site.cluster().nodes());
+        for (LocalNode node : site.cluster().nodes()) {
+            for (Path file : filesIn(Copies.folderOf(node))) {
+                if (file.getFileName().toString().contains("_") || (inputToo && isInitialState(file))) {
+                    Files.delete(file);
+                }
+            }
+        }
+        site.restart(site.cluster().nodes());
+        if (inputToo) {
+            site.logbook().add(new Observation.Doom(fromMs, site.logbook().nowMs()));
+        }
+    }
+
+    /** Drains two nodes. When that returns, the others must hold every result twice, so both are stopped at once. */
+    void drainAndStop() throws IOException, InterruptedException {
+        List<LocalNode> leaving = site.draw(2);
+        Set<String> saved = copies.saved();
+        leaving.forEach(node -> site.client().drain(node.address(), true));
+        leaving.forEach(node -> site.client().awaitDrained(node.address()));
+        site.kill(leaving);
+        copies.requireTwo(saved, site.others(leaving), "that stay, after a drain");
+        site.linger(1_000, 3_000);
+        site.restart(leaving);
+        leaving.forEach(node -> site.client().drain(node.address(), false));
+    }
+
+    /** Plans and snapshots name the programs' classes. Outcomes don't, and results are told by their heading. */
+    private static boolean isInitialState(Path file) throws IOException {
+        String content = Files.readString(file, StandardCharsets.ISO_8859_1);
+        return !content.startsWith(Terms.HEADING) && content.contains(Terms.class.getName());
+    }
+
+    private static void fillUp(String file) {
+        try (OutputStream out = Files.newOutputStream(Path.of(file))) {
+            while (true) {
+                out.write(new byte[1 << 16]);
+            }
+        } catch (IOException full) {
+            // That is the aim.
+        }
+    }
+
+    /** The control group's log is padded with zeros, and damage there would do nothing. */
+    private static int writtenBytes(Path file) throws IOException {
+        byte[] content = Files.readAllBytes(file);
+        int end = content.length;
+        while (end > 0 && content[end - 1] == 0) {
+            end--;
+        }
+        return end;
+    }
+
+    private List<Path> someFilesIn(Path folder) throws IOException {
+        return filesIn(folder).stream().filter(_ -> site.random().nextInt(4) == 0).toList();
+    }
+
+    private static List<Path> filesIn(Path folder) throws IOException {
+        try (Stream<Path> paths = Files.walk(folder)) {
+            return paths.filter(Files::isRegularFile).sorted().toList();
+        }
+    }
+
+    private static void backUp(LocalNode node) throws IOException, InterruptedException {
+        node.pause();
+        // The signal takes a moment to stop every thread.
+        Thread.sleep(100);
+        Shell.run("cp", "-a", node.data(), backupOf(node));
+        node.resume();
+    }
+
+    private static Path backupOf(LocalNode node) {
+        return node.data().resolveSibling("backup");
+    }
+}

@@ -1,0 +1,101 @@
+package idem.audit.faults;
+
+import idem.cluster.local.LocalNode;
+import idem.cluster.net.Address;
+import idem.cluster.net.Faults;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.Collectors;
+
+/** Faults of processes and links. Each is undone before its method returns, and none harms a disk. */
+record Outages(Site site) {
+    void kill() throws IOException, InterruptedException {
+        bounce(site.draw(1 + site.random().nextInt(2)));
+    }
+
+    /** Each kill comes while the shards of the one before are being started elsewhere. */
+    void killDuringRecovery() throws IOException, InterruptedException {
+        List<LocalNode> nodes = site.draw(2 + site.random().nextInt(3));
+        for (LocalNode node : nodes) {
+            node.kill();
+            site.linger(20, 700);
+        }
+        site.restart(nodes);
+    }
+
+    void restartMajority() throws IOException, InterruptedException {
+        List<LocalNode> voters = site.client().status().voters().stream().map(site.cluster()::nodeAt).toList();
+        bounce(site.shuffled(voters).subList(0, 3 + site.random().nextInt(2)));
+    }
+
+    void restartAll() throws IOException, InterruptedException {
+        bounce(site.cluster().nodes());
+    }
+
+    /** The second stop comes while the voters are still working out who may lead. */
+    void restartAllTwice() throws IOException, InterruptedException {
+        restartAll();
+        site.linger(0, 3_000);
+        bounce(site.shuffled(site.cluster().nodes()).subList(0, site.random().nextInt(3, 8)));
+    }
+
+    void pause() throws IOException, InterruptedException {
+        List<LocalNode> nodes = site.draw(1 + site.random().nextInt(3));
+        for (LocalNode node : nodes) {
+            node.pause();
+        }
+        site.linger(500, 6_000);
+        for (LocalNode node : nodes) {
+            node.resume();
+        }
+    }
+
+    /** The paused node wakes among nodes that have all been restarted since it last heard of them. */
+    void pauseThroughRestart() throws IOException, InterruptedException {
+        List<LocalNode> sleeper = site.draw(1);
+        sleeper.getFirst().pause();
+        bounce(site.others(sleeper));
+        site.linger(0, 6_000);
+        sleeper.getFirst().resume();
+    }
+
+    void cutBothWays() throws IOException, InterruptedException {
+        List<LocalNode> side = site.draw(1 + site.random().nextInt(3));
+        Set<Address> rest = addresses(site.others(side));
+        disturb(side, Faults.NONE.withCuts(rest, rest));
+    }
+
+    void cutOneWay() throws IOException, InterruptedException {
+        List<LocalNode> side = site.draw(1 + site.random().nextInt(3));
+        Set<Address> rest = addresses(site.others(side));
+        disturb(side, site.random().nextBoolean() ? Faults.NONE.withCuts(rest, Set.of()) : Faults.NONE.withCuts(Set.of(), rest));
+    }
+
+    /** One node loses some of its peers, though all of them can still reach the others. */
+    void cutSomeLinks() throws IOException, InterruptedException {
+        List<LocalNode> nodes = site.draw(4);
+        disturb(nodes.subList(0, 1), Faults.NONE.withCuts(addresses(nodes.subList(1, 3)), addresses(nodes.subList(2, 4))));
+    }
+
+    void resetAndDelay() throws IOException, InterruptedException {
+        disturb(site.draw(site.random().nextInt(2, 8)), Faults.NONE.withResets(3).withDelay(Duration.ofMillis(1), Duration.ofMillis(20)));
+    }
+
+    private void bounce(List<LocalNode> nodes) throws IOException, InterruptedException {
+        site.kill(nodes);
+        site.linger(0, 1_500);
+        site.restart(nodes);
+    }
+
+    private void disturb(List<LocalNode> nodes, Faults faults) throws IOException, InterruptedException {
+        site.inject(nodes, faults);
+        site.linger(1_000, 6_000);
+        site.inject(nodes, Faults.NONE);
+    }
+
+    private static Set<Address> addresses(List<LocalNode> nodes) {
+        return nodes.stream().map(LocalNode::address).collect(Collectors.toSet());
+    }
+}

@@ -1,0 +1,112 @@
+package idem.audit.faults;
+
+import idem.audit.record.Logbook;
+import idem.audit.record.Promise;
+import idem.cluster.client.ClusterClient;
+import idem.cluster.client.ClusterException;
+import idem.cluster.local.LocalCluster;
+import idem.cluster.local.LocalNode;
+import idem.cluster.net.Faults;
+import idem.cluster.protocol.ClusterStatus;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.random.RandomGenerator;
+
+/** The cluster under audit, and the steps of which faults are made. */
+record Site(LocalCluster cluster, ClusterClient client, Logbook logbook, RandomGenerator random) {
+    /** How long the cluster may take over anything that it does by itself, once a fault has ended. */
+    static final Duration TIME_TO_HEAL = Duration.ofSeconds(90);
+
+    interface Condition {
+        boolean holds() throws IOException;
+    }
+
+    /** Draws some nodes. Half of the time the first is the leader, whose failure does the most harm. */
+    List<LocalNode> draw(int count) {
+        List<LocalNode> nodes = shuffled(cluster.nodes());
+        if (random.nextBoolean()) {
+            Collections.swap(nodes, 0, nodes.indexOf(cluster.nodeAt(client.status().leader().address())));
+        }
+        return nodes.subList(0, count);
+    }
+
+    List<LocalNode> shuffled(List<LocalNode> nodes) {
+        List<LocalNode> shuffled = new ArrayList<>(nodes);
+        Collections.shuffle(shuffled, random);
+        return shuffled;
+    }
+
+    List<LocalNode> others(List<LocalNode> some) {
+        return cluster.nodes().stream().filter(node -> !some.contains(node)).toList();
+    }
+
+    void linger(int leastMs, int mostMs) throws InterruptedException {
+        Thread.sleep(random.nextInt(leastMs, mostMs));
+    }
+
+    void kill(List<LocalNode> nodes) throws InterruptedException {
+        nodes.forEach(node -> node.process().ifPresent(ProcessHandle::destroyForcibly));
+        for (LocalNode node : nodes) {
+            node.kill();
+        }
+    }
+
+    void restart(List<LocalNode> nodes) throws IOException, InterruptedException {
+        try (ExecutorService threads = Executors.newCachedThreadPool()) {
+            List<Future<?>> starts = new ArrayList<>();
+            for (LocalNode node : nodes) {
+                starts.add(threads.submit(() -> {
+                    cluster.restart(node);
+                    return null;
+                }));
+            }
+            for (Future<?> start : starts) {
+                start.get();
+            }
+        } catch (ExecutionException e) {
+            throw new IOException("a node did not start again: " + e.getCause(), e);
+        }
+    }
+
+    void inject(List<LocalNode> nodes, Faults faults) throws IOException, InterruptedException {
+        for (LocalNode node : nodes) {
+            await("the node at " + node.address() + " to answer", () -> cluster.inject(node, faults)
+                    .handle((_, failure) -> failure == null)
+                    .join());
+        }
+    }
+
+    /** Waits until every node is live and every seat is filled, after which the cluster tolerates as much as ever. */
+    void awaitWhole() throws IOException, InterruptedException {
+        await("all nodes to be live, with five of them voting", () -> {
+            ClusterStatus status = client.status();
+            return status.settled() && status.voters().size() == 5 && status.live().size() == cluster.nodes().size();
+        });
+    }
+
+    void await(String what, Condition condition) throws IOException, InterruptedException {
+        long untilMs = logbook.nowMs() + TIME_TO_HEAL.toMillis();
+        while (!holds(condition)) {
+            if (logbook.nowMs() > untilMs) {
+                logbook.breach(Promise.CARRIES_ON, "waited in vain for " + what);
+                return;
+            }
+            Thread.sleep(200);
+        }
+    }
+
+    private static boolean holds(Condition condition) throws IOException {
+        try {
+            return condition.holds();
+        } catch (ClusterException silence) {
+            return false;
+        }
+    }
+}
