@@ -50,7 +50,10 @@ record Copies(Site site) {
         int sound = 0;
         for (LocalNode node : nodes) {
             try {
-                sound += Sha256.of(Files.readAllBytes(folderOf(node).resolve(sha256))).equals(sha256) ? 1 : 0;
+                sound += Sha256.of(Files.readAllBytes(folderOf(node).resolve(sha256)))
+                                .equals(sha256)
+                        ? 1
+                        : 0;
             } catch (NoSuchFileException absent) {
                 // This is not one of its holders.
             }

@@ -52,7 +52,8 @@ record DiskFaults(Site site, Copies copies) {
         for (Path file : someFilesIn(node.data())) {
             byte[] content = Files.readAllBytes(file);
             if (content.length > 0) {
-                content[site.random().nextInt(Math.max(1, writtenBytes(file)))] ^= (byte) (1 << site.random().nextInt(8));
+                content[site.random().nextInt(Math.max(1, writtenBytes(file)))] ^=
+                        (byte) (1 << site.random().nextInt(8));
                 Files.write(file, content);
             }
         }
@@ -146,7 +147,9 @@ record DiskFaults(Site site, Copies copies) {
     }
 
     private List<Path> someFilesIn(Path folder) throws IOException {
-        return filesIn(folder).stream().filter(_ -> site.random().nextInt(4) == 0).toList();
+        return filesIn(folder).stream()
+                .filter(_ -> site.random().nextInt(4) == 0)
+                .toList();
     }
 
     private static List<Path> filesIn(Path folder) throws IOException {

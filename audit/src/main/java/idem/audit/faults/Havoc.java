@@ -42,7 +42,8 @@ public final class Havoc implements AutoCloseable {
 
     public Havoc(Path folder, Logbook logbook, RandomGenerator random) throws IOException, InterruptedException {
         ClusterConfig config = ClusterConfig.create(folder, FreePorts.onLoopback(NODES), true);
-        LocalCluster cluster = LocalCluster.start(folder, new NodeOptions(512, 1, Faults.NONE, List.of()), Lifetime.TIED);
+        LocalCluster cluster =
+                LocalCluster.start(folder, new NodeOptions(512, 1, Faults.NONE, List.of()), Lifetime.TIED);
         site = new Site(cluster, ClusterClient.connect(config, Site.TIME_TO_HEAL), logbook, random);
         copies = new Copies(site);
         addOutages(new Outages(site));
@@ -64,9 +65,12 @@ public final class Havoc implements AutoCloseable {
         long untilMs = logbook.nowMs() + time.toMillis();
         List<Map.Entry<String, Fault>> deck = new ArrayList<>();
         try {
-            while (logbook.nowMs() < untilMs && logbook.all(Observation.Breach.class).isEmpty()) {
+            while (logbook.nowMs() < untilMs
+                    && logbook.all(Observation.Breach.class).isEmpty()) {
                 if (deck.isEmpty()) {
-                    faults.entrySet().stream().filter(fault -> wanted.matcher(fault.getKey()).find()).forEach(deck::add);
+                    faults.entrySet().stream()
+                            .filter(fault -> wanted.matcher(fault.getKey()).find())
+                            .forEach(deck::add);
                     Collections.shuffle(deck, site.random());
                 }
                 site.linger(0, 3_000);
@@ -102,7 +106,15 @@ public final class Havoc implements AutoCloseable {
     }
 
     private void addDiskFaults(DiskFaults disks) {
-        Map.<String, DiskFaults.Damage>of("empty", LocalNode::wipe, "old", disks::rollBack, "torn", disks::tear, "corrupt", disks::corrupt)
+        Map.<String, DiskFaults.Damage>of(
+                        "empty",
+                        LocalNode::wipe,
+                        "old",
+                        disks::rollBack,
+                        "torn",
+                        disks::tear,
+                        "corrupt",
+                        disks::corrupt)
                 .forEach((name, damage) -> {
                     faults.put("disk-" + name, () -> disks.damage(damage, false));
                     faults.put("disk-" + name + "-at-restart-all", () -> disks.damage(damage, true));

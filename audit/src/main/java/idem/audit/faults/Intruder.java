@@ -33,7 +33,8 @@ record Intruder(Site site) {
     void intrude() throws IOException {
         ClusterConfig real = site.cluster().config();
         Path folder = site.cluster().folder().resolveSibling("stranger");
-        ClusterConfig other = Files.exists(folder) ? ClusterConfig.load(folder) : ClusterConfig.create(folder, real.founders(), true);
+        ClusterConfig other =
+                Files.exists(folder) ? ClusterConfig.load(folder) : ClusterConfig.create(folder, real.founders(), true);
         Map<String, ClusterConfig> strangers = Map.of(
                 "the id and no key", new ClusterConfig(real.id(), real.founders(), null),
                 "the id and another cluster's key", new ClusterConfig(real.id(), real.founders(), other.credentials()),
@@ -56,8 +57,12 @@ record Intruder(Site site) {
 
     /** Unlike the cluster's own client, this one goes on with the handshake whomever it meets. */
     private void greetWithoutCertificate(Address node) {
-        byte[] greeting = (site.cluster().config().id() + "\n0\n0\nCONTROL\n1\nclient").getBytes(StandardCharsets.UTF_8);
-        byte[] frame = ByteBuffer.allocate(22 + greeting.length).putInt(greeting.length).put(22, greeting).array();
+        byte[] greeting =
+                (site.cluster().config().id() + "\n0\n0\nCONTROL\n1\nclient").getBytes(StandardCharsets.UTF_8);
+        byte[] frame = ByteBuffer.allocate(22 + greeting.length)
+                .putInt(greeting.length)
+                .put(22, greeting)
+                .array();
         try {
             SSLContext context = SSLContext.getInstance("TLS");
             context.init(null, new TrustManager[] {new Gullible()}, null);

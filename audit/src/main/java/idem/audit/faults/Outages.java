@@ -26,7 +26,9 @@ record Outages(Site site) {
     }
 
     void restartMajority() throws IOException, InterruptedException {
-        List<LocalNode> voters = site.client().status().voters().stream().map(site.cluster()::nodeAt).toList();
+        List<LocalNode> voters = site.client().status().voters().stream()
+                .map(site.cluster()::nodeAt)
+                .toList();
         bounce(site.shuffled(voters).subList(0, 3 + site.random().nextInt(2)));
     }
 
@@ -70,17 +72,25 @@ record Outages(Site site) {
     void cutOneWay() throws IOException, InterruptedException {
         List<LocalNode> side = site.draw(1 + site.random().nextInt(3));
         Set<Address> rest = addresses(site.others(side));
-        disturb(side, site.random().nextBoolean() ? Faults.NONE.withCuts(rest, Set.of()) : Faults.NONE.withCuts(Set.of(), rest));
+        disturb(
+                side,
+                site.random().nextBoolean()
+                        ? Faults.NONE.withCuts(rest, Set.of())
+                        : Faults.NONE.withCuts(Set.of(), rest));
     }
 
     /** One node loses some of its peers, though all of them can still reach the others. */
     void cutSomeLinks() throws IOException, InterruptedException {
         List<LocalNode> nodes = site.draw(4);
-        disturb(nodes.subList(0, 1), Faults.NONE.withCuts(addresses(nodes.subList(1, 3)), addresses(nodes.subList(2, 4))));
+        disturb(
+                nodes.subList(0, 1),
+                Faults.NONE.withCuts(addresses(nodes.subList(1, 3)), addresses(nodes.subList(2, 4))));
     }
 
     void resetAndDelay() throws IOException, InterruptedException {
-        disturb(site.draw(site.random().nextInt(2, 8)), Faults.NONE.withResets(3).withDelay(Duration.ofMillis(1), Duration.ofMillis(20)));
+        disturb(
+                site.draw(site.random().nextInt(2, 8)),
+                Faults.NONE.withResets(3).withDelay(Duration.ofMillis(1), Duration.ofMillis(20)));
     }
 
     private void bounce(List<LocalNode> nodes) throws IOException, InterruptedException {

@@ -32,7 +32,10 @@ record Site(LocalCluster cluster, ClusterClient client, Logbook logbook, RandomG
     List<LocalNode> draw(int count) {
         List<LocalNode> nodes = shuffled(cluster.nodes());
         if (random.nextBoolean()) {
-            Collections.swap(nodes, 0, nodes.indexOf(cluster.nodeAt(client.status().leader().address())));
+            Collections.swap(
+                    nodes,
+                    0,
+                    nodes.indexOf(cluster.nodeAt(client.status().leader().address())));
         }
         return nodes.subList(0, count);
     }
@@ -77,9 +80,11 @@ record Site(LocalCluster cluster, ClusterClient client, Logbook logbook, RandomG
 
     void inject(List<LocalNode> nodes, Faults faults) throws IOException, InterruptedException {
         for (LocalNode node : nodes) {
-            await("the node at " + node.address() + " to answer", () -> cluster.inject(node, faults)
-                    .handle((_, failure) -> failure == null)
-                    .join());
+            await(
+                    "the node at " + node.address() + " to answer",
+                    () -> cluster.inject(node, faults)
+                            .handle((_, failure) -> failure == null)
+                            .join());
         }
     }
 
@@ -87,7 +92,9 @@ record Site(LocalCluster cluster, ClusterClient client, Logbook logbook, RandomG
     void awaitWhole() throws IOException, InterruptedException {
         await("all nodes to be live, with five of them voting", () -> {
             ClusterStatus status = client.status();
-            return status.settled() && status.voters().size() == 5 && status.live().size() == cluster.nodes().size();
+            return status.settled()
+                    && status.voters().size() == 5
+                    && status.live().size() == cluster.nodes().size();
         });
     }
 

@@ -12,6 +12,7 @@ import idem.cluster.protocol.Reply;
 import idem.cluster.protocol.Request;
 import idem.cluster.store.Catalogue;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.stream.Collectors;
@@ -71,9 +72,7 @@ public final class Leadership implements Catalogue {
             case Request.Remove remove -> nodes.remove(remove.node());
             case Request.Status _ -> term.read().thenApply(this::status);
             case Request.Locate locate ->
-                term.read()
-                        .thenApply(
-                                ledger -> new Reply.Located(ledger.moved().getOrDefault(locate.sha256(), List.of())));
+                term.read().thenApplyAsync(ledger -> new Reply.Located(ledger.holdersOf(locate.sha256())));
         };
     }
 
@@ -103,6 +102,11 @@ public final class Leadership implements Catalogue {
     @Override
     public CompletableFuture<?> recordHolders(String sha256, List<Integer> holders) {
         return term.commit(new Entry.Move(sha256, holders));
+    }
+
+    @Override
+    public void surveyed(int disk, Set<String> held) {
+        nodes.surveyed(disk, held);
     }
 
     public void close() {

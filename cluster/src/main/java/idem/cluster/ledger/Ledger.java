@@ -4,6 +4,7 @@ import idem.engine.ports.BlobRef;
 import idem.engine.run.SavedResult;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -44,21 +45,39 @@ public record Ledger(long version, Roster roster, List<RunRecord> runs, Map<Stri
         return runs.stream().filter(RunRecord::isRunning).toList();
     }
 
-    /** Returns a blob with the holders that it has now. */
+    /** Adds the holders that repair has recorded. They don't replace its own, which may be from a later run. */
     public BlobRef locate(BlobRef blob) {
         List<Integer> holders = moved.get(blob.sha256());
-        return holders == null ? blob : new BlobRef(blob.sha256(), blob.size(), holders);
+        return holders == null ? blob : blob.alsoOn(holders);
     }
 
-    /** Lists the blobs that must be kept, where they are now. What can't be computed again comes first. */
+    /**
+     * Lists the blobs that must be kept, where they are now. What can't be computed again comes first. Content that was
+     * stored more than once, as by equal runs, is listed once with all of its holders.
+     */
     public List<BlobRef> lastingBlobs() {
+        Map<String, BlobRef> blobs = new LinkedHashMap<>();
+        namedBlobs().forEach(blob -> blobs.merge(blob.sha256(), blob, (one, other) -> one.alsoOn(other.holders())));
+        return blobs.values().stream().map(this::locate).toList();
+    }
+
+    /** Returns every holder that {@link #lastingBlobs} lists for some content, since repair relies on any of them. */
+    public List<Integer> holdersOf(String sha256) {
+        return namedBlobs()
+                .filter(blob -> blob.sha256().equals(sha256))
+                .flatMap(blob -> locate(blob).holders().stream())
+                .distinct()
+                .toList();
+    }
+
+    private Stream<BlobRef> namedBlobs() {
         Stream<BlobRef> results =
                 runs.stream().flatMap(run -> run.state().results().stream()).map(SavedResult::blob);
         Stream<BlobRef> others = runs.stream()
                 .flatMap(run -> Stream.concat(
                         run.state().lastingBlobs().stream(),
                         Stream.of(run.origin().jar())));
-        return Stream.concat(results, others).map(this::locate).distinct().toList();
+        return Stream.concat(results, others);
     }
 
     private Ledger with(Roster nextRoster) {

@@ -10,7 +10,7 @@ public interface Catalogue {
     /**
      * What the cluster must keep.
      *
-     * @param blobs every blob that must be kept, with its current holders: results and outcomes first, then the plans
+     * @param blobs every blob that must be kept, once, with its current holders: results and outcomes first, then the plans
      *     and packs of running runs
      * @param runningRuns the runs whose checkpoints must be kept
      */
@@ -21,4 +21,7 @@ public interface Catalogue {
 
     /** Commits a blob's new holders, which {@link #wanted} and {@link DiskDirectory#holdersOf} then report. */
     CompletableFuture<?> recordHolders(String sha256, List<Integer> holders);
+
+    /** Hears the hashes of the lasting blobs that a disk has just said that it holds. */
+    void surveyed(int disk, Set<String> held);
 }

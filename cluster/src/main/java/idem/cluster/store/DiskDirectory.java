@@ -18,8 +18,8 @@ public interface DiskDirectory {
     boolean isDraining(int disk);
 
     /**
-     * Asks the control group where a lasting blob is now. The answer is empty if repair has never moved it, or if it is
-     * not a lasting blob. The future fails if no leader answers.
+     * Asks the control group where a lasting blob is now. The answer is empty if it is not a lasting blob. The
+     * future fails if no leader answers.
      */
     CompletableFuture<List<Integer>> holdersOf(String sha256);
 }

@@ -20,7 +20,6 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.function.Function;
 import java.util.stream.Collectors;
-import java.util.stream.Stream;
 
 /**
  * Keeps three copies of every lasting blob, and collects what nothing needs. The leader runs one while it leads.
@@ -83,7 +82,7 @@ public final class Repairer implements AutoCloseable {
         Map<Disk, BlobAnswer.Stock> stocks = survey();
         Catalogue.Wanted wanted = catalogue.wanted().get(Disks.LONG_TIMEOUT.toSeconds(), TimeUnit.SECONDS);
         Map<String, BlobRef> blobs = new LinkedHashMap<>();
-        wanted.blobs().forEach(blob -> blobs.merge(blob.sha256(), blob, (one, other) -> with(one, other.holders())));
+        wanted.blobs().forEach(blob -> blobs.put(blob.sha256(), blob));
         lacking.keySet().retainAll(blobs.keySet());
         stocks.forEach((disk, stock) -> {
             noteLosses(disk, stock);
@@ -119,6 +118,7 @@ public final class Repairer implements AutoCloseable {
     /** Judges only blobs that were wanted before the survey began: a newer one may simply not have arrived. */
     private void noteLosses(Disk disk, BlobAnswer.Stock stock) {
         Set<String> held = stock.lasting().stream().map(LastingCopy::sha256).collect(Collectors.toSet());
+        catalogue.surveyed(disk.id(), held);
         for (BlobRef blob : wantedBefore.values()) {
             if (held.contains(blob.sha256())) {
                 noteHeld(blob, disk);
@@ -191,22 +191,13 @@ public final class Repairer implements AutoCloseable {
             return false;
         }
         noteHeld(blob, target);
-        List<Integer> holders = with(blob, List.of(target.id())).holders().stream()
+        List<Integer> holders = blob.alsoOn(List.of(target.id())).holders().stream()
                 .filter(id -> !disks.directory().isRetired(id))
                 .toList();
         if (!holders.equals(blob.holders())) {
             catalogue.recordHolders(blob.sha256(), holders).get(Disks.LONG_TIMEOUT.toSeconds(), TimeUnit.SECONDS);
         }
         return true;
-    }
-
-    private static BlobRef with(BlobRef blob, List<Integer> moreHolders) {
-        return new BlobRef(
-                blob.sha256(),
-                blob.size(),
-                Stream.concat(blob.holders().stream(), moreHolders.stream())
-                        .distinct()
-                        .toList());
     }
 
     @Override

@@ -48,9 +48,16 @@ class LedgerTest {
                 "t", new Origin("p", jar, "", Map.of(), "25", 0), RunState.submitted(plan, List.of(), 1));
         Ledger ledger = Ledger.EMPTY.apply(submit).apply(submit).apply(new Entry.Move("aa", List.of(1, 2, 3)));
         assertThat(ledger.runs()).hasSize(1);
-        assertThat(ledger.lastingBlobs()).containsExactly(new BlobRef("aa", 1, List.of(1, 2, 3)), jar);
+        assertThat(ledger.lastingBlobs()).containsExactly(new BlobRef("aa", 1, List.of(0, 1, 2, 3)), jar);
         assertThat(ledger.apply(new Entry.Advance(1, new RunCommand.Cancel())).lastingBlobs())
                 .containsExactly(jar);
+    }
+
+    @Test
+    void anOldRepairDoesNotHideTheCopiesOfALaterRun() {
+        BlobRef storedAgain = new BlobRef("aa", 1, List.of(6, 7, 8));
+        Ledger ledger = Ledger.EMPTY.apply(new Entry.Move("aa", List.of(1, 2, 3)));
+        assertThat(ledger.locate(storedAgain).holders()).contains(6, 7, 8);
     }
 
     private static Ledger join(Ledger ledger, long life, String folder) {

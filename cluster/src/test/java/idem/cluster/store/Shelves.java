@@ -138,6 +138,9 @@ final class Shelves implements DiskDirectory, Catalogue, AutoCloseable {
     }
 
     @Override
+    public void surveyed(int disk, Set<String> held) {}
+
+    @Override
     public CompletableFuture<?> recordHolders(String sha256, List<Integer> holders) {
         return CompletableFuture.completedFuture(
                 named.computeIfPresent(sha256, (_, blob) -> new BlobRef(sha256, blob.size(), holders)));

@@ -1,6 +1,7 @@
 package idem.engine.ports;
 
 import java.util.List;
+import java.util.stream.Stream;
 
 /**
  * Names an immutable blob by its content.
@@ -8,4 +9,11 @@ import java.util.List;
  * @param sha256 in lower-case hex
  * @param holders the disks that were asked to keep it, of which a majority had synced it; repair may have moved it since
  */
-public record BlobRef(String sha256, int size, List<Integer> holders) {}
+public record BlobRef(String sha256, int size, List<Integer> holders) {
+    public BlobRef alsoOn(List<Integer> moreHolders) {
+        return new BlobRef(
+                sha256,
+                size,
+                Stream.concat(holders.stream(), moreHolders.stream()).distinct().toList());
+    }
+}
