@@ -34,8 +34,9 @@ finish and are right. As timings they are pessimistic and noisy, and each is one
   average to 370 for those two minutes: starting a JVM took up to half a minute, and no leader kept its term. The control
   group recovered within seconds of the load falling. The table's run is the same command at a load of about 100. Its logs
   showed one uncaught exception, from a seat that closed while waiting to stand for election, which is now caught.
-- **That run also showed a flaw in the schedule.** Faults that were late for want of a leader then came all at once, with
-  two wiped disks in three seconds. A late fault now moves the rest.
+- **The timetable does not wait.** Faults that were late for want of a leader then came all at once, with
+  two wiped disks in three seconds. For a while a late fault moved the rest, but that spares a cluster the more, the
+  worse it does. An independent review restored the fixed timetable.
 - **`tree` with 524,000 objects does not fit in three heaps of 512 MiB**, with faults or without: one run under faults
   had no result after 100 s, and two more stopped with the out-of-memory error. It finished on five such nodes. Children are
   expanded breadth first, so most of the tree is alive at once. This is not fixed.

@@ -33,10 +33,11 @@ schedules could not have. What `tangle` does not do is still the search's blind 
 ## False alarms
 
 - The first watchdog counted only requests, so 6 of 1,000 schedules of `fanout` were called stuck in the middle of one long
-  method; 367250707400095 ends after 700 virtual seconds. It now also looks at activity, with a far longer limit on
-  requests alone.
+  method; 367250707400095 ends after 700 virtual seconds. The second allowed 400 minutes if
+  anything at all was happening, which an independent review found too lax: a livelock of the engine is activity too. The
+  first limit is back, and only time in which the program's own loops turn is excused.
 - One seed gave two traces when the test started it from two places. A checkpoint can hold a caught exception, whose stack
-  trace names the simulator's callers, so schedules are compared as a campaign runs them, on a pool.
+  trace names the simulator's callers, so each schedule now gets a thread of its own.
 
 ## Coverage
 

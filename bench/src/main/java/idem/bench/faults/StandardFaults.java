@@ -24,8 +24,8 @@ public record StandardFaults(Job job, long seed) implements Schedule {
             return;
         }
         Random random = new Random(seed);
-        long dueNs = System.nanoTime();
-        for (int n = 0; saboteur.sleep(Duration.ofNanos(dueNs - System.nanoTime())); n++) {
+        long firstNs = System.nanoTime();
+        for (int n = 0; saboteur.sleep(INTERVAL.multipliedBy(n).minusNanos(System.nanoTime() - firstNs)); n++) {
             List<LocalNode> awake = saboteur.awake(random);
             int tenth = Math.max(1, saboteur.nodes().size() / 10);
             switch (n % 6) {
@@ -39,10 +39,6 @@ public record StandardFaults(Job job, long seed) implements Schedule {
                 case 4 -> strikeOwner(saboteur, Fault.KILL, job.publisher(), Duration.ofSeconds(10));
                 default -> saboteur.strike(Fault.RESET, "a tenth", first(tenth, awake), Duration.ZERO);
             }
-            // Finding a victim needs a leader. If that took a whole interval, the missed faults must not come in a
-            // burst.
-            long nowNs = System.nanoTime();
-            dueNs = (nowNs - dueNs > INTERVAL.toNanos() ? nowNs : dueNs) + INTERVAL.toNanos();
         }
     }
 

@@ -168,6 +168,8 @@ public final class RunHost implements AutoCloseable {
                 shardsStarted,
                 "shards_restored",
                 shardsRestored,
+                "program_polls",
+                runners.values().stream().mapToLong(ShardRunner::polls).sum(),
                 "backlog_bytes",
                 backlogBytes.get(),
                 "future_values_received",

@@ -47,6 +47,7 @@ final class ShardRunner implements Driver {
     private volatile boolean paused;
     private volatile boolean idle;
     private volatile long activity;
+    private volatile long polls;
     private volatile Progress progress = new Progress(0, 0);
 
     /** The host, as its runners see it. They call it from any thread. */
@@ -108,6 +109,10 @@ final class ShardRunner implements Driver {
 
     boolean isIdle() {
         return idle;
+    }
+
+    long polls() {
+        return polls;
     }
 
     long activity() {
@@ -206,6 +211,7 @@ final class ShardRunner implements Driver {
             progress = running.progress();
         }
         activity = now;
+        polls = running.polls();
     }
 
     private void account(long bytes) {

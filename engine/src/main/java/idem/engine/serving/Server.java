@@ -37,6 +37,7 @@ public final class Server {
     private final BooleanSupplier yieldTest = this::shouldYield;
     private Strand strand = Strand.current();
     private long steps;
+    private long polls;
     private boolean outOfTime;
 
     /**
@@ -56,6 +57,11 @@ public final class Server {
     /** Counts the times that a request was started or resumed. */
     public long steps() {
         return steps;
+    }
+
+    /** Counts the times that a program's own code has run for long enough to ask whether it should yield. */
+    public long polls() {
+        return polls;
     }
 
     /** Runs objects until none can move or the slice is over. An error is the machine's failure, and ends the shard. */
@@ -82,6 +88,7 @@ public final class Server {
     }
 
     private boolean shouldYield() {
+        polls++;
         outOfTime |= sliceOver.getAsBoolean();
         return outOfTime || services.running().heldBy != null;
     }

@@ -211,6 +211,10 @@ public final class Shard {
         return server.steps() + arrivals.segments() + subscriptions.activity();
     }
 
+    public long polls() {
+        return server.polls();
+    }
+
     /** Estimates the memory that only a commit, or the saving of results, can free. */
     public long backlogBytes() {
         return links.logBytes() + subscriptions.backlogBytes() + population.backlogBytes() + results.backlogBytes();

@@ -1,6 +1,5 @@
 package idem.testkit.simulation;
 
-import idem.engine.frames.StrandThread;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
@@ -20,7 +19,7 @@ public record Campaign(List<Verdict> failures, Coverage coverage) {
     public static Campaign run(Subject subject, long firstSeed, int schedules, int threads) {
         var coverage = new Coverage();
         // The common pool won't do: preparing a submission waits for it.
-        try (ExecutorService pool = Executors.newFixedThreadPool(threads, task -> new StrandThread(task, "schedule"))) {
+        try (ExecutorService pool = Executors.newFixedThreadPool(threads)) {
             List<CompletableFuture<Verdict>> verdicts = LongStream.range(firstSeed, firstSeed + schedules)
                     .mapToObj(seed -> CompletableFuture.supplyAsync(() -> Simulation.run(subject, seed), pool))
                     .toList();

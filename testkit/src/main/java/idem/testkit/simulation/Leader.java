@@ -1,7 +1,6 @@
 package idem.testkit.simulation;
 
 import idem.engine.run.Coordinator;
-import idem.engine.run.Report;
 import idem.engine.run.RunCommand;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -24,7 +23,6 @@ final class Leader {
     private final Coordinator coordinator;
     private final int[] confirmed;
     private final Map<Integer, CompletableFuture<?>> proposals = new HashMap<>();
-    private final Map<Integer, Long> activity = new HashMap<>();
     private Entry last;
     private @Nullable Entry applied;
     private boolean retired;
@@ -55,18 +53,8 @@ final class Leader {
         return coordinator.progress().requests();
     }
 
-    /** Sums the counts of activity in the shards' latest checkpoints. */
-    long activity() {
-        return activity.values().stream().mapToLong(Long::longValue).sum();
-    }
-
     void receive(int from, byte[] packet) {
         if (!retired) {
-            if (Report.CODEC.decode(packet) instanceof Report.Status status) {
-                status.checkpoints()
-                        .forEach(
-                                each -> activity.put(each.shard(), each.census().activity()));
-            }
             coordinator.receive(from, packet);
         }
     }

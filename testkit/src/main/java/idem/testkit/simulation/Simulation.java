@@ -1,5 +1,6 @@
 package idem.testkit.simulation;
 
+import idem.engine.frames.StrandThread;
 import idem.engine.ports.BlobRef;
 import idem.engine.run.Phase;
 import idem.engine.run.RunCommand;
@@ -13,6 +14,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -43,9 +45,15 @@ public final class Simulation {
         cluster.log.observe(this::committed);
     }
 
-    /** Runs the schedule that {@code seed} stands for, on the calling thread. */
+    /**
+     * Runs the schedule that {@code seed} stands for. It gets a thread of its own, since a checkpoint can hold an
+     * exception, whose stack trace would otherwise make the schedule depend on who called.
+     */
     public static Verdict run(Subject subject, long seed) {
-        return new Simulation(subject, Conditions.draw(new Dice(seed)), seed).finish();
+        return CompletableFuture.supplyAsync(
+                        () -> new Simulation(subject, Conditions.draw(new Dice(seed)), seed).finish(),
+                        task -> new StrandThread(task, "schedule").start())
+                .join();
     }
 
     /** Runs until {@code condition} holds, and says whether it did so before the run stopped or was stuck. */

@@ -1,12 +1,12 @@
 package idem.testkit.simulation;
 
 /**
- * Decides that a run is stuck, counting from its last fault: nothing at all has happened for a long time, or, since one
- * method may run for long, no new request has been served for far longer.
+ * Decides that a run is stuck: for a long time no fault has struck, and it has got no further than it had been. One
+ * method may run for longer than that, so time in which the program's own loops turn is not counted, up to a limit.
  */
 final class Watchdog {
-    private static final long STILL_NS = 600 * Timeline.SECOND;
-    private static final long FRUITLESS_NS = 40 * STILL_NS;
+    private static final long PATIENCE_NS = 600 * Timeline.SECOND;
+    private static final long MOST_EXCUSED_NS = 4 * PATIENCE_NS;
     private static final long LOOK_EVERY_NS = 5 * Timeline.SECOND;
 
     private final Cluster cluster;
@@ -14,10 +14,10 @@ final class Watchdog {
     private final long requestsInAll;
     private int faultsLeft;
     private int recoveries;
-    private long activity;
     private long furthest;
-    private long activeNs;
-    private long advancedNs;
+    private long polls;
+    private long movedNs;
+    private long excusedNs;
 
     Watchdog(Cluster cluster, Faults faults, long requestsInAll) {
         this.cluster = cluster;
@@ -27,20 +27,22 @@ final class Watchdog {
     }
 
     boolean isStuck() {
-        long nowNs = cluster.timeline.nowNs();
-        return nowNs - Math.max(activeNs, advancedNs) > STILL_NS || nowNs - advancedNs > FRUITLESS_NS;
+        return cluster.timeline.nowNs() - movedNs > PATIENCE_NS + Math.min(excusedNs, MOST_EXCUSED_NS);
     }
 
     private void look() {
         Leader leader = cluster.log.leader();
         long served = leader == null ? 0 : Math.min(leader.requestsServed(), requestsInAll);
+        long pollsNow = cluster.nodes.stream()
+                .mapToLong(node -> node.host.counters().getOrDefault("program_polls", 0L))
+                .sum();
         if (faults.left() != faultsLeft || served > furthest) {
-            advancedNs = cluster.timeline.nowNs();
+            movedNs = cluster.timeline.nowNs();
+            excusedNs = 0;
+        } else if (pollsNow > polls) {
+            excusedNs += LOOK_EVERY_NS;
         }
-        if (leader != null && leader.activity() != activity) {
-            activity = leader.activity();
-            activeNs = cluster.timeline.nowNs();
-        }
+        polls = pollsNow;
         // A recovery may have put the count back.
         furthest = cluster.log.state().recoveries() == recoveries ? Math.max(furthest, served) : served;
         recoveries = cluster.log.state().recoveries();

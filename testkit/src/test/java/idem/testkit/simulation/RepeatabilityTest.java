@@ -3,9 +3,6 @@ package idem.testkit.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ExecutorService;
-import java.util.concurrent.Executors;
 import java.util.stream.LongStream;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -15,20 +12,14 @@ class RepeatabilityTest {
     @ParameterizedTest
     @ValueSource(longs = {5, 17})
     void aSeedAlwaysGivesTheSameTrace(long tangle) {
-        List<Long> seeds = LongStream.range(0, 8).boxed().toList();
-        assertThat(traces(tangle, seeds))
-                .doesNotHaveDuplicates()
-                .isEqualTo(traces(tangle, seeds.reversed()).reversed());
-    }
-
-    /** As in a campaign, a pool runs them: a checkpoint can hold an exception, whose trace would show our callers. */
-    private static List<Long> traces(long tangle, List<Long> seeds) {
-        Subject subject = Workload.tangle(tangle).subject();
-        try (ExecutorService pool = Executors.newSingleThreadExecutor()) {
-            return seeds.stream()
-                    .map(seed -> CompletableFuture.supplyAsync(() -> Simulation.run(subject, seed), pool))
-                    .map(verdict -> verdict.join().trace())
-                    .toList();
-        }
+        Subject first = Workload.tangle(tangle).subject();
+        Subject second = Workload.tangle(tangle).subject();
+        List<Long> forwards = LongStream.range(0, 8)
+                .mapToObj(seed -> Simulation.run(first, seed).trace())
+                .toList();
+        List<Long> backwards = LongStream.range(0, 8)
+                .mapToObj(seed -> Simulation.run(second, 7 - seed).trace())
+                .toList();
+        assertThat(forwards).doesNotHaveDuplicates().isEqualTo(backwards.reversed());
     }
 }
