@@ -13,7 +13,10 @@ import picocli.CommandLine.Option;
 /** {@code idem cluster up}. */
 @Command(
         name = "up",
-        description = "Start whichever of a local cluster's nodes are not running, making the cluster if need be.")
+        description = {
+            "Start whichever of a local cluster's nodes are not running, making the cluster if need be.",
+            "Only the number of nodes is remembered, so give options such as --heap each time."
+        })
 final class ClusterUpCommand extends Subcommand {
     @Mixin
     private ClusterOption cluster = new ClusterOption();

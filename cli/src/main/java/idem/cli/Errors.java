@@ -8,11 +8,13 @@ import idem.verifier.refusal.RefusedException;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.UncheckedIOException;
+import java.nio.file.FileSystemException;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ExecutionException;
 import picocli.CommandLine;
 import picocli.CommandLine.ParameterException;
 import picocli.CommandLine.ParseResult;
+import picocli.CommandLine.UnmatchedArgumentException;
 
 /** The one place where an exception becomes a message and an exit code. IDEM_DEBUG=1 adds the stack trace. */
 final class Errors {
@@ -25,7 +27,7 @@ final class Errors {
         } else {
             say(
                     command.getErr(),
-                    mistake.getMessage() + "; see " + command.getCommandSpec().qualifiedName() + " --help");
+                    describe(mistake) + "; see " + command.getCommandSpec().qualifiedName() + " --help");
         }
         return ExitCode.BAD_USAGE_OR_INPUT;
     }
@@ -63,6 +65,16 @@ final class Errors {
         return ExitCode.RUN_FAILED;
     }
 
+    private static String describe(ParameterException mistake) {
+        if (mistake instanceof UnmatchedArgumentException unmatched && !unmatched.isUnknownOption()) {
+            String word = "'" + unmatched.getUnmatched().getFirst() + "'";
+            return mistake.getCommandLine().getSubcommands().isEmpty()
+                    ? word + " is one argument too many"
+                    : "there is no command " + word;
+        }
+        return String.valueOf(mistake.getMessage());
+    }
+
     private static CommandException explain(Throwable cause) {
         return switch (cause) {
             case CommandException known -> known;
@@ -70,9 +82,10 @@ final class Errors {
                 CommandException.badUsage(String.valueOf(cause.getMessage()));
             case ClusterException _, RunAbortedException _ ->
                 CommandException.runFailed(String.valueOf(cause.getMessage()));
-            case IOException _ ->
-                CommandException.runFailed("a file or connection failed ("
-                        + cause.getClass().getSimpleName() + ": " + cause.getMessage() + ")");
+            case FileSystemException failure ->
+                CommandException.runFailed("can't use " + failure.getFile() + " (" + FileTrouble.reason(failure) + ")");
+            case IOException failure ->
+                CommandException.runFailed("a file or connection failed (" + FileTrouble.reason(failure) + ")");
             default -> CommandException.runFailed(cause + "; run again with IDEM_DEBUG=1 to see where");
         };
     }

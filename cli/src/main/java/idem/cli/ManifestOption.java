@@ -45,7 +45,10 @@ final class ManifestOption {
                 throw new IOException("permission denied");
             }
         } catch (IOException e) {
-            throw CommandException.badUsage("can't write " + file + " (" + e + "); give --manifest another file");
+            throw CommandException.badUsage("can't write " + file + " (" + FileTrouble.reason(e) + "); "
+                    + (named == null
+                            ? "give --out another folder, or --manifest a file elsewhere"
+                            : "give --manifest another file"));
         }
         destination = file;
     }
@@ -70,7 +73,7 @@ final class ManifestOption {
             return ManifestText.parse(file.toString(), Files.readString(file));
         } catch (IOException e) {
             throw CommandException.badUsage("can't read the manifest " + file + " ("
-                    + e.getClass().getSimpleName()
+                    + FileTrouble.reason(e)
                     + "); name it with --manifest, or fetch a cluster's with `idem results --manifest FILE`");
         }
     }

@@ -22,7 +22,8 @@ final class OutOption {
                 throw CommandException.badUsage(folder + " is not empty; remove it, or give --out a new folder");
             }
         } catch (IOException e) {
-            throw CommandException.badUsage("can't use " + folder + " for the results: " + e);
+            throw CommandException.badUsage("can't use " + folder + " for the results (" + FileTrouble.reason(e)
+                    + "); give --out another folder");
         }
     }
 

@@ -37,7 +37,7 @@ final class ProgramOptions {
     @Option(
             names = "--set",
             paramLabel = "KEY=VALUE",
-            description = "A row of an example's settings.csv, in place of an input folder.")
+            description = "A size of an example, in place of an input folder. docs/examples.md lists them.")
     private Map<String, String> settings = new LinkedHashMap<>();
 
     /** Returns these options as they could be typed again. */
@@ -84,6 +84,10 @@ final class ProgramOptions {
         if (!settings.isEmpty()) {
             if (input != null) {
                 throw CommandException.badUsage("--set can't be used with --input; edit the folder's settings.csv");
+            }
+            if (program.equals("catloss")) {
+                throw CommandException.badUsage(
+                        "--set can't be used with catloss; write an input with `idem generate`, and edit its settings.csv");
             }
             StringBuilder rows = new StringBuilder("key,value\n");
             settings.forEach((key, value) -> rows.append(key + "," + value + "\n"));

@@ -44,7 +44,8 @@ final class RunCommand extends Subcommand {
         Candidate candidate = Candidate.of(program);
         manifest.prepare(out);
         out.prepare();
-        try (LocalCluster cluster = Setup.attempt(() -> start(options));
+        try (var _ = new LastWords(stderr(), "interrupted; " + out.folder() + " holds only the results saved so far");
+                LocalCluster cluster = Setup.attempt(() -> start(options));
                 ClusterClient client = ClusterClient.connect(cluster.config())) {
             return candidate
                     .submitTo(client)

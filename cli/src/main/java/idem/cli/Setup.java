@@ -2,7 +2,6 @@ package idem.cli;
 
 import java.io.IOException;
 import java.nio.file.FileSystemException;
-import java.util.Objects;
 
 /** A step that can only fail because of what the user gave it: a path, a port, an address or credentials. */
 @FunctionalInterface
@@ -13,10 +12,8 @@ interface Setup<T> {
         try {
             return step.get();
         } catch (FileSystemException e) {
-            String reason =
-                    Objects.requireNonNullElse(e.getReason(), e.getClass().getSimpleName());
-            throw CommandException.badUsage(
-                    "can't use " + e.getFile() + " (" + reason + "); check the path and its permissions");
+            throw CommandException.badUsage("can't use " + e.getFile() + " (" + FileTrouble.reason(e)
+                    + "); check the path and its permissions");
         } catch (IOException | IllegalArgumentException e) {
             throw CommandException.badUsage(String.valueOf(e.getMessage()));
         } catch (InterruptedException e) {

@@ -40,10 +40,13 @@ final class SubmitCommand extends ClientCommand {
             return ExitCode.DONE;
         }
         stderr().println(candidate.name() + " is run " + run.id());
-        return run.follow(out, manifest, stderr())
-                .print(
-                        stderr(),
-                        json,
-                        out == null ? "the cluster" : out.folder().toString());
+        try (var _ = new LastWords(
+                stderr(), "run " + run.id() + " goes on; see `idem status`, `idem results` and `idem cancel`")) {
+            return run.follow(out, manifest, stderr())
+                    .print(
+                            stderr(),
+                            json,
+                            out == null ? "the cluster" : out.folder().toString());
+        }
     }
 }

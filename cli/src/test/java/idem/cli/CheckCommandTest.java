@@ -46,11 +46,18 @@ class CheckCommandTest {
                 "check nothing",
                 "check hello --input nowhere",
                 "check catloss --input src",
-                "check hello --fast"
+                "check hello --fast",
+                "check hello again",
+                "check catloss --set samples=2",
+                "generate huge 1 nowhere",
+                "generate small 1 pom.xml",
+                "reference hello --out pom.xml",
+                "reference hello --out pom.xml/below",
+                "verify hello --out nowhere"
             })
     void aMistakeGetsOneLine(String commandLine) {
         assertThat(idem(commandLine.split(" "))).isEqualTo(2);
-        assertThat(err.toString()).startsWith("idem: ").hasLineCount(1);
+        assertThat(err.toString()).startsWith("idem: ").hasLineCount(1).doesNotContain("Exception", "Unmatched");
         assertThat(out.toString()).isEmpty();
     }
 

@@ -109,7 +109,8 @@ public final class LocalNode {
         if (process().isEmpty()) {
             List<String> lines = new String(Files.readAllBytes(files.log()), StandardCharsets.UTF_8)
                     .lines()
-                    .filter(line -> !line.startsWith("\t"))
+                    // Stack frames and the launcher's stock phrases come after the line that says why.
+                    .filter(line -> !line.startsWith("\t") && !line.matches("Error: (Could not create|A fatal).*"))
                     .toList();
             throw new IOException(
                     "the node at " + address + " stopped" + (lines.isEmpty() ? "" : ": " + lines.getLast()));

@@ -157,7 +157,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
         if (failure != null) {
             return;
         }
-        String message = Objects.toString(route, "a caller") + ": " + cause.getMessage();
+        String message = Objects.toString(route, "a caller") + ": " + Sockets.plainly(cause);
         IOException located = cause instanceof TurnedAwayException
                 ? new TurnedAwayException(message)
                 : new IOException(message, cause);

@@ -76,9 +76,8 @@ final class Sockets implements AutoCloseable {
                 .bind(local)
                 .awaitUninterruptibly();
         if (!bound.isSuccess()) {
-            throw new BindException(
-                    "can't listen on " + address + " (" + bound.cause().getMessage()
-                            + "); stop whatever uses that port, or choose another address of this machine");
+            throw new BindException("can't listen on " + address + " (" + plainly(bound.cause())
+                    + "); stop whatever uses that port, or choose another address of this machine");
         }
     }
 
@@ -112,6 +111,11 @@ final class Sockets implements AutoCloseable {
     static boolean isRefusal(IOException cause) {
         return cause instanceof ConnectException
                 && String.valueOf(cause.getMessage()).contains("refused");
+    }
+
+    /** Returns the system's reason, without the call, the error number and the address that Netty puts around it. */
+    static String plainly(Throwable cause) {
+        return String.valueOf(cause.getMessage()).replaceAll("^\\w+\\(\\.\\.\\) failed[^:]*: |: \\S*/\\S+$", "");
     }
 
     private static InetSocketAddress resolve(Address address) throws UnknownHostException {
