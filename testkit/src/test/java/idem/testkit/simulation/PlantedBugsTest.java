@@ -36,14 +36,14 @@ class PlantedBugsTest {
                 field(INBOX, "hash", "J"),
                 new VarInsnNode(Opcodes.LSTORE, 3));
         Patch noAudit = Patch.result("idem/engine/channels/Post", "imbalance", new LdcInsnNode(0L));
-        assertThat(search("firehose", "P3", everySegmentIsNew, noAudit)).matches(".* served \\d+ requests, not \\d+");
+        assertCaught("firehose", "P3", " served \\d+ requests, not \\d+$", everySegmentIsNew, noAudit);
     }
 
     @Test
     void aSwappedPairOfRequests() throws Exception {
         Patch swap = Patch.call(INBOX, "take", "copyTo", "copySwapped");
-        assertThat(search("firehose", "P3", swap)).contains("in another order");
-        assertThat(search("firehose", "P1", swap)).contains("is not the reference's");
+        assertCaught("firehose", "P3", "in another order", swap);
+        assertCaught("firehose", "P1", "is not the reference's", swap);
     }
 
     @Test
@@ -52,26 +52,26 @@ class PlantedBugsTest {
         var confirm =
                 new MethodInsnNode(Opcodes.INVOKEVIRTUAL, put, "confirm", "(L" + MODEL + "Node;Ljava/lang/Runnable;)V");
         Patch early = Patch.prologue(put, "write", load(0), load(1), load(2), confirm);
-        assertThat(search("stencil", "P2", early)).contains("has not been synced on a quorum");
+        assertCaught("stencil", "P2", "has not been synced on a quorum", early);
     }
 
     @Test
     void aSenderThatTakesAnAckForDurability() throws Exception {
         Patch trimsEarly = Patch.result(OUT_LINK, "covered", load(0), field(OUT_LINK, "acked", "J"));
-        assertThat(search("stencil", "P5", trimsEarly)).contains("could have been recovered");
+        assertCaught("stencil", "P5", "could have been recovered", trimsEarly);
     }
 
     @Test
     void anUnfencedOldOwner() throws Exception {
         Patch anySender = Patch.call(LINKS, "receive", "fromIncarnation", "noIncarnation");
         Patch anyOwner = Patch.call(LINKS, "receive", "incarnation", "noIncarnation");
-        assertThat(search("stencil", "P5", anySender, anyOwner)).contains("could have been recovered");
+        assertCaught("stencil", "P5", "could have been recovered", anySender, anyOwner);
     }
 
     @Test
     void checkpointsDroppedTooSoon() throws Exception {
         Patch dropsAll = Patch.result(COURSE, "oldestLayer", load(0), field(COURSE, "epoch", "I"));
-        assertThat(search("stencil", "LOCAL_RECOVERY", dropsAll)).contains("that is in use");
+        assertCaught("stencil", "LOCAL_RECOVERY", "that is in use", dropsAll);
     }
 
     @Test
@@ -117,8 +117,10 @@ class PlantedBugsTest {
         return Patch.prologue(owner, method, new LdcInsnNode(place), hook("reach"));
     }
 
-    private static String search(String example, String promise, Patch... bug) throws Exception {
-        Optional<String> breach = PatchedIdem.run(List.of(bug), "search", example, promise);
-        return breach.orElseThrow(() -> new AssertionError("no schedule showed a breach of " + promise));
+    private static void assertCaught(String example, String promise, String symptom, Patch... bug) throws Exception {
+        Optional<String> breach = PatchedIdem.run(List.of(bug), "search", example, promise, symptom);
+        assertThat(breach)
+                .as("a breach of %s that says \"%s\"", promise, symptom)
+                .isPresent();
     }
 }

@@ -10,6 +10,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 
 /** What is run inside a {@link PatchedIdem}. */
@@ -19,8 +20,11 @@ public final class Trials {
 
     private Trials() {}
 
-    /** Runs random schedules of an example until {@code promise} is broken, and returns that breach, if it is. */
-    public static Optional<String> search(String example, String promise) {
+    /**
+     * Runs random schedules of an example until {@code promise} is broken in the words of the regular expression
+     * {@code symptom}, and returns that breach, if it is. A bug has several symptoms, and which comes first is chance.
+     */
+    public static Optional<String> search(String example, String promise, String symptom) {
         Subject subject = Workload.examples().stream()
                 .filter(workload -> workload.toString().startsWith(example))
                 .findFirst()
@@ -32,6 +36,7 @@ public final class Trials {
                 .flatMap(verdict -> verdict.violations().stream())
                 .filter(violation -> violation.promise().name().equals(promise))
                 .map(Violation::detail)
+                .filter(Pattern.compile(symptom).asPredicate())
                 .findFirst();
     }
 
