@@ -1,6 +1,8 @@
 package idem.cli;
 
 import idem.cluster.local.LocalCluster;
+import idem.cluster.net.Reach;
+import java.io.IOException;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 
@@ -11,9 +13,22 @@ final class ClusterDownCommand extends Subcommand {
     private ClusterOption cluster = new ClusterOption();
 
     @Override
-    public Integer call() {
+    public Integer call() throws InterruptedException {
         long stopped = Setup.attempt(() -> LocalCluster.stopAll(cluster.folder()));
+        if (stillAnswers()) {
+            throw CommandException.runFailed("the cluster in " + cluster.folder() + " still answers (nodes stopped: "
+                    + stopped + "); nodes that `idem node` started must be stopped by hand");
+        }
         stdout().println("the cluster in " + cluster.folder() + " is down (nodes stopped: " + stopped + ")");
         return ExitCode.DONE;
+    }
+
+    private boolean stillAnswers() throws InterruptedException {
+        try {
+            Reach.check(cluster.load());
+            return true;
+        } catch (IOException _) {
+            return false;
+        }
     }
 }

@@ -66,7 +66,7 @@ class ClusterCommandsTest {
             succeed("submit", "hello", "--cluster", cluster, "--out", folder.resolve("first"));
 
             assertThat(succeed("cluster", "down", "--cluster", cluster)).contains("stopped: 3");
-            assertFails(1, "no node of the cluster answers", "status", "--cluster", cluster);
+            assertFails(1, ": Connection refused); start it", "status", "--cluster", cluster);
             succeed("cluster", "up", "--cluster", cluster, "--heap", "256m", "--cores", 1);
             succeed("results", "--cluster", cluster, "--out", folder.resolve("again"));
             assertThat(contentsOf("again")).isNotEmpty().isEqualTo(contentsOf("first"));
@@ -104,6 +104,17 @@ class ClusterCommandsTest {
                     "--data",
                     folder.resolve("data"));
         }
+    }
+
+    @Test
+    void downDoesNotClaimToHaveStoppedANodeThatItDidNotStart() throws IOException {
+        Path cluster = folder.resolve("cluster");
+        succeed("cluster", "init", "--cluster", cluster, "--nodes", 1);
+        ClusterConfig config = ClusterConfig.load(cluster);
+        try (Transport _ = Transport.listen(config, config.founders().getFirst(), 1, false)) {
+            assertFails(1, "still answers", "cluster", "down", "--cluster", cluster);
+        }
+        assertThat(succeed("cluster", "down", "--cluster", cluster)).contains("is down");
     }
 
     private static String succeed(Object... arguments) {
