@@ -38,6 +38,9 @@ public final class Audit implements Callable<Integer> {
     @Option(names = "--cluster", description = "Use the cluster that this folder describes, and leave faults to you.")
     private @Nullable Path cluster;
 
+    @Option(names = "--nodes", description = "How many one-core node processes to start; at least three.")
+    private int nodes = 7;
+
     @Option(names = "--faults", description = "Deal only the faults in whose names this regular expression is found.")
     private Pattern faults = Pattern.compile("");
 
@@ -66,7 +69,7 @@ public final class Audit implements Callable<Integer> {
                 Thread.sleep(time);
                 crowd.finish();
             } else {
-                try (Havoc havoc = new Havoc(folder.resolve("cluster"), logbook, seeds.split())) {
+                try (Havoc havoc = new Havoc(folder.resolve("cluster"), nodes, logbook, seeds.split())) {
                     Crowd crowd = new Crowd(havoc.config(), logbook, seeds, runs, scale);
                     havoc.wreak(faults, time);
                     crowd.finish();

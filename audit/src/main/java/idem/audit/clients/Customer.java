@@ -31,9 +31,11 @@ record Customer(Witness witness, RandomGenerator random, int scale, BooleanSuppl
     void runOne() throws InterruptedException {
         Logbook logbook = witness.logbook();
         Class<? extends Program> program = PROGRAMS.get(random.nextInt(PROGRAMS.size()));
-        Terms terms = new Terms(random.nextLong(), 1 + random.nextInt(2 * scale));
+        Terms fresh = new Terms(random.nextLong(), 1 + random.nextInt(2 * scale));
+        // Some runs are repeats, whose results are blobs that the cluster already has on other disks.
+        Terms terms = random.nextInt(6) == 0 ? new Terms(0, scale) : fresh;
         long cancelAfterMs = random.nextInt(8) == 0 ? random.nextInt(6_000) : Integer.MAX_VALUE;
-        String label = program.getSimpleName() + " " + terms.text();
+        String label = program.getSimpleName() + " " + terms.text() + " #" + Long.toHexString(fresh.seed());
         logbook.add(expected(label, check(program, terms)));
         CheckedProgram checked = check(program, terms);
         logbook.add(new Observation.Offered(logbook.nowMs(), label));

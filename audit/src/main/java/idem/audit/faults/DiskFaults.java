@@ -107,9 +107,9 @@ record DiskFaults(Site site, Copies copies) {
         }
     }
 
-    /** Drains two nodes. When that returns, the others must hold every result twice, so both are stopped at once. */
+    /** Drains up to two nodes. When that returns, the others must hold every result twice, so these stop at once. */
     void drainAndStop() throws IOException, InterruptedException {
-        List<LocalNode> leaving = site.draw(2);
+        List<LocalNode> leaving = site.draw(Math.min(2, site.cluster().nodes().size() - 2));
         Set<String> saved = copies.saved();
         leaving.forEach(node -> site.client().drain(node.address(), true));
         leaving.forEach(node -> site.client().awaitDrained(node.address()));

@@ -26,11 +26,10 @@ import java.util.random.RandomGenerator;
 import java.util.regex.Pattern;
 
 /**
- * Seven node processes that use TLS, and the faults that they are dealt. Faults come from a shuffled deck, so that
+ * Node processes that use TLS, and the faults that they are dealt. Faults come from a shuffled deck, so that
  * each kind is dealt once before any is dealt again. All stay within what docs/operations.md says is tolerated.
  */
 public final class Havoc implements AutoCloseable {
-    private static final int NODES = 7;
 
     private final Site site;
     private final Copies copies;
@@ -40,8 +39,9 @@ public final class Havoc implements AutoCloseable {
         void inflict() throws IOException, InterruptedException;
     }
 
-    public Havoc(Path folder, Logbook logbook, RandomGenerator random) throws IOException, InterruptedException {
-        ClusterConfig config = ClusterConfig.create(folder, FreePorts.onLoopback(NODES), true);
+    public Havoc(Path folder, int nodes, Logbook logbook, RandomGenerator random)
+            throws IOException, InterruptedException {
+        ClusterConfig config = ClusterConfig.create(folder, FreePorts.onLoopback(nodes), true);
         LocalCluster cluster =
                 LocalCluster.start(folder, new NodeOptions(512, 1, Faults.NONE, List.of()), Lifetime.TIED);
         site = new Site(cluster, ClusterClient.connect(config, Site.TIME_TO_HEAL), logbook, random);

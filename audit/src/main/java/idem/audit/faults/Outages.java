@@ -29,7 +29,8 @@ record Outages(Site site) {
         List<LocalNode> voters = site.client().status().voters().stream()
                 .map(site.cluster()::nodeAt)
                 .toList();
-        bounce(site.shuffled(voters).subList(0, 3 + site.random().nextInt(2)));
+        bounce(site.shuffled(voters)
+                .subList(0, voters.size() / 2 + 1 + site.random().nextInt(2)));
     }
 
     void restartAll() throws IOException, InterruptedException {
@@ -40,7 +41,8 @@ record Outages(Site site) {
     void restartAllTwice() throws IOException, InterruptedException {
         restartAll();
         site.linger(0, 3_000);
-        bounce(site.shuffled(site.cluster().nodes()).subList(0, site.random().nextInt(3, 8)));
+        List<LocalNode> nodes = site.shuffled(site.cluster().nodes());
+        bounce(nodes.subList(0, site.random().nextInt(nodes.size() / 2, nodes.size() + 1)));
     }
 
     void pause() throws IOException, InterruptedException {
@@ -84,7 +86,8 @@ record Outages(Site site) {
         List<LocalNode> nodes = site.draw(4);
         disturb(
                 nodes.subList(0, 1),
-                Faults.NONE.withCuts(addresses(nodes.subList(1, 3)), addresses(nodes.subList(2, 4))));
+                Faults.NONE.withCuts(
+                        addresses(nodes.subList(1, nodes.size() - 1)), addresses(nodes.subList(2, nodes.size()))));
     }
 
     void resetAndDelay() throws IOException, InterruptedException {

@@ -28,7 +28,7 @@ record Site(LocalCluster cluster, ClusterClient client, Logbook logbook, RandomG
         boolean holds() throws IOException;
     }
 
-    /** Draws some nodes. Half of the time the first is the leader, whose failure does the most harm. */
+    /** Draws some nodes, or all if there are too few. Half of the time the first is the leader, whose failure does the most harm. */
     List<LocalNode> draw(int count) {
         List<LocalNode> nodes = shuffled(cluster.nodes());
         if (random.nextBoolean()) {
@@ -37,7 +37,7 @@ record Site(LocalCluster cluster, ClusterClient client, Logbook logbook, RandomG
                     0,
                     nodes.indexOf(cluster.nodeAt(client.status().leader().address())));
         }
-        return nodes.subList(0, count);
+        return nodes.subList(0, Math.min(count, nodes.size()));
     }
 
     List<LocalNode> shuffled(List<LocalNode> nodes) {
@@ -90,10 +90,10 @@ record Site(LocalCluster cluster, ClusterClient client, Logbook logbook, RandomG
 
     /** Waits until every node is live and every seat is filled, after which the cluster tolerates as much as ever. */
     void awaitWhole() throws IOException, InterruptedException {
-        await("all nodes to be live, with five of them voting", () -> {
+        await("all nodes to be live, and every seat filled", () -> {
             ClusterStatus status = client.status();
             return status.settled()
-                    && status.voters().size() == 5
+                    && status.voters().size() == Math.min(5, cluster.nodes().size())
                     && status.live().size() == cluster.nodes().size();
         });
     }

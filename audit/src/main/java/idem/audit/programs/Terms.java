@@ -5,8 +5,7 @@ import idem.api.Publisher;
 import java.nio.charset.StandardCharsets;
 
 /**
- * A run's input. No two runs have the same seed, and it heads every result, so that one run can't supply a blob that
- * another has lost.
+ * A run's input. The seed heads every result, so that only a repeat of a run can supply a blob that it has lost.
  *
  * @param scale multiplies the length of the run
  */

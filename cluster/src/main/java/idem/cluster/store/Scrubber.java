@@ -3,12 +3,17 @@ package idem.cluster.store;
 import idem.cluster.net.DistinctLog;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
 
 /** Slowly reads a disk's lasting blobs and drops the corrupt ones. The leader's next survey then misses and repairs them. */
 final class Scrubber implements Runnable {
     private static final Duration BETWEEN_PASSES = Duration.ofMinutes(1);
     /** Resting this many times as long as a check took keeps scrubbing to about 2% of a thread. */
     private static final int REST_FACTOR = 50;
+    /** A disk is at its most suspect just after a restart. */
+    private static final int FIRST_REST_FACTOR = 5;
 
     private final BlobFolder folder;
     private final DistinctLog log = new DistinctLog();
@@ -21,8 +26,8 @@ final class Scrubber implements Runnable {
     @Override
     public void run() {
         try {
-            while (true) {
-                pass();
+            for (int restFactor = FIRST_REST_FACTOR; ; restFactor = REST_FACTOR) {
+                pass(restFactor);
                 Thread.sleep(BETWEEN_PASSES);
             }
         } catch (InterruptedException stopped) {
@@ -30,13 +35,16 @@ final class Scrubber implements Runnable {
         }
     }
 
-    private void pass() throws InterruptedException {
+    private void pass(int restFactor) throws InterruptedException {
         try {
             folder.dropAbandonedUploads();
-            for (LastingCopy copy : folder.stock().lasting()) {
+            // In a fixed order, a node that is restarted often would never get to the last ones.
+            List<LastingCopy> copies = new ArrayList<>(folder.stock().lasting());
+            Collections.shuffle(copies);
+            for (LastingCopy copy : copies) {
                 long startNs = System.nanoTime();
                 verify(copy);
-                Thread.sleep(Duration.ofNanos(REST_FACTOR * Math.min(System.nanoTime() - startNs, 1_000_000_000)));
+                Thread.sleep(Duration.ofNanos(restFactor * Math.min(System.nanoTime() - startNs, 1_000_000_000)));
             }
         } catch (IOException e) {
             log.report("a check of this node's blobs was cut short: " + e);
