@@ -44,7 +44,7 @@ final class RunCommand extends Subcommand {
         Candidate candidate = Candidate.of(program);
         manifest.prepare(out);
         out.prepare();
-        try (var _ = new LastWords(stderr(), "interrupted; " + out.folder() + " holds only the results saved so far");
+        try (var _ = new LastWords(stderr(), "interrupted; the results in " + out.folder() + " may be incomplete");
                 LocalCluster cluster = Setup.attempt(() -> start(options));
                 ClusterClient client = ClusterClient.connect(cluster.config())) {
             return candidate
