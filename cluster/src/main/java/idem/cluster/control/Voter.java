@@ -83,6 +83,7 @@ public final class Voter implements AutoCloseable {
         try {
             this.division = server.getDivision(GROUP);
             server.start();
+            requireWholeHistory();
         } catch (IOException | RuntimeException e) {
             server.close();
             throw e;
@@ -176,7 +177,7 @@ public final class Voter implements AutoCloseable {
         return fence;
     }
 
-    /** Ratis stops by itself when its disk fails, but limps on without a thread that ran out of memory. */
+    /** Ratis stops by itself when its disk fails, but limps on without a thread that has died. */
     boolean isAlive() {
         return division.getInfo().isAlive() && !threads.lostOne();
     }
@@ -218,6 +219,15 @@ public final class Voter implements AutoCloseable {
     public void close() throws IOException {
         requests.shutdown();
         server.close();
+    }
+
+    /** Ratis passes over a snapshot that it can't read, and would lead with an empty ledger and the end of a log. */
+    private void requireWholeHistory() throws IOException {
+        SnapshotInfo snapshot = machine.getLatestSnapshot();
+        long start = division.getRaftLog().getStartIndex();
+        if (start > (snapshot == null ? 0 : snapshot.getIndex() + 1)) {
+            throw new IOException("its log starts at entry " + start + ", and no readable snapshot leads up to that");
+        }
     }
 
     private @Nullable TermIndex lastEntry() {

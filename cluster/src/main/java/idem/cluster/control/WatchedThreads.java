@@ -1,6 +1,6 @@
 package idem.cluster.control;
 
-/** A group of threads that remembers whether one of them has died of an error. */
+/** A group of threads that remembers whether one of them has died of something that it did not catch. */
 final class WatchedThreads extends ThreadGroup {
     private volatile boolean lostOne;
 
@@ -14,9 +14,7 @@ final class WatchedThreads extends ThreadGroup {
 
     @Override
     public void uncaughtException(Thread thread, Throwable thrown) {
-        if (thrown instanceof Error) {
-            lostOne = true;
-        }
+        lostOne = true;
         super.uncaughtException(thread, thrown);
     }
 }

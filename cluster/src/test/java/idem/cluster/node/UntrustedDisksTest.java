@@ -3,6 +3,10 @@ package idem.cluster.node;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import idem.cluster.net.Address;
+import idem.cluster.net.Transport;
+import idem.cluster.protocol.Calls;
+import idem.cluster.protocol.Reply;
+import idem.cluster.protocol.Request;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.charset.StandardCharsets;
@@ -128,12 +132,7 @@ class UntrustedDisksTest {
             Address stale = nodes.get(1);
             Path backup = cluster.backUp(stale);
             cluster.record("saved");
-            // One run, submitted again and again: the ledger stays small while the log grows to several segments.
-            String padding = "x".repeat(8000);
-            try (ExecutorService clients = Executors.newFixedThreadPool(16)) {
-                IntStream.range(0, 1300).forEach(_ -> clients.execute(() -> cluster.record(padding)));
-            }
-            InProcessCluster.await(() -> isTrimmed(cluster, nodes.get(0)));
+            String padding = padUntilTrimmed(cluster, nodes.get(0));
 
             cluster.kill(List.of(stale));
             cluster.restore(stale, backup);
@@ -149,6 +148,43 @@ class UntrustedDisksTest {
             cluster.start(nodes);
             assertThat(cluster.recorded()).containsExactly("saved", padding);
         }
+    }
+
+    @Test
+    void aVoterWithATrimmedLogAndNoReadableSnapshotCountsAsLost() throws IOException {
+        try (var cluster = new InProcessCluster(root, 3);
+                Transport transport = Transport.client(cluster.config)) {
+            List<Address> nodes = leaderFirst(cluster);
+            Address victim = nodes.getFirst();
+            cluster.record("saved");
+            String padding = padUntilTrimmed(cluster, victim);
+            cluster.kill(nodes);
+            try (Stream<Path> paths = Files.walk(cluster.data(victim))) {
+                for (Path digest :
+                        paths.filter(path -> path.toString().endsWith(".md5")).toList()) {
+                    Files.writeString(digest, "0");
+                }
+            }
+
+            cluster.start(List.of(victim));
+            Calls calls = new Calls(transport);
+            Request survey = new Request.Survey("0-" + cluster.addresses().indexOf(victim));
+            InProcessCluster.await(() -> calls.send(victim, survey, Duration.ofSeconds(1))
+                    .handle((reply, _) -> new Reply.Surveyed(null).equals(reply))
+                    .join());
+            cluster.start(nodes.subList(1, 3));
+            assertThat(cluster.recorded()).containsExactly("saved", padding);
+        }
+    }
+
+    /** Submits one run again and again, and returns its name. The ledger stays small while the log grows. */
+    private static String padUntilTrimmed(InProcessCluster cluster, Address node) {
+        String padding = "x".repeat(8000);
+        try (ExecutorService clients = Executors.newFixedThreadPool(16)) {
+            IntStream.range(0, 1300).forEach(_ -> clients.execute(() -> cluster.record(padding)));
+        }
+        InProcessCluster.await(() -> isTrimmed(cluster, node));
+        return padding;
     }
 
     private static boolean isTrimmed(InProcessCluster cluster, Address node) {

@@ -1,0 +1,25 @@
+# An audit from outside
+
+**Problem.** Every fault test had been written by someone who also wrote the code under it. [docs/promises.md](../docs/promises.md)
+has what an independent audit then found. This page has its design, and its review of tests that were changed after failing.
+
+**Choices.**
+
+- *Each run has a seed of its own, which heads every result.* Blobs are named by their content, so if runs were repeated,
+  a later one would put back what an earlier had lost. The price is a run on the reference for each run on the cluster.
+- *That hid a bug.* Reading the ledger showed that equal runs were the dangerous case: repair counted the holders of
+  both, and a reader was told of only one's. So one run in six is now a repeat.
+- *Copies are counted on the disks.* A fetch succeeds while one copy is left, so clients alone can't tell two from one.
+  That is how the slow scrubber showed: at about 35 small files a second, torn copies were still there after 90 s.
+- *Every voter is asked directly*, as well as through the client, which would not stay with a deposed leader.
+
+## Tests that had been changed after they failed
+
+| Change | Verdict | Now |
+| --- | --- | --- |
+| The simulator's watchdog went from 10 minutes without a new request to 400, given any activity. | Looser: a livelock of the engine is activity. | 10 again. Only time in which the program's own loops turn is excused. |
+| `RepeatabilityTest` moved to a pool. | Looser: it had found that a schedule depended on its caller's stack. | The first test is back, and each schedule has its own thread. |
+| The standard faults let a late fault delay the rest. | Looser: the worse a cluster did, the fewer faults it got. | The fixed timetable is back. |
+| The divergent replay is planted in `Words.setLong`, not `WordWriter.putLong`. | As strict. The one calls the other, and the assertions are the same. | Kept. |
+| `FaultsTest` goes on with further seeds until eight faults have struck. | Stricter. The first seed is kept, and every run is checked. | Kept. |
+| `Trials.search` looks through its 400 seeds for a planted bug's symptom, and not only at the first breach. | As strict: the same bug must show the same symptom in the same seeds. | Kept. |
