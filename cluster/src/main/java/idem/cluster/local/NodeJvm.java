@@ -30,11 +30,7 @@ public final class NodeJvm {
             "-XX:Tier4BackEdgeThreshold=400000",
             // A third of the usual, since a method that is hot by its loops runs slowly until it has had this many
             // calls.
-            "-XX:Tier4MinInvocationThreshold=200",
-            // Only the optimising JIT uses the processor's SHA instructions, and callers that hash in bulk get there
-            // late.
-            "-XX:CompileCommand=quiet",
-            "-XX:CompileCommand=dontinline,sun.security.provider.SHA2::implCompress");
+            "-XX:Tier4MinInvocationThreshold=200");
 
     private NodeJvm() {}
 
