@@ -1,0 +1,72 @@
+# What a request costs on `flood`
+
+**Problem.** At `baseline`, `flood` on 8 nodes of 4 cores took 49 s and 1,030 core-seconds; the plain loop needs about
+50. A sampling profile (async-profiler, on a busy machine) had no single peak:
+
+| share | where |
+| --- | --- |
+| 33% | the run loop, of which the model's arithmetic was 6 and the merge 8 |
+| 16% | the JIT: 2,100 optimising compilations on each node |
+| 13% | checkpoints: taking, hashing and writing them |
+| 10% | network threads |
+| 9% | garbage collection |
+
+Counters on `medium` showed that segments were not short (427 words between shards, 570 within one; 6 KB a packet), as
+we had guessed they were. But queues allocated 7.5 GB of arrays, and copied nearly every word once more in growing.
+
+**Result.** One 32-core VM, 8 nodes, 4 GiB heaps, alternating runs. The remedies were measured together.
+
+| | `baseline` | `16f8ce5` |
+| --- | --- | --- |
+| seconds | 55.1, 45.0, 48.9 | 31.8, 33.2, 31.5 |
+| nodes' core-seconds | 1,129, 1,008, 1,033 | 776, 806, 779 |
+| of which workers | 510, 513, 516 | 522, 536, 515 |
+| network threads | 139, 136, 141 | 87, 90, 90 |
+| optimising JIT | 110, 118, 120 | 47, 49, 46 |
+| disk threads | 105, 67, 67 | 43, 48, 47 |
+| pauses, summed over nodes, in seconds | 65, 41, 46 | 8, 9, 9 |
+| largest resident GiB | 4.1, 4.1, 4.1 | 2.2, 2.9, 2.6 |
+| with the group's node lost half way, once | | 34.1 s, 3.4 GiB |
+
+Once each, `baseline` first: `tree` 5.2 and 4.0 s, `stencil` 5.0 and 4.0, `tally` 7.2 and 8.8, `fanout` 2.6 and 2.5,
+`firehose` 6.5 and 6.2.
+
+**Kept.**
+- Logs live in recycled slabs (`Spool`), and spare queue arrays may take a sixteenth of the heap. Both used to live just
+  long enough to be promoted. A queue grows by chaining arrays (`Overflow`).
+- `NodeJvm`: a fixed young generation, huge pages, and tenfold thresholds for the optimising JIT. On otherwise equal
+  code, while the VM's host was busy: 69.9, 58.3, 44.0 s without, and 46.8, 52.1, 38.9 s with.
+- A shard's packets leave in one `Burst`, and skip the transport within a node. One network thread for four cores used 46
+  core-seconds where two used 61 (on 160 periods, as in the table below).
+- Queues are packed in checkpoints (`QueueCodec`), and batches that bring the same small value share a cell.
+- The merge compares packed numbers without branches: its matches fell from 3.0% of the profile to 1.0%.
+- The channels' hash is a weighted sum: 0.53 ns a word against 0.94 in a microbenchmark. It is linear, so it is a little
+  weaker: by reasoning, changes to the top bits of several words cancel about once in 2^32 times.
+- Children are born newest first. `tree` with 524,288 objects ran out of memory on three 512 MiB heaps, and now keeps at
+  most 185 MiB alive on each. Births that never stop can keep an older child waiting.
+
+**Single trials** on 160 periods, which show only large effects:
+
+| change | seconds | workers' core-seconds |
+| --- | --- | --- |
+| none, twice | 24.0, 20.5 | 273, 286 |
+| queues not fetched ahead | 24.4 | 313 |
+| outboxes fetched ahead too (dropped) | 19.9 | 277 |
+| slices of 12 ms, not 4 (dropped) | 21.5 | 306 |
+| a young generation of 256 MiB, not 768 (dropped) | 21.5 | 277 |
+| one network thread | 18.4 | 285 |
+| 1 or 2 shards a core, not 6 | 20.1, 17.3 | 271, 278 |
+| 3 shards a core, one network thread, outboxes fetched ahead | 16.5 | 272 |
+
+**Wrong guess.** SHA-256 seemed to miss the processor's instructions under the new thresholds. Two JIT options changed
+nothing: all those samples were from a node's first four seconds.
+
+**Still missed.** Flink takes about 29 s. The workers' time did not fall at all: what the merge and the hash saved was
+presumably spent on the copy into the log, on packing, on longer spells in profiled code, and on busier sibling threads.
+It is about 250 ns a request, spread over stores to cold outboxes, loads from cold queues, and the receipt's fold.
+Checkpoints' share of the time was not measured alone; disk threads and the pool that hashes blobs are 8% of the
+core-seconds. Next would be fewer shards on large nodes, and a queue format that names a repeated future once rather
+than in five words of every request.
+
+**The sampling loop** of `evening` runs as fast in the engine as in plain Java (18 against 22 µs on a busy machine), and
+is fully compiled about 20 ms after it first gets hot.
