@@ -44,6 +44,10 @@ final class Workers implements AutoCloseable {
                 new ThreadPoolExecutor.DiscardPolicy());
     }
 
+    int cores() {
+        return pool.getCorePoolSize();
+    }
+
     RunWorkers share() {
         return new RunWorkers(pool);
     }

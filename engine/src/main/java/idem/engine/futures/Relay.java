@@ -51,7 +51,7 @@ public final class Relay {
 
         int nodeOf(int shard);
 
-        void deliver(int shard, Parcel parcel);
+        void deliver(Parcel parcel, BitSet shards);
     }
 
     public Relay(Network network, Surroundings surroundings) {
@@ -74,7 +74,9 @@ public final class Relay {
                     fresh.add(name);
                 }
             } else if (!parcel.equals(delivered)) {
-                surroundings.deliver(shard, parcel);
+                var only = new BitSet();
+                only.set(shard);
+                surroundings.deliver(parcel, only);
                 delivered = parcel;
             }
         }
@@ -131,7 +133,7 @@ public final class Relay {
                 wanting.forEach(shards::set);
             }
         }
-        shards.stream().forEach(shard -> surroundings.deliver(shard, parcel));
+        surroundings.deliver(parcel, shards);
         if (parcel.goodUntil() == Parcel.FOR_EVER) {
             remember(parcel);
         }

@@ -5,14 +5,15 @@ import idem.engine.shard.Tuning;
 /**
  * The limits of one run on one node.
  *
+ * @param cores how many workers the node has
  * @param backlogBytes how much may pile up that only a commit can free. At half of this the node asks for an epoch,
  *     and at the whole it stops running objects until one commits.
  */
-public record HostSettings(long backlogBytes, Tuning tuning) {
+public record HostSettings(int cores, long backlogBytes, Tuning tuning) {
     private static final long SLICE_NS = 4_000_000;
     private static final int POLL_QUANTUM = 256;
 
-    public static HostSettings forHeap(long heapBytes) {
-        return new HostSettings(heapBytes / 4, new Tuning(SLICE_NS, POLL_QUANTUM, heapBytes / 256, false));
+    public static HostSettings of(int cores, long heapBytes) {
+        return new HostSettings(cores, heapBytes / 4, new Tuning(SLICE_NS, POLL_QUANTUM, heapBytes / 256, false));
     }
 }

@@ -18,6 +18,7 @@ import idem.engine.shard.Surroundings;
 import idem.engine.wire.PacketKind;
 import java.lang.System.Logger.Level;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -37,7 +38,8 @@ public final class RunHost implements AutoCloseable {
     private final int node;
     private final Network network;
     private final Blobs blobs;
-    private final Executor workers;
+    private final Rota rota;
+    private final Waves waves;
     private final HostSettings settings;
     private final CompletableFuture<byte[]> planFetch;
     private final CompletableFuture<Surroundings> world;
@@ -87,7 +89,8 @@ public final class RunHost implements AutoCloseable {
         this.node = node;
         this.network = network;
         this.blobs = blobs;
-        this.workers = workers;
+        rota = new Rota(workers, nanoClock);
+        waves = new Waves(settings.cores(), nanoClock);
         this.settings = settings;
         relay = new Relay(network, new RelaySurroundings());
         reporter = new Reporter(network, nanoClock);
@@ -120,6 +123,7 @@ public final class RunHost implements AutoCloseable {
         if (failure == null && !runners.isEmpty() && world.isCompletedExceptionally()) {
             fail(Launcher.lost("the program", world.exceptionNow()));
         }
+        waves.advance();
         boolean full = oversight.isBacklogFull();
         for (ShardRunner runner : runners.values()) {
             runner.tick();
@@ -228,20 +232,21 @@ public final class RunHost implements AutoCloseable {
 
     private void adopt(Direction.View view) {
         int known = outlook.standing().epoch();
-        List<Direction.Change> changes = view.changes().stream()
-                .filter(change -> change.owner().incarnation() > known)
-                .toList();
+        Map<Integer, Owner> changes = view.ownersAfter(known);
         var next = new Outlook(view.standing(), changes.isEmpty() ? outlook.owners() : ownersAfter(changes));
-        changes.forEach(change -> dismiss(change.shard()));
+        changes.keySet().forEach(this::dismiss);
         // Shards must see the outlook before any packet that is let through because of it.
         runners.values().forEach(runner -> runner.send(shard -> shard.see(next)));
-        List<Direction.Change> mine =
-                changes.stream().filter(change -> change.owner().node() == node).toList();
-        mine.forEach(change ->
-                runners.put(change.shard(), new ShardRunner(change.owner().incarnation(), workers, oversight)));
+        List<Direction.Start> mine = view.starts().stream()
+                .filter(start -> changes.containsKey(start.shard()))
+                .toList();
+        for (Direction.Start start : mine) {
+            int incarnation = next.owners().get(start.shard()).incarnation();
+            runners.put(start.shard(), new ShardRunner(incarnation, rota.newSeat(), oversight));
+        }
         outlook = next;
         reporter.see(view.standing());
-        mine.forEach(change -> launch(change, next, view.packs()));
+        mine.forEach(start -> launch(start, next, view.packs()));
         if (!changes.isEmpty()) {
             relay.resubscribe(_ -> true);
             List<Early> waiting = List.copyOf(early);
@@ -257,28 +262,28 @@ public final class RunHost implements AutoCloseable {
         }
     }
 
-    private List<Owner> ownersAfter(List<Direction.Change> changes) {
+    private List<Owner> ownersAfter(Map<Integer, Owner> changes) {
         List<Owner> owners = new ArrayList<>(outlook.owners());
-        for (Direction.Change change : changes) {
+        changes.forEach((shard, owner) -> {
             // The first view names every shard, in order.
-            if (change.shard() == owners.size()) {
-                owners.add(change.owner());
+            if (shard == owners.size()) {
+                owners.add(owner);
             } else {
-                owners.set(change.shard(), change.owner());
+                owners.set(shard, owner);
             }
-        }
+        });
         return owners;
     }
 
-    private void launch(Direction.Change change, Outlook next, List<BlobRef> packs) {
-        ShardRunner runner = Objects.requireNonNull(runners.get(change.shard()));
-        LOG.log(Level.DEBUG, () -> "starts shard " + change.shard());
-        if (change.checkpoint().isEmpty()) {
+    private void launch(Direction.Start start, Outlook next, List<BlobRef> packs) {
+        ShardRunner runner = Objects.requireNonNull(runners.get(start.shard()));
+        LOG.log(Level.DEBUG, () -> "starts shard " + start.shard());
+        if (start.checkpoint().isEmpty()) {
             shardsStarted++;
-            launcher.start(change.shard(), runner, next, packs);
+            launcher.start(start.shard(), runner, next, packs);
         } else {
             shardsRestored++;
-            launcher.restore(change.shard(), runner, next, change.checkpoint());
+            launcher.restore(start.shard(), runner, next, start.checkpoint());
         }
     }
 
@@ -321,6 +326,11 @@ public final class RunHost implements AutoCloseable {
         @Override
         public void backlogChanged(long bytes) {
             expenses.held(backlogBytes.addAndGet(bytes));
+        }
+
+        @Override
+        public void quiet(ShardRunner runner) {
+            waves.quiet(runner);
         }
 
         @Override
@@ -377,11 +387,13 @@ public final class RunHost implements AutoCloseable {
         }
 
         @Override
-        public void deliver(int shard, Parcel parcel) {
-            ShardRunner runner = runners.get(shard);
-            if (runner != null) {
-                runner.send(running -> running.receive(parcel));
-            }
+        public void deliver(Parcel parcel, BitSet shards) {
+            waves.deliver(
+                    parcel,
+                    shards.stream()
+                            .mapToObj(runners::get)
+                            .filter(Objects::nonNull)
+                            .toList());
         }
     }
 }

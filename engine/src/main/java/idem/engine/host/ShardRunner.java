@@ -54,6 +54,9 @@ final class ShardRunner implements Driver {
     interface Overseer {
         void backlogChanged(long bytes);
 
+        /** The shard has nothing to do just now. */
+        void quiet(ShardRunner runner);
+
         boolean isBacklogFull();
 
         void checkpointed(int epoch, Report.Checkpoint checkpoint);
@@ -188,6 +191,8 @@ final class ShardRunner implements Driver {
         scheduled.set(false);
         if (runnable || dismissed || !events.isEmpty()) {
             schedule();
+        } else {
+            overseer.quiet(this);
         }
     }
 
@@ -228,6 +233,7 @@ final class ShardRunner implements Driver {
         shard = null;
         events.clear();
         account(0);
+        overseer.quiet(this);
     }
 
     private void guarded(Runnable work) {

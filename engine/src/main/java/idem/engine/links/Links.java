@@ -25,6 +25,7 @@ public final class Links {
     private int checkpointed;
     private long logBytes;
     private boolean unacked;
+    private long remoteBatches;
 
     /** Batches that a checkpoint must hold, in order, for one receiver. */
     public record InFlight(int receiver, List<Batch> batches) {}
@@ -46,11 +47,17 @@ public final class Links {
         return checkpointed;
     }
 
+    /** Counts the batches that were sent to other nodes. */
+    public long remoteBatches() {
+        return remoteBatches;
+    }
+
     public int nodeOf(int peer) {
         return owners.get(peer).node();
     }
 
     public void send(int receiver, Batch batch) {
+        remoteBatches += nodeOf(receiver) == nodeOf(shard) ? 0 : 1;
         to(receiver).send(batch, nanoClock.getAsLong());
         logBytes += batch.packet().length;
         unacked = true;

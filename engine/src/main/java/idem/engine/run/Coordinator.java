@@ -22,11 +22,6 @@ import org.jspecify.annotations.Nullable;
  * proposing commands, so two coordinators at once do no harm. It is thread-safe and never blocks.
  */
 public final class Coordinator {
-    /** Checkpoints come often enough to keep replays short, unless that would take over a tenth of the time. */
-    private static final long LEAST_INTERVAL_NS = 1_500_000_000;
-
-    private static final long USUAL_MAX_INTERVAL_NS = 2_500_000_000L;
-
     private static final System.Logger LOG = System.getLogger(Coordinator.class.getName());
 
     private final Network network;
@@ -46,7 +41,7 @@ public final class Coordinator {
     private long checkpointDueNs;
 
     /** The latest state, and what is derived from it for as long as its epoch is open. */
-    private record Known(RunState state, OpenEpoch epoch, Views views, Placement placement) {}
+    private record Known(RunState state, OpenEpoch epoch, Views views, Loads loads) {}
 
     /** Makes a coordinator whose {@code propose} completes once the command is applied here, or is given up on. */
     public Coordinator(
@@ -55,7 +50,7 @@ public final class Coordinator {
         this.blobs = blobs;
         this.propose = propose;
         this.nanoClock = nanoClock;
-        checkpointDueNs = nanoClock.getAsLong() + LEAST_INTERVAL_NS;
+        checkpointDueNs = nanoClock.getAsLong() + OpenEpoch.LEAST_REST_NS;
     }
 
     /** Takes the latest state and the live nodes. Call it after every change to either, and every 20 ms. */
@@ -73,8 +68,8 @@ public final class Coordinator {
         Course course = state.course();
         if (known == null || course.epoch() > known.epoch.number()) {
             int previous = known == null ? 0 : known.epoch.number();
-            Placement placement = known == null ? new Placement(course.shards().size()) : known.placement;
-            known = new Known(state, new OpenEpoch(course), new Views(state, live.size()), placement);
+            Loads loads = known == null ? new Loads(course.shards().size()) : known.loads;
+            known = new Known(state, new OpenEpoch(course), new Views(state, live.size()), loads);
             checkpointWanted = false;
             announce(known, previous);
         }
@@ -146,7 +141,7 @@ public final class Coordinator {
         } else if (!checkpointWanted && !placementReviewed) {
             // Just after a commit, a moved shard has the least to replay.
             placementReviewed = true;
-            List<RunCommand.Move> moves = now.placement.improve(course, live);
+            List<RunCommand.Move> moves = Placement.improve(course, now.loads, live);
             if (!moves.isEmpty()) {
                 move(course, RunCommand.Cause.PLACEMENT, moves);
             }
@@ -166,12 +161,12 @@ public final class Coordinator {
         List<Report.Checkpoint> checkpoints = now.epoch.checkpoints();
         if (stillness.epoch() != epoch) {
             stillness = stillness.then(epoch, now.epoch.census());
-            checkpoints.forEach(c -> now.placement.measured(c.shard(), c.usage().load()));
+            now.loads.measure(checkpoints, now.state.course());
             placementReviewed = false;
-            long costNs = now.epoch.costNs(coresByNode);
-            LOG.log(Level.DEBUG, () -> now.epoch.describe(coresByNode));
-            checkpointDueNs = nanoClock.getAsLong()
-                    + Math.max(2 * costNs, Math.clamp(10 * costNs, LEAST_INTERVAL_NS, USUAL_MAX_INTERVAL_NS));
+            LOG.log(
+                    Level.DEBUG,
+                    () -> now.epoch.describe(coresByNode) + String.format("; doubt %.3f", now.loads.uncertainty()));
+            checkpointDueNs = nanoClock.getAsLong() + now.epoch.restNs(coresByNode);
         }
         RunCommand.Verdict verdict = stillness.verdict();
         RunCommand command = verdict == RunCommand.Verdict.ENDED
@@ -197,7 +192,7 @@ public final class Coordinator {
 
     private void reassign(Known now, RunCommand.Cause cause, List<Integer> shards) {
         Course course = now.state.course();
-        move(course, cause, now.placement.place(shards, course, live));
+        move(course, cause, Placement.place(shards, course, now.loads, live));
     }
 
     private void move(Course course, RunCommand.Cause cause, List<RunCommand.Move> moves) {

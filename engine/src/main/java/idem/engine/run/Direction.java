@@ -3,7 +3,9 @@ package idem.engine.run;
 import idem.engine.ports.BlobRef;
 import idem.engine.wire.PacketKind;
 import idem.engine.wire.RecordCodec;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.SequencedMap;
 
 /** What the coordinator tells a host. Any of it may be lost; the host's next report prompts it again. */
 public sealed interface Direction {
@@ -16,16 +18,30 @@ public sealed interface Direction {
     /**
      * Brings a host that knows epoch {@code since} up to date.
      *
-     * @param changes the shards that have had a new owner since then
+     * @param owners shard, node and incarnation of each shard that has had a new owner since then, in shard order. They
+     *     are bare numbers because the first view names every shard to every node.
+     * @param starts those of them that are now this host's
      * @param packs empty, unless the host must start a shard from the wiring's state
      */
-    record View(int since, Standing standing, List<Change> changes, List<BlobRef> packs) implements Direction {}
+    record View(int since, Standing standing, int[] owners, List<Start> starts, List<BlobRef> packs)
+            implements Direction {
+        /** Lists, by shard, the owners that are newer than epoch {@code known}. */
+        public SequencedMap<Integer, Owner> ownersAfter(int known) {
+            SequencedMap<Integer, Owner> newer = new LinkedHashMap<>();
+            for (int at = 0; at < owners.length; at += 3) {
+                if (owners[at + 2] > known) {
+                    newer.put(owners[at], new Owner(owners[at + 1], owners[at + 2]));
+                }
+            }
+            return newer;
+        }
+    }
 
     /** The results of a shard are saved, up to and including the one named. */
     record Saved(int shard, int incarnation, String last) implements Direction {}
 
-    /** A shard's new owner. Only that owner is told the checkpoint. */
-    record Change(int shard, Owner owner, List<Layer> checkpoint) {}
+    /** A shard to run, and the checkpoint to start it from. */
+    record Start(int shard, List<Layer> checkpoint) {}
 
     /**
      * The state of the run as a whole.

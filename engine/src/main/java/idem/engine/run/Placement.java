@@ -1,147 +1,202 @@
 package idem.engine.run;
 
+import idem.engine.plan.Submission;
 import idem.engine.ports.Member;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableSet;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.stream.IntStream;
 
-/** Chooses owners for shards, from the share of a core that each has been measured to use. */
+/** Works out one change of owners. A run goes at the pace of its busiest node, so that is the one to relieve. */
 final class Placement {
     /** From this size on, the control group's nodes run no shards: they cost little, and the leader needs its core. */
     private static final int SPARE_VOTERS_FROM = 100;
 
-    /** Makes shards that have not been measured, or do nothing, spread by number. */
-    private static final double LEAST_LOAD = 0.002;
-
-    private static final double NEW_SAMPLE_WEIGHT = 0.5;
-
     /** Below this share of its cores, a node is not what the run waits for. */
     private static final double BUSY = 0.3;
 
-    /** A move costs a replay, so it must take at least this share off the busiest node. */
-    private static final double WORTHWHILE = 0.06;
+    /** Moves cost a replay, so together they must take at least this share off the busiest node. */
+    private static final double WORTHWHILE = 0.07;
 
+    /** A node this close to the mean is left alone. */
+    private static final double TOLERANCE = 0.04;
+
+    private static final boolean FOR_LOCALITY = Boolean.getBoolean("idem.placement.locality");
+    private static final boolean NO_BALANCING = Boolean.getBoolean("idem.placement.fixed");
+
+    private static final int PARTNERS_TRIED = 8;
     private static final long MAX_MOVED_BYTES = 64 << 20;
 
-    private final double[] loads;
+    private final Course course;
+    private final Loads loads;
+    private final NavigableSet<Host> hosts = new TreeSet<>(
+            Comparator.<Host>comparingDouble(host -> host.share(0)).thenComparingInt(host -> host.member.node()));
+    private final List<Integer> homeless = new ArrayList<>();
+    private final List<RunCommand.Move> moves = new ArrayList<>();
 
-    Placement(int shards) {
-        loads = new double[shards];
-        Arrays.fill(loads, LEAST_LOAD);
-    }
+    /** {@code back} is the shard that comes in return, or -1. */
+    private record Trade(Host partner, int shard, int back, double peak) {}
 
-    void measured(int shard, double load) {
-        double sample = Math.max(load, LEAST_LOAD);
-        loads[shard] += loads[shard] == LEAST_LOAD ? sample - LEAST_LOAD : NEW_SAMPLE_WEIGHT * (sample - loads[shard]);
-    }
-
-    /** Places {@code shards}, the heaviest first, each on the node that then has the least to do. */
-    List<RunCommand.Move> place(List<Integer> shards, Course course, List<Member> live) {
-        NavigableSet<Host> hosts = hosts(course, live, new TreeSet<>(shards));
-        List<RunCommand.Move> moves = new ArrayList<>();
-        for (int shard : shards.stream()
-                .sorted(Comparator.comparingDouble(shard -> -loads[shard]))
-                .toList()) {
-            Host host = hosts.removeFirst();
-            host.add(shard);
-            hosts.add(host);
-            moves.add(new RunCommand.Move(shard, host.member.node()));
-        }
-        return moves;
-    }
-
-    /** Returns moves that empty the nodes that should run nothing, or else relieve the busiest, or else none. */
-    List<RunCommand.Move> improve(Course course, List<Member> live) {
-        NavigableSet<Host> hosts = hosts(course, live, new TreeSet<>());
-        TreeSet<Integer> misplaced = new TreeSet<>();
-        for (int shard = 0; shard < loads.length; shard++) {
-            misplaced.add(shard);
-        }
-        hosts.forEach(host -> host.shards.forEach(misplaced::remove));
-        if (!misplaced.isEmpty()) {
-            return place(List.copyOf(misplaced), course, live);
-        }
-        double before = hosts.last().share(0);
-        double mean = Arrays.stream(loads).sum()
-                / hosts.stream().mapToInt(host -> host.member.cores()).sum();
-        List<RunCommand.Move> moves = new ArrayList<>();
-        boolean relieved = before > BUSY;
-        while (relieved && hosts.size() > 1 && hosts.last().share(0) > mean * (1 + WORTHWHILE)) {
-            relieved = relieve(hosts, course, moves);
-        }
-        return hosts.last().share(0) < before * (1 - WORTHWHILE) ? moves : List.of();
-    }
-
-    private boolean relieve(NavigableSet<Host> hosts, Course course, List<RunCommand.Move> moves) {
-        Host from = hosts.removeLast();
-        Host to = hosts.removeFirst();
-        int best = -1;
-        double bestPeak = from.share(0) * (1 - WORTHWHILE / 4);
-        for (int shard : from.shards) {
-            ShardRecord record = course.shards().get(shard);
-            double peak = Math.max(from.share(-loads[shard]), to.share(loads[shard]));
-            if (peak < bestPeak && record.owner().node() == from.member.node() && bytes(record) <= MAX_MOVED_BYTES) {
-                best = shard;
-                bestPeak = peak;
-            }
-        }
-        if (best >= 0) {
-            from.shards.remove(Integer.valueOf(best));
-            from.load -= loads[best];
-            to.add(best);
-            moves.add(new RunCommand.Move(best, to.member.node()));
-        }
-        hosts.add(from);
-        hosts.add(to);
-        return best >= 0;
-    }
-
-    private static long bytes(ShardRecord record) {
-        return record.checkpoint().stream()
-                .mapToLong(layer -> layer.blob().size())
-                .sum();
-    }
-
-    private NavigableSet<Host> hosts(Course course, List<Member> live, Set<Integer> leaving) {
+    private Placement(Course course, Loads loads, List<Member> live, Set<Integer> leaving) {
+        this.course = course;
+        this.loads = loads;
         List<Member> willing = live.stream()
                 .filter(member -> !member.draining() && !(member.voter() && live.size() >= SPARE_VOTERS_FROM))
                 .toList();
         Map<Integer, Host> byNode = new HashMap<>();
-        (willing.isEmpty() ? live : willing).forEach(member -> byNode.put(member.node(), new Host(member)));
-        for (int shard = 0; shard < loads.length; shard++) {
+        (willing.isEmpty() ? live : willing)
+                .forEach(member ->
+                        byNode.put(member.node(), new Host(member, member.cores() / loads.slownessOf(member.node()))));
+        for (int shard = 0; shard < course.shards().size(); shard++) {
             Host host = byNode.get(course.shards().get(shard).owner().node());
-            if (host != null && !leaving.contains(shard)) {
-                host.add(shard);
+            if (host == null || leaving.contains(shard)) {
+                homeless.add(shard);
+            } else {
+                host.load += loads.of(shard);
+                host.movable.add(shard);
             }
         }
-        NavigableSet<Host> hosts = new TreeSet<>(
-                Comparator.<Host>comparingDouble(host -> host.share(0)).thenComparingInt(host -> host.member.node()));
         hosts.addAll(byNode.values());
-        return hosts;
     }
 
-    private final class Host {
+    /** Finds new owners for {@code shards}. */
+    static List<RunCommand.Move> place(List<Integer> shards, Course course, Loads loads, List<Member> live) {
+        var placement = new Placement(course, loads, live, new HashSet<>(shards));
+        return FOR_LOCALITY && course.epoch() == 1 ? placement.houseNeighboursTogether() : placement.house(shards);
+    }
+
+    /** Returns moves that empty the nodes that should run nothing, or else relieve the busiest, or else none. */
+    static List<RunCommand.Move> improve(Course course, Loads loads, List<Member> live) {
+        var placement = new Placement(course, loads, live, Set.of());
+        return placement.homeless.isEmpty()
+                ? (NO_BALANCING ? List.of() : placement.balance())
+                : placement.house(placement.homeless);
+    }
+
+    /** Deals the shards out, the heaviest first, each to the node that then has the least to do. */
+    private List<RunCommand.Move> house(List<Integer> shards) {
+        for (int shard : shards.stream()
+                .sorted(Comparator.comparingDouble(shard -> -loads.of(shard)))
+                .toList()) {
+            Host host = hosts.removeFirst();
+            receive(host, shard);
+            hosts.add(host);
+        }
+        return moves;
+    }
+
+    /** Gives each node a stretch of the ordinary shards, which are neighbours in the graph, and deals out the hubs. */
+    private List<RunCommand.Move> houseNeighboursTogether() {
+        int shard = 0;
+        for (Host host : List.copyOf(hosts)) {
+            hosts.remove(host);
+            int end = Math.min(homeless.size(), shard + host.member.cores() * Submission.SHARDS_PER_CORE);
+            while (shard < end) {
+                receive(host, shard++);
+            }
+            hosts.add(host);
+        }
+        return house(homeless.subList(shard, homeless.size()));
+    }
+
+    private List<RunCommand.Move> balance() {
+        double before = hosts.last().share(0);
+        double mean = IntStream.range(0, course.shards().size())
+                        .mapToDouble(loads::of)
+                        .sum()
+                / hosts.stream().mapToDouble(host -> host.capacity).sum();
+        if (before * loads.meanCores() < BUSY) {
+            return List.of();
+        }
+        // A node that has just come, or come back, needs no measurement to show that it has room.
+        boolean newcomer = hosts.first().share(0) < mean / 2;
+        double doubt = newcomer ? Math.min(loads.uncertainty(), TOLERANCE) : loads.uncertainty();
+        boolean relieved = true;
+        while (relieved && hosts.last().share(0) > mean * (1 + Math.max(TOLERANCE, doubt))) {
+            relieved = relieve(hosts.last());
+        }
+        double gain = 1 - hosts.last().share(0) / before;
+        return gain > (newcomer ? TOLERANCE : WORTHWHILE + 2 * doubt) ? moves : List.of();
+    }
+
+    private boolean relieve(Host busiest) {
+        double enough = busiest.share(0) * (1 - TOLERANCE / 4);
+        Trade best = new Trade(busiest, -1, -1, enough);
+        List<Integer> offered = busiest.movable.stream().filter(this::isSmall).toList();
+        for (Host partner :
+                hosts.headSet(busiest).stream().limit(PARTNERS_TRIED).toList()) {
+            for (int shard : offered) {
+                best = better(best, busiest, partner, shard, -1);
+                for (int back : partner.movable) {
+                    best = isSmall(back) ? better(best, busiest, partner, shard, back) : best;
+                }
+            }
+        }
+        if (best.shard() < 0) {
+            return false;
+        }
+        move(best.shard(), busiest, best.partner());
+        if (best.back() >= 0) {
+            move(best.back(), best.partner(), busiest);
+        }
+        return true;
+    }
+
+    private Trade better(Trade best, Host busiest, Host partner, int shard, int back) {
+        double load = loads.of(shard) - (back < 0 ? 0 : loads.of(back));
+        double peak = Math.max(busiest.share(-load), partner.share(load));
+        // A swap is two replays, so it must be clearly better than a move.
+        peak *= back < 0 ? 1 : 1 + TOLERANCE / 2;
+        return peak < best.peak() ? new Trade(partner, shard, back, peak) : best;
+    }
+
+    private void move(int shard, Host from, Host to) {
+        hosts.remove(from);
+        hosts.remove(to);
+        from.movable.remove(Integer.valueOf(shard));
+        from.load -= loads.of(shard);
+        receive(to, shard);
+        hosts.add(from);
+        hosts.add(to);
+    }
+
+    private void receive(Host host, int shard) {
+        host.load += loads.of(shard);
+        moves.add(new RunCommand.Move(shard, host.member.node()));
+    }
+
+    private boolean isSmall(int shard) {
+        long bytes = 0;
+        for (Layer layer : course.shards().get(shard).checkpoint()) {
+            bytes += layer.blob().size();
+        }
+        return bytes <= MAX_MOVED_BYTES;
+    }
+
+    private static final class Host {
         final Member member;
-        final List<Integer> shards = new ArrayList<>();
+
+        /** In cores of the median node's speed. */
+        final double capacity;
+
+        /** Its shards, but for those that it has only just been given. */
+        final List<Integer> movable = new ArrayList<>();
+
         double load;
 
-        Host(Member member) {
+        Host(Member member, double capacity) {
+            this.capacity = capacity;
             this.member = member;
         }
 
-        void add(int shard) {
-            shards.add(shard);
-            load += loads[shard];
-        }
-
         double share(double extraLoad) {
-            return (load + extraLoad) / member.cores();
+            return (load + extraLoad) / capacity;
         }
     }
 }

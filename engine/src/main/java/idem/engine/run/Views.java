@@ -2,7 +2,10 @@ package idem.engine.run;
 
 import idem.engine.ports.BlobRef;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
 
 /** Tailors the state of one epoch to each host, so that telling 1,000 hosts about a few moves stays cheap. */
 final class Views {
@@ -14,8 +17,9 @@ final class Views {
     private final RunState state;
     private final int oldestLayer;
     private final long reportGapNs;
-    private int cachedSince = -1;
-    private final List<Direction.Change> cachedChanges = new ArrayList<>();
+    private final Map<Integer, Changes> changesBySince = new HashMap<>();
+
+    private record Changes(int[] owners, Map<Integer, List<Direction.Start>> startsByNode) {}
 
     Views(RunState state, int hosts) {
         this.state = state;
@@ -25,16 +29,10 @@ final class Views {
 
     Direction.View forHost(int node, int since, boolean checkpointWanted) {
         Course course = state.course();
-        List<Direction.Change> changes = new ArrayList<>(changesSince(since));
-        List<BlobRef> packs = List.of();
-        for (int i = 0; i < changes.size(); i++) {
-            Direction.Change change = changes.get(i);
-            if (change.owner().node() == node) {
-                List<Layer> checkpoint = course.shards().get(change.shard()).checkpoint();
-                changes.set(i, new Direction.Change(change.shard(), change.owner(), checkpoint));
-                packs = checkpoint.isEmpty() ? state.packs() : packs;
-            }
-        }
+        Changes changes = changesBySince.computeIfAbsent(since, this::changesSince);
+        List<Direction.Start> starts = changes.startsByNode.getOrDefault(node, List.of());
+        List<BlobRef> packs =
+                starts.stream().anyMatch(start -> start.checkpoint().isEmpty()) ? state.packs() : List.of();
         var standing = new Direction.Standing(
                 course.epoch(),
                 course.committed(),
@@ -43,21 +41,22 @@ final class Views {
                 course.ended(),
                 oldestLayer,
                 reportGapNs);
-        return new Direction.View(since, standing, changes, packs);
+        return new Direction.View(since, standing, changes.owners, starts, packs);
     }
 
-    private List<Direction.Change> changesSince(int since) {
-        if (since != cachedSince) {
-            cachedSince = since;
-            cachedChanges.clear();
-            List<ShardRecord> shards = state.course().shards();
-            for (int shard = 0; shard < shards.size(); shard++) {
-                Owner owner = shards.get(shard).owner();
-                if (owner.incarnation() > since) {
-                    cachedChanges.add(new Direction.Change(shard, owner, List.of()));
-                }
+    private Changes changesSince(int since) {
+        IntStream.Builder owners = IntStream.builder();
+        Map<Integer, List<Direction.Start>> startsByNode = new HashMap<>();
+        List<ShardRecord> shards = state.course().shards();
+        for (int shard = 0; shard < shards.size(); shard++) {
+            Owner owner = shards.get(shard).owner();
+            if (owner.incarnation() > since) {
+                owners.add(shard).add(owner.node()).add(owner.incarnation());
+                startsByNode
+                        .computeIfAbsent(owner.node(), _ -> new ArrayList<>())
+                        .add(new Direction.Start(shard, shards.get(shard).checkpoint()));
             }
         }
-        return cachedChanges;
+        return new Changes(owners.build().toArray(), startsByNode);
     }
 }

@@ -58,13 +58,13 @@ public final class Shard {
     private final Services services;
     private final Server server;
     private final Checkpoints checkpoints;
+    private final Meter meter = new Meter();
 
     private volatile Occupation.Stage stage = Occupation.Stage.MESSAGES;
     private Direction.Standing standing;
     private long enteredNs;
     private long sliceEndNs;
-    private long busyNs;
-    private long busySinceNs;
+    private long packetsReceived;
 
     /** Makes an empty shard, which must then be given a state by {@link #start} or {@link #restore}. */
     public Shard(int index, Outlook outlook, Surroundings world, Driver driver) {
@@ -116,6 +116,7 @@ public final class Shard {
 
     /** Takes a packet from another shard, or a node's subscription. */
     public void receive(int fromNode, byte[] packet) {
+        packetsReceived += fromNode == links.nodeOf(index) ? 0 : 1;
         if (PacketKind.of(packet) == PacketKind.SUBSCRIPTION) {
             for (WordCursor in = new WordCursor(packet).seek(2); in.hasMore(); ) {
                 subscriptions.subscribe(fromNode, FutureName.read(in), futures);
@@ -178,6 +179,8 @@ public final class Shard {
             checkpoint(standing.epoch());
         }
         if (mayRun && isRunnable()) {
+            // Whole nodes may be waiting for a value that has just come, so it doesn't wait for the slice.
+            subscriptions.flush(links.checkpointed());
             links.flush();
             sliceEndNs = world.nanoClock().getAsLong() + world.tuning().sliceNs();
             stage = Occupation.Stage.OBJECTS;
@@ -189,7 +192,7 @@ public final class Shard {
         subscriptions.flush(links.checkpointed());
         results.advance();
         checkpoints.sealIfReady();
-        busyNs += world.nanoClock().getAsLong() - enteredNs;
+        meter.spent(world.nanoClock().getAsLong() - enteredNs);
     }
 
     /** Gives up whatever is being stored. */
@@ -247,7 +250,7 @@ public final class Shard {
     private void begin() {
         post.allowSlack(standing.slackWords());
         enter();
-        busySinceNs = enteredNs;
+        meter.start(enteredNs);
     }
 
     private void checkpoint(int epoch) {
@@ -271,9 +274,9 @@ public final class Shard {
         var census =
                 new Census(activity(), population.awake() + results.unsaved(), population.held(), post.imbalance());
         long endNs = world.nanoClock().getAsLong();
-        var usage = new Report.Usage((double) busyNs / Math.max(1, endNs - busySinceNs), endNs - startNs);
-        busyNs = 0;
-        busySinceNs = endNs;
+        Report.Usage usage =
+                meter.read(endNs, server.steps(), packetsReceived + links.remoteBatches(), endNs - startNs);
+        enteredNs = endNs;
         checkpoints.taken(new Checkpoints.Taken(epoch, image, census, usage));
     }
 

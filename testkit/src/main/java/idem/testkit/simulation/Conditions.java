@@ -42,7 +42,7 @@ record Conditions(
         return new Conditions(
                 dice.oneIn(16) ? dice.between(1, 2) : dice.between(3, 7),
                 dice.pick(SHARD_COUNTS),
-                new HostSettings(backlogBytes, tuning),
+                new HostSettings(1, backlogBytes, tuning),
                 clockStepNs,
                 dice.scale(10 * MS, 400 * MS),
                 dice.scale(MS, 100 * MS),
@@ -54,6 +54,6 @@ record Conditions(
 
     /** A steady cluster in which no fault strikes unless it is called for. */
     static Conditions calm(int machines, int shards, Tuning tuning) {
-        return new Conditions(machines, shards, new HostSettings(1 << 30, tuning), MS / 10, MS, MS, MS, SECOND, 0, 0);
+        return new Conditions(machines, shards, new HostSettings(1, 1 << 30, tuning), MS / 10, MS, MS, MS, SECOND, 0, 0);
     }
 }

@@ -1,0 +1,68 @@
+package idem.engine.host;
+
+import idem.engine.futures.Parcel;
+import java.util.ArrayDeque;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Queue;
+import java.util.Set;
+import java.util.function.LongSupplier;
+
+/**
+ * Has a node finish the work that one value set off before the same shards start on that of the next.
+ *
+ * <p>Programs pipeline their phases with futures, so that one phase computes while the last one's results travel. If the
+ * two share the cores instead, they end together, and the whole cluster then idles while both travel. A value is held
+ * back only while every core has older work, and not for long, so this costs next to nothing where it doesn't help.
+ */
+final class Waves {
+    private static final long MOST_HOLD_NS = 300_000_000;
+
+    private final int cores;
+    private final LongSupplier nanoClock;
+    private final Set<ShardRunner> working = new HashSet<>();
+    private final Queue<Held> held = new ArrayDeque<>();
+
+    private record Held(Parcel parcel, List<ShardRunner> runners, long sinceNs) {}
+
+    Waves(int cores, LongSupplier nanoClock) {
+        this.cores = cores;
+        this.nanoClock = nanoClock;
+    }
+
+    synchronized void deliver(Parcel parcel, List<ShardRunner> runners) {
+        if (runners.size() > cores
+                && runners.stream().anyMatch(working::contains)
+                && working.size() >= cores
+                && !Boolean.getBoolean("nowaves")) {
+            held.add(new Held(parcel, runners, nanoClock.getAsLong()));
+        } else {
+            release(parcel, runners);
+        }
+    }
+
+    /** Hears that a shard has run out of things to do. */
+    synchronized void quiet(ShardRunner runner) {
+        if (working.remove(runner)) {
+            advance();
+        }
+    }
+
+    /** Lets through whatever need not wait any longer. */
+    synchronized void advance() {
+        while (!held.isEmpty()
+                && (working.size() < cores
+                        || nanoClock.getAsLong() - held.element().sinceNs() > MOST_HOLD_NS)) {
+            Held next = held.remove();
+            release(next.parcel(), next.runners());
+        }
+    }
+
+    private void release(Parcel parcel, List<ShardRunner> runners) {
+        if (runners.size() > cores) {
+            working.clear();
+            working.addAll(runners);
+        }
+        runners.forEach(runner -> runner.send(shard -> shard.receive(parcel)));
+    }
+}

@@ -1,0 +1,41 @@
+package idem.engine.shard;
+
+import idem.engine.run.Report;
+
+/** Measures what a shard costs its node, for the coordinator to place it by. */
+final class Meter {
+    /** About what other threads and the kernel spend on a packet. A collector with many senders costs mostly this. */
+    private static final long PACKET_NS = 20_000;
+
+    /** A shorter stretch would show one burst of work, or none. */
+    private static final long LEAST_WINDOW_NS = 1_000_000_000;
+
+    private Reading older = new Reading(0, 0, 0);
+    private Reading newer = older;
+    private long busyNs;
+
+    private record Reading(long atNs, long costNs, long steps) {}
+
+    void start(long nowNs) {
+        older = new Reading(nowNs, 0, 0);
+        newer = older;
+    }
+
+    void spent(long ns) {
+        busyNs += ns;
+    }
+
+    /** Returns the usage since an earlier reading, given the shard's totals of {@code steps} and {@code packets}. */
+    Report.Usage read(long nowNs, long steps, long packets, long snapshotNs) {
+        var now = new Reading(nowNs, busyNs + PACKET_NS * packets, steps);
+        if (nowNs - newer.atNs >= LEAST_WINDOW_NS) {
+            older = newer;
+            newer = now;
+        }
+        double elapsedNs = (double) Math.max(1, nowNs - older.atNs);
+        return new Report.Usage(
+                (double) (now.costNs - older.costNs) / elapsedNs,
+                (double) (now.steps - older.steps) * 1e9 / elapsedNs,
+                snapshotNs);
+    }
+}
