@@ -37,6 +37,10 @@ public final class LeaderSearch {
         this.voters = Seat.founding(config).stream().map(Seat::address).toList();
     }
 
+    List<Address> voters() {
+        return voters;
+    }
+
     public void votersAre(List<Address> addresses) {
         voters = addresses;
     }

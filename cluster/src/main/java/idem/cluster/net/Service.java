@@ -9,6 +9,8 @@ public enum Service {
     CLIENT(Lane.CONTROL),
     COORDINATOR(Lane.CONTROL),
     FAULTS(Lane.CONTROL),
+    CONTROL_GREETING(Lane.CONTROL),
+    BULK_GREETING(Lane.BULK),
     HOST(Lane.BULK),
     BLOBS(Lane.BULK);
 

@@ -138,7 +138,8 @@ final class Hosts implements AutoCloseable {
         store.spread(plan);
         RunPorts.Ports ports = ports(run);
         RunWorkers share = workers.share();
-        HostSettings settings = HostSettings.of(workers.cores(), Runtime.getRuntime().maxMemory());
+        HostSettings settings =
+                HostSettings.of(workers.cores(), Runtime.getRuntime().maxMemory());
         RunHost host = new RunHost(node, plan, ports.network(), ports.blobs(), share, System::nanoTime, settings);
         workers.watch(share, host::tick, host::fail);
         return new Hosted(host, share);

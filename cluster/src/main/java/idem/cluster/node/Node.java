@@ -5,6 +5,7 @@ import idem.cluster.leader.Leadership;
 import idem.cluster.leader.RunPorts;
 import idem.cluster.ledger.Applicant;
 import idem.cluster.ledger.NodeRecord;
+import idem.cluster.membership.Acquaintance;
 import idem.cluster.membership.Attendance;
 import idem.cluster.net.Address;
 import idem.cluster.net.ClusterConfig;
@@ -39,6 +40,7 @@ public final class Node implements AutoCloseable {
     private final Transport transport;
     private final ControlThread control;
     private final Attendance attendance;
+    private final Acquaintance acquaintance;
     private final Workers workers;
     private final CompletableFuture<String> refusal = new CompletableFuture<>();
     private @Nullable BlobStore store;
@@ -84,6 +86,7 @@ public final class Node implements AutoCloseable {
         Applicant who = new Applicant(
                 transport.self().life(), identity.folder(), settings.address(), settings.machine(), settings.cores());
         this.attendance = new Attendance(settings.config(), who, identity.history(), calls, control.seats(), events);
+        this.acquaintance = new Acquaintance(transport, attendance, settings.address());
         this.workers = new Workers(settings.cores());
         calls.serve(this::answer);
         transport.onMessage(Service.HOST, (_, label, packet) -> toHost(label, packet));
@@ -100,6 +103,7 @@ public final class Node implements AutoCloseable {
 
     @Override
     public void close() throws IOException {
+        acquaintance.close();
         transport.close();
         attendance.close();
         control.close();

@@ -55,7 +55,7 @@ final class Reporter {
     /** Says whether there is news for the coordinator, or it has heard nothing for too long. */
     boolean isDue(Collection<ShardRunner> runners, boolean crowded) {
         long sinceNs = nanoClock.getAsLong() - reportedNs;
-        boolean news = isIdle(runners) != reportedIdle || standing.epoch() == 0;
+        boolean news = isIdle(runners) != reportedIdle;
         return (crowded && !reportedCrowded)
                 || sinceNs >= (news ? standing.reportGapNs() : Math.max(ROUTINE_NS, standing.reportGapNs()));
     }

@@ -22,6 +22,7 @@ import org.jspecify.annotations.Nullable;
  * proposing commands, so two coordinators at once do no harm. It is thread-safe and never blocks.
  */
 public final class Coordinator {
+    private static final long REMINDER_GAP_NS = 400_000_000;
     private static final System.Logger LOG = System.getLogger(Coordinator.class.getName());
 
     private final Network network;
@@ -31,6 +32,7 @@ public final class Coordinator {
 
     private final Map<Integer, Report.Status> statuses = new HashMap<>();
     private final Map<Integer, Integer> coresByNode = new HashMap<>();
+    private final Map<Integer, Long> remindedNs = new HashMap<>();
     private final Ending ending = new Ending();
     private List<Member> live = List.of();
     private @Nullable Known known;
@@ -64,6 +66,7 @@ public final class Coordinator {
             coresByNode.clear();
             live.forEach(member -> coresByNode.put(member.node(), member.cores()));
             statuses.keySet().retainAll(coresByNode.keySet());
+            remindedNs.keySet().retainAll(coresByNode.keySet());
         }
         Course course = state.course();
         if (known == null || course.epoch() > known.epoch.number()) {
@@ -107,12 +110,20 @@ public final class Coordinator {
             // An earlier leader called for them.
             callForCheckpoints(now);
         } else if (status.epoch() < epoch || (status.epoch() == epoch && checkpointWanted && !status.checkpointing())) {
-            network.toHost(
-                    node,
-                    now.views.forHost(node, status.epoch(), checkpointWanted).toPacket());
+            remind(now, node, status.epoch());
         }
         if (now.epoch.isComplete()) {
             decide(now);
+        }
+    }
+
+    /** A report that crossed an announcement looks stale too, and answering each would swamp a leader that is behind. */
+    private void remind(Known now, int node, int since) {
+        long nowNs = nanoClock.getAsLong();
+        Long lastNs = remindedNs.get(node);
+        if (lastNs == null || nowNs - lastNs >= REMINDER_GAP_NS) {
+            remindedNs.put(node, nowNs);
+            network.toHost(node, now.views.forHost(node, since, checkpointWanted).toPacket());
         }
     }
 

@@ -58,7 +58,7 @@ public sealed interface Direction {
             boolean ended,
             int oldestLayer,
             long reportGapNs) {
-        public static final Standing UNKNOWN = new Standing(0, 0, false, 0, false, 0, 50_000_000);
+        public static final Standing UNKNOWN = new Standing(0, 0, false, 0, false, 0, 500_000_000);
 
         public boolean isAfter(Standing other) {
             return epoch > other.epoch || (epoch == other.epoch && checkpointWanted && !other.checkpointWanted);
