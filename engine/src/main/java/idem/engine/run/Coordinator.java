@@ -123,7 +123,8 @@ public final class Coordinator {
         Long lastNs = remindedNs.get(node);
         if (lastNs == null || nowNs - lastNs >= REMINDER_GAP_NS) {
             remindedNs.put(node, nowNs);
-            network.toHost(node, now.views.forHost(node, since, checkpointWanted).toPacket());
+            network.toHost(
+                    node, now.views.forHost(node, since, checkpointWanted).toPacket());
         }
     }
 

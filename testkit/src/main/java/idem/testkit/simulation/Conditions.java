@@ -54,6 +54,7 @@ record Conditions(
 
     /** A steady cluster in which no fault strikes unless it is called for. */
     static Conditions calm(int machines, int shards, Tuning tuning) {
-        return new Conditions(machines, shards, new HostSettings(1, 1 << 30, tuning), MS / 10, MS, MS, MS, SECOND, 0, 0);
+        return new Conditions(
+                machines, shards, new HostSettings(1, 1 << 30, tuning), MS / 10, MS, MS, MS, SECOND, 0, 0);
     }
 }
