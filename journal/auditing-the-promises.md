@@ -11,6 +11,7 @@ has what an independent audit then found. This page has its design, and its revi
   both, and a reader was told of only one's. So one run in six is now a repeat.
 - *Copies are counted on the disks.* A fetch succeeds while one copy is left, so clients alone can't tell two from one.
   That is how the slow scrubber showed: at about 35 small files a second, torn copies were still there after 90 s.
+- *Damage falls on any file of a disk*, and not only on logs and blobs. That found the hang after a torn digest file.
 - *Every voter is asked directly*, as well as through the client, which would not stay with a deposed leader.
 
 ## Tests that had been changed after they failed

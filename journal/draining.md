@@ -10,6 +10,9 @@ and move most copies several times. So instead repair and the wait both ignore c
 to those disks last. `RepairerTest` drains and stops all holders of a result at once, and `ResizingTest` replaces two of
 three node processes during a run.
 
+**A recorded holder need not have its copy.** An independent review found that the wait could end with one real copy on
+the nodes that stay. It now goes by what repair's surveys have seen on the disks, which takes a few seconds more.
+
 **Checkpoints are not waited for.** They can be recomputed, and their layers are rewritten within twenty epochs anyway.
 Stopping several nodes the moment that they are drained can therefore cost a restart from the beginning, but no result.
 
