@@ -154,10 +154,12 @@ public final class Seats implements AutoCloseable {
     /** Looks after one seat for as long as the node has it. */
     private void tend(SeatFolder seat) {
         boolean founding = seat.isBlank();
+        Mandate mandate = new Mandate();
         while (!closed && !seat.isRetired()) {
             try {
                 Thread.sleep(ROUND);
                 seat.closeIfStopped();
+                seat.voter().ifPresent(mandate::renewOrResign);
                 if ((founding && !everLed) || System.nanoTime() - ledAtNs > LEADERLESS.toNanos()) {
                     seat.reopen();
                 }

@@ -163,13 +163,14 @@ public final class Voter implements AutoCloseable {
         });
     }
 
-    public CompletableFuture<?> handOver(Seat heir) {
+    /** With no heir, it only steps down. */
+    public CompletableFuture<?> handOver(@Nullable Seat heir) {
         return request(() -> server.transferLeadershipAsync(new TransferLeadershipRequest(
                 client,
                 server.getId(),
                 GROUP,
                 callIds.incrementAndGet(),
-                RaftPeerId.valueOf(heir.id()),
+                heir == null ? null : RaftPeerId.valueOf(heir.id()),
                 RatisSettings.CALL_TIMEOUT.toMillis())));
     }
 

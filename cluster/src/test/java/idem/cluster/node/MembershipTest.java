@@ -19,6 +19,9 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.api.parallel.Execution;
@@ -86,6 +89,28 @@ class MembershipTest {
             cluster.setFaults(leader, Faults.NONE);
             cluster.awaitSettled(3);
             assertThat(cluster.recorded()).containsExactly("meanwhile");
+        }
+    }
+
+    @Test
+    void aBusyLeaderMakesWayWhenAllItsFollowersRestart() throws IOException {
+        try (var cluster = new InProcessCluster(root, 3);
+                Transport transport = Transport.client(cluster.config);
+                ScheduledExecutorService timer = Executors.newSingleThreadScheduledExecutor()) {
+            cluster.record("saved");
+            Address leader = cluster.client.status().leader().address();
+            Calls calls = new Calls(transport);
+            timer.scheduleAtFixedRate(
+                    () -> calls.send(leader, new Request.Cancel(1), Duration.ofSeconds(1)),
+                    0,
+                    100,
+                    TimeUnit.MILLISECONDS);
+            List<Address> followers = cluster.addresses().stream()
+                    .filter(node -> !node.equals(leader))
+                    .toList();
+            cluster.kill(followers);
+            cluster.start(followers);
+            assertThat(cluster.recorded()).containsExactly("saved");
         }
     }
 
