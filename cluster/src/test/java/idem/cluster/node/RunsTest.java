@@ -2,10 +2,13 @@ package idem.cluster.node;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import idem.api.Future;
+import idem.api.Idem;
 import idem.api.Program;
 import idem.api.Publisher;
 import idem.api.Wiring;
 import idem.cluster.net.Address;
+import idem.cluster.net.Faults;
 import idem.cluster.protocol.RunStatus;
 import idem.engine.run.Phase;
 import idem.engine.run.SavedResult;
@@ -18,7 +21,9 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
@@ -67,6 +72,49 @@ class RunsTest {
                         for (long value = 1; value != 0; value = value * 3 | 1) {}
                     })
                     .start();
+        }
+    }
+
+    public interface Summer {
+        Future<Long> sum(int depth);
+    }
+
+    /** Counts the leaves of a tree of children, which are spread over all shards, so every node must reach every other. */
+    public static final class Leaves implements Program, Summer {
+        @Override
+        public void wire(Wiring wiring) {
+            Publisher results = wiring.publisher("leaves");
+            Future<Long> leaves = wiring.create("root", Summer.class, this).sum(7);
+            wiring.create("printer", Task.class, () -> results.publish("leaves", Long.toString(leaves.get())))
+                    .start();
+        }
+
+        @Override
+        public Future<Long> sum(int depth) {
+            if (depth == 0) {
+                return Future.of(1L);
+            }
+            Future<Long> left = Idem.spawn(Summer.class, _ -> new Leaves(), "").sum(depth - 1);
+            Future<Long> right = Idem.spawn(Summer.class, _ -> new Leaves(), "").sum(depth - 1);
+            return Future.of(left.get() + right.get());
+        }
+    }
+
+    @Test
+    @Timeout(120)
+    void aRunFinishesThoughTwoNodesNeverReachEachOther() throws IOException {
+        try (var cluster = new InProcessCluster(root, 4)) {
+            List<Address> followers = new ArrayList<>(cluster.addresses());
+            followers.remove(cluster.awaitSettled(4).leader().address());
+            Set<Address> other = Set.of(followers.get(1));
+            cluster.setFaults(followers.get(0), Faults.NONE.withCuts(other, other));
+
+            List<SavedResult> results = new ArrayList<>();
+            RunStatus end = cluster.client.await(submit(cluster, Leaves.class), results::add, _ -> {});
+            assertThat(end.phase()).as(end.error()).isEqualTo(Phase.FINISHED);
+            assertThat(cluster.client.fetch(results.getFirst().blob()))
+                    .asString()
+                    .isEqualTo("128");
         }
     }
 

@@ -60,7 +60,7 @@ final class Reporter {
                 || sinceNs >= (news ? standing.reportGapNs() : Math.max(ROUTINE_NS, standing.reportGapNs()));
     }
 
-    void report(Collection<ShardRunner> runners, boolean crowded) {
+    void report(Collection<ShardRunner> runners, boolean crowded, List<Integer> unreachable) {
         reportedNs = nanoClock.getAsLong();
         reportedIdle = isIdle(runners);
         reportedCrowded = crowded;
@@ -74,7 +74,13 @@ final class Reporter {
         List<Report.Checkpoint> stored =
                 checkpoints.size() == runners.size() ? List.copyOf(checkpoints.values()) : List.of();
         network.toCoordinator(new Report.Status(
-                        standing.epoch(), standing.checkpointWanted(), reportedIdle, crowded, progress, stored)
+                        standing.epoch(),
+                        standing.checkpointWanted(),
+                        reportedIdle,
+                        crowded,
+                        unreachable,
+                        progress,
+                        stored)
                 .toPacket());
     }
 

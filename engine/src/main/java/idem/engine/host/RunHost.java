@@ -40,6 +40,7 @@ public final class RunHost implements AutoCloseable {
     private final Blobs blobs;
     private final Rota rota;
     private final Waves waves;
+    private final Silences silences;
     private final HostSettings settings;
     private final CompletableFuture<byte[]> planFetch;
     private final CompletableFuture<Surroundings> world;
@@ -91,6 +92,7 @@ public final class RunHost implements AutoCloseable {
         this.blobs = blobs;
         rota = new Rota(workers, nanoClock);
         waves = new Waves(settings.cores(), nanoClock);
+        silences = new Silences(network, nanoClock);
         this.settings = settings;
         relay = new Relay(network, new RelaySurroundings());
         reporter = new Reporter(network, nanoClock);
@@ -104,7 +106,10 @@ public final class RunHost implements AutoCloseable {
     }
 
     public void receive(int fromNode, byte[] packet) {
+        silences.heard(fromNode);
         switch (PacketKind.of(packet)) {
+            case KNOCK -> silences.answerKnock(fromNode);
+            case ECHO -> {}
             case DIRECTION -> obey(Direction.CODEC.decode(PacketKind.body(packet)));
             case VALUES -> relay.receive(packet);
             case SUBSCRIPTION, BATCH, PROBE, ACK -> {
@@ -124,6 +129,7 @@ public final class RunHost implements AutoCloseable {
             fail(Launcher.lost("the program", world.exceptionNow()));
         }
         waves.advance();
+        silences.tick();
         boolean full = oversight.isBacklogFull();
         for (ShardRunner runner : runners.values()) {
             runner.tick();
@@ -304,7 +310,7 @@ public final class RunHost implements AutoCloseable {
     }
 
     private void report() {
-        reporter.report(runners.values(), isCrowded());
+        reporter.report(runners.values(), isCrowded(), silences.unreachable());
         launcher.losses().forEach(loss -> network.toCoordinator(loss.toPacket()));
         if (failure != null) {
             network.toCoordinator(new Report.Failed(failure).toPacket());
@@ -364,6 +370,9 @@ public final class RunHost implements AutoCloseable {
     private final class Shortcut implements Network {
         @Override
         public void toHost(int to, byte[] packet) {
+            if (to != node && PacketKind.of(packet) == PacketKind.PROBE) {
+                silences.asked(to);
+            }
             if (to != node || !route(node, packet)) {
                 network.toHost(to, packet);
             }

@@ -31,10 +31,7 @@ final class Waves {
     }
 
     synchronized void deliver(Parcel parcel, List<ShardRunner> runners) {
-        if (runners.size() > cores
-                && runners.stream().anyMatch(working::contains)
-                && working.size() >= cores
-                && !Boolean.getBoolean("nowaves")) {
+        if (runners.size() > cores && runners.stream().anyMatch(working::contains) && working.size() >= cores) {
             held.add(new Held(parcel, runners, nanoClock.getAsLong()));
         } else {
             release(parcel, runners);

@@ -7,8 +7,10 @@ import idem.engine.wire.RecordCodec;
 import idem.verifier.outcome.Outcome;
 import java.lang.System.Logger.Level;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.LongSupplier;
@@ -33,6 +35,7 @@ public final class Coordinator {
     private final Map<Integer, Report.Status> statuses = new HashMap<>();
     private final Map<Integer, Integer> coresByNode = new HashMap<>();
     private final Map<Integer, Long> remindedNs = new HashMap<>();
+    private final Quarantine quarantine = new Quarantine();
     private final Ending ending = new Ending();
     private List<Member> live = List.of();
     private @Nullable Known known;
@@ -133,13 +136,16 @@ public final class Coordinator {
             return;
         }
         Course course = now.state.course();
-        if (!coresByNode.keySet().containsAll(now.epoch.owners())) {
-            List<Integer> lost = IntStream.range(0, course.shards().size())
-                    .filter(shard -> !coresByNode.containsKey(now.state.ownerOf(shard)))
-                    .boxed()
-                    .toList();
+        List<Integer> lost = shardsOutside(now, live);
+        if (lost.isEmpty()) {
+            quarantine.judge(statuses, now.epoch.owners(), nanoClock.getAsLong());
+        }
+        List<Integer> strays = shardsOutside(now, admitted());
+        if (!lost.isEmpty()) {
             boolean first = now.epoch.owners().contains(Owner.NOBODY.node());
             reassign(now, first ? RunCommand.Cause.PLACEMENT : RunCommand.Cause.LOST_NODE, lost);
+        } else if (!strays.isEmpty()) {
+            reassign(now, RunCommand.Cause.PLACEMENT, strays);
         } else if (course.ended()) {
             if (ending.parts() == course.shards().size()) {
                 attempt(() -> blobs.putLasting(RecordCodec.of(Outcome.class).encode(ending.outcome()))
@@ -153,13 +159,27 @@ public final class Coordinator {
         } else if (!checkpointWanted && !placementReviewed) {
             // Just after a commit, a moved shard has the least to replay.
             placementReviewed = true;
-            List<RunCommand.Move> moves = Placement.improve(course, now.loads, live);
+            List<RunCommand.Move> moves = Placement.improve(course, now.loads, admitted());
             if (!moves.isEmpty()) {
                 move(course, RunCommand.Cause.PLACEMENT, moves);
             }
         } else if (!checkpointWanted && (now.epoch.isUrgent() || nanoClock.getAsLong() - checkpointDueNs >= 0)) {
             callForCheckpoints(now);
         }
+    }
+
+    private List<Member> admitted() {
+        return quarantine.admitted(live, nanoClock.getAsLong());
+    }
+
+    private static List<Integer> shardsOutside(Known now, List<Member> members) {
+        Set<Integer> outside = new HashSet<>(now.epoch.owners());
+        members.forEach(member -> outside.remove(member.node()));
+        return IntStream.range(
+                        0, outside.isEmpty() ? 0 : now.state.course().shards().size())
+                .filter(shard -> outside.contains(now.state.ownerOf(shard)))
+                .boxed()
+                .toList();
     }
 
     private void callForCheckpoints(Known now) {
@@ -175,9 +195,7 @@ public final class Coordinator {
             stillness = stillness.then(epoch, now.epoch.census());
             now.loads.measure(checkpoints, now.state.course());
             placementReviewed = false;
-            LOG.log(
-                    Level.DEBUG,
-                    () -> now.epoch.describe(coresByNode) + String.format("; doubt %.3f", now.loads.uncertainty()));
+            LOG.log(Level.DEBUG, () -> now.epoch.describe(coresByNode));
             checkpointDueNs = nanoClock.getAsLong() + now.epoch.restNs(coresByNode);
         }
         RunCommand.Verdict verdict = stillness.verdict();
@@ -204,7 +222,7 @@ public final class Coordinator {
 
     private void reassign(Known now, RunCommand.Cause cause, List<Integer> shards) {
         Course course = now.state.course();
-        move(course, cause, Placement.place(shards, course, now.loads, live));
+        move(course, cause, Placement.place(shards, course, now.loads, admitted()));
     }
 
     private void move(Course course, RunCommand.Cause cause, List<RunCommand.Move> moves) {

@@ -19,6 +19,7 @@ public sealed interface Report {
      * @param checkpointing whether it knows that this epoch's checkpoints are wanted
      * @param idle whether nothing has moved there lately; a hint that it is worth looking for the end
      * @param crowded whether it needs an epoch to commit soon, to free memory
+     * @param unreachable the nodes that its shards are waiting for, and that have long been silent
      * @param checkpoints of all its shards once all are stored, and otherwise empty
      */
     record Status(
@@ -26,6 +27,7 @@ public sealed interface Report {
             boolean checkpointing,
             boolean idle,
             boolean crowded,
+            List<Integer> unreachable,
             Progress progress,
             List<Checkpoint> checkpoints)
             implements Report {}

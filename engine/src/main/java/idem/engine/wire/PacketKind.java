@@ -12,7 +12,10 @@ public enum PacketKind {
     PROBE,
     ACK,
     SUBSCRIPTION,
-    VALUES;
+    VALUES,
+    /** Asks a host whether it can be reached. */
+    KNOCK,
+    ECHO;
 
     private static final PacketKind[] ALL = values();
 

@@ -1,0 +1,55 @@
+package idem.engine.run;
+
+import idem.engine.ports.Member;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+
+/**
+ * Keeps shards off nodes that can reach the leader but not each other. One such pair would hold a run up for as long as
+ * the fault lasted, though its work can be done anywhere.
+ */
+final class Quarantine {
+    /** A node that is let back too early costs another stall, so each of its terms is twice the last. */
+    private static final long FIRST_TERM_NS = 60_000_000_000L;
+
+    private final Map<Integer, Term> terms = new HashMap<>();
+
+    private record Term(long endNs, long lengthNs) {}
+
+    /** Sets aside, the worst first, enough of {@code owners} that no complaint is left among the rest. */
+    void judge(Map<Integer, Report.Status> statuses, Set<Integer> owners, long nowNs) {
+        List<List<Integer>> broken = new ArrayList<>();
+        statuses.forEach((node, status) -> status.unreachable().forEach(peer -> broken.add(List.of(node, peer))));
+        broken.removeIf(pair -> pair.stream().anyMatch(node -> !owners.contains(node) || holds(node, nowNs)));
+        while (!broken.isEmpty()) {
+            Map<Integer, Integer> complaints = new TreeMap<>();
+            broken.forEach(pair -> pair.forEach(node -> complaints.merge(node, 1, Integer::sum)));
+            Integer worst = Collections.max(complaints.entrySet(), Map.Entry.comparingByValue())
+                    .getKey();
+            Term last = terms.get(worst);
+            long lengthNs = last == null ? FIRST_TERM_NS : 2 * last.lengthNs;
+            terms.put(worst, new Term(nowNs + lengthNs, lengthNs));
+            broken.removeIf(pair -> pair.contains(worst));
+        }
+    }
+
+    /** Lists the members that may be given shards, which is all of them rather than none that wants any. */
+    List<Member> admitted(List<Member> live, long nowNs) {
+        if (terms.isEmpty()) {
+            return live;
+        }
+        List<Member> admitted =
+                live.stream().filter(member -> !holds(member.node(), nowNs)).toList();
+        return admitted.stream().allMatch(Member::draining) ? live : admitted;
+    }
+
+    private boolean holds(int node, long nowNs) {
+        Term term = terms.get(node);
+        return term != null && nowNs - term.endNs < 0;
+    }
+}
