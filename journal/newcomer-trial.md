@@ -25,5 +25,5 @@ JDKs: each gave one line and the documented exit code.
 **Left as it is.** `kill -9` of `run` stops its nodes, but leaves their temporary folder. The totals in `status` were once
 seen to dip just after a node was removed. A real IDE, several real machines, systemd and Slurm were not tried.
 
-**The tests.** From a fresh clone, `scripts/test` passed in 6 to 7 minutes on 32 cores, and in 11 minutes when held to
+**The tests.** From a fresh clone, `scripts/test` passed in 6 to 8 minutes on 32 cores, and in 11 minutes when held to
 two. Other work shared the machine both times.
