@@ -36,6 +36,9 @@ schedules could not have. What `tangle` does not do is still the search's blind 
   method; 367250707400095 ends after 700 virtual seconds. The second allowed 400 minutes if
   anything at all was happening, which an independent review found too lax: a livelock of the engine is activity too. The
   first limit is back, and only time in which the program's own loops turn is excused.
+- **Still open:** schedule 367250707400114 of `fanout` is called stuck, one in 1,000 tried. Its workers are so slow that the
+  one long method needs 51 virtual minutes, and the watchdog allows 50. The loop advanced steadily, to 7,004 of its 7,143
+  polls. The limit has not been raised to suit it.
 - One seed gave two traces when the test started it from two places. A checkpoint can hold a caught exception, whose stack
   trace names the simulator's callers, so each schedule now gets a thread of its own.
 

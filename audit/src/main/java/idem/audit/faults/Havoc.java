@@ -102,6 +102,7 @@ public final class Havoc implements AutoCloseable {
         faults.put("cut-both-ways", outages::cutBothWays);
         faults.put("cut-one-way", outages::cutOneWay);
         faults.put("cut-some-links", outages::cutSomeLinks);
+        faults.put("cut-lasting", outages::cutUntilRunsEnd);
         faults.put("resets", outages::resetAndDelay);
     }
 

@@ -3,8 +3,11 @@ package idem.audit.faults;
 import idem.cluster.local.LocalNode;
 import idem.cluster.net.Address;
 import idem.cluster.net.Faults;
+import idem.cluster.protocol.RunStatus;
+import idem.engine.run.Phase;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.Collections;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Collectors;
@@ -90,6 +93,19 @@ record Outages(Site site) {
                         addresses(nodes.subList(1, nodes.size() - 1)), addresses(nodes.subList(2, nodes.size()))));
     }
 
+    /** Two nodes that both reach the leader lose each other, and the runs must end without that link. */
+    void cutUntilRunsEnd() throws IOException, InterruptedException {
+        LocalNode leader = site.cluster().nodeAt(site.client().status().leader().address());
+        List<LocalNode> followers = site.shuffled(site.others(List.of(leader)));
+        List<LocalNode> near = followers.subList(0, 1);
+        Set<Address> far = addresses(followers.subList(1, 2));
+        site.inject(near, Faults.NONE.withCuts(far, site.random().nextBoolean() ? far : Set.of()));
+        site.linger(3_000, 6_000);
+        Set<Long> caught = running();
+        site.await("runs " + caught + " to end despite a cut", () -> Collections.disjoint(caught, running()));
+        site.inject(near, Faults.NONE);
+    }
+
     void resetAndDelay() throws IOException, InterruptedException {
         disturb(
                 site.draw(site.random().nextInt(2, 8)),
@@ -106,6 +122,13 @@ record Outages(Site site) {
         site.inject(nodes, faults);
         site.linger(1_000, 6_000);
         site.inject(nodes, Faults.NONE);
+    }
+
+    private Set<Long> running() {
+        return site.client().status().runs().stream()
+                .filter(run -> run.phase() == Phase.RUNNING)
+                .map(RunStatus::id)
+                .collect(Collectors.toSet());
     }
 
     private static Set<Address> addresses(List<LocalNode> nodes) {

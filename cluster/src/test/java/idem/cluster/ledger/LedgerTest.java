@@ -57,7 +57,16 @@ class LedgerTest {
     void anOldRepairDoesNotHideTheCopiesOfALaterRun() {
         BlobRef storedAgain = new BlobRef("aa", 1, List.of(6, 7, 8));
         Ledger ledger = Ledger.EMPTY.apply(new Entry.Move("aa", List.of(1, 2, 3)));
-        assertThat(ledger.locate(storedAgain).holders()).contains(6, 7, 8);
+        assertThat(ledger.locate(storedAgain).holders()).containsExactlyInAnyOrder(1, 2, 3, 6, 7, 8);
+    }
+
+    @Test
+    void aRepairReplacesTheRecordOfTheOneBefore() {
+        Ledger ledger = Ledger.EMPTY
+                .apply(new Entry.Move("aa", List.of(1, 2, 3)))
+                .apply(new Entry.Move("aa", List.of(1, 2, 4)));
+        assertThat(ledger.locate(new BlobRef("aa", 1, List.of(0, 1, 2))).holders())
+                .containsExactly(0, 1, 2, 4);
     }
 
     private static Ledger join(Ledger ledger, long life, String folder) {
