@@ -19,7 +19,7 @@ import java.util.stream.IntStream;
  */
 public record Submission(byte[] plan, List<byte[]> packs, int shards) {
     /** Enough for a lost node's work to spread, and for a move to be a small step; each costs a checkpoint an epoch. */
-    public static final int SHARDS_PER_CORE = Integer.getInteger("idem.shardsPerCore", 6);
+    private static final int SHARDS_PER_CORE = 6;
 
     private static final int LEAST_PACK_BYTES = 256 << 10;
 

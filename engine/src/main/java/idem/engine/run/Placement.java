@@ -1,6 +1,5 @@
 package idem.engine.run;
 
-import idem.engine.plan.Submission;
 import idem.engine.ports.Member;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -26,9 +25,6 @@ final class Placement {
 
     /** A node this close to the mean is left alone. */
     private static final double TOLERANCE = 0.04;
-
-    private static final boolean FOR_LOCALITY = Boolean.getBoolean("idem.placement.locality");
-    private static final boolean NO_BALANCING = Boolean.getBoolean("idem.placement.fixed");
 
     private static final int PARTNERS_TRIED = 8;
     private static final long MAX_MOVED_BYTES = 64 << 20;
@@ -67,16 +63,13 @@ final class Placement {
 
     /** Finds new owners for {@code shards}. */
     static List<RunCommand.Move> place(List<Integer> shards, Course course, Loads loads, List<Member> live) {
-        var placement = new Placement(course, loads, live, new HashSet<>(shards));
-        return FOR_LOCALITY && course.epoch() == 1 ? placement.houseNeighboursTogether() : placement.house(shards);
+        return new Placement(course, loads, live, new HashSet<>(shards)).house(shards);
     }
 
     /** Returns moves that empty the nodes that should run nothing, or else relieve the busiest, or else none. */
     static List<RunCommand.Move> improve(Course course, Loads loads, List<Member> live) {
         var placement = new Placement(course, loads, live, Set.of());
-        return placement.homeless.isEmpty()
-                ? (NO_BALANCING ? List.of() : placement.balance())
-                : placement.house(placement.homeless);
+        return placement.homeless.isEmpty() ? placement.balance() : placement.house(placement.homeless);
     }
 
     /** Deals the shards out, the heaviest first, each to the node that then has the least to do. */
@@ -89,20 +82,6 @@ final class Placement {
             hosts.add(host);
         }
         return moves;
-    }
-
-    /** Gives each node a stretch of the ordinary shards, which are neighbours in the graph, and deals out the hubs. */
-    private List<RunCommand.Move> houseNeighboursTogether() {
-        int shard = 0;
-        for (Host host : List.copyOf(hosts)) {
-            hosts.remove(host);
-            int end = Math.min(homeless.size(), shard + host.member.cores() * Submission.SHARDS_PER_CORE);
-            while (shard < end) {
-                receive(host, shard++);
-            }
-            hosts.add(host);
-        }
-        return house(homeless.subList(shard, homeless.size()));
     }
 
     private List<RunCommand.Move> balance() {
