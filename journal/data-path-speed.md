@@ -71,7 +71,8 @@ than in five words of every request.
 **The sampling loop** of `evening` runs as fast in the engine as in plain Java (18 against 22 µs on a busy machine), and
 is fully compiled about 20 ms after it first gets hot.
 
-**Unexplained.** On the 32-core VM, the first 20 periods of `evening` took about 4 s each, both at `baseline` and after
+**Unexplained at the time.** On the 32-core VM, the first 20 periods of `evening` took about 4 s each, both at `baseline` and after
 these changes, and the whole did not finish in 150 s. That is 34 µs of the workers' time for each assessment, where a
 profile of the first 4 periods on another VM showed 20 µs in the loop and little else. We did not learn whether that VM
-is slower with all its cores busy, or whether work is repeated after shards move.
+is slower with all its cores busy, or whether work is repeated after shards move. [Later runs](../docs/performance.md)
+showed the first: no shard rolls back, and the plain loop slows down too.
