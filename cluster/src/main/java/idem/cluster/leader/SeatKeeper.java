@@ -31,6 +31,10 @@ import org.slf4j.LoggerFactory;
 final class SeatKeeper {
     private static final long RETRY_MS = 300;
     private static final Duration TAKE_TIMEOUT = Duration.ofSeconds(10);
+
+    /** Longer than {@link #TAKE_TIMEOUT}, since an offer that gets no answer fails by itself. */
+    private static final long ABANDON_AFTER_MS = 12_000;
+
     private static final Logger LOG = LoggerFactory.getLogger(SeatKeeper.class);
 
     private final Term term;
@@ -43,6 +47,7 @@ final class SeatKeeper {
     private List<Seat> seats;
     private boolean changing;
     private @Nullable Seat offered;
+    private long offeredServedAtMs;
     private long retryAtMs;
 
     SeatKeeper(Term term, Calls calls, AwakeClock clock) {
@@ -57,6 +62,9 @@ final class SeatKeeper {
     }
 
     void heard(Address node, List<String> servingSeats) {
+        if (offered != null && servingSeats.contains(offered.id())) {
+            offeredServedAtMs = clock.millis();
+        }
         for (Seat seat : seats) {
             if (seat.address().equals(node)) {
                 serves.put(seat, servingSeats.contains(seat.id()));
@@ -97,6 +105,7 @@ final class SeatKeeper {
 
     void tick(Roster roster) {
         seats = term.voter().seating().all();
+        abandonDeadOffer();
         if (changing
                 || clock.millis() < retryAtMs
                 || term.voter().committedSeating().isEmpty()) {
@@ -132,6 +141,18 @@ final class SeatKeeper {
                     .filter(seat -> !seat.equals(own) && isLeaving(seat, roster))
                     .findAny()
                     .ifPresent(seat -> change(seat, null));
+        }
+    }
+
+    /**
+     * Ratis gives up on a new seat that has died only when it is idle, and allows no other change until then. Stepping
+     * down is the one way to call the change off.
+     */
+    private void abandonDeadOffer() {
+        if (offered != null && clock.millis() - offeredServedAtMs > ABANDON_AFTER_MS) {
+            LOG.info("the new seat at {} does not serve, so this leader steps down", offered.address());
+            offeredServedAtMs = clock.millis();
+            var _ = term.voter().handOver(null);
         }
     }
 
@@ -190,6 +211,7 @@ final class SeatKeeper {
         }
         changing = true;
         offered = in;
+        offeredServedAtMs = clock.millis();
         var _ = taken.thenComposeAsync(_ -> term.voter().reseat(term.leader().term(), next), term.thread())
                 .whenCompleteAsync((_, failure) -> changed(next, failure), term.thread());
     }

@@ -22,6 +22,7 @@ import java.util.Set;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Predicate;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.api.parallel.Execution;
@@ -93,18 +94,46 @@ class MembershipTest {
     }
 
     @Test
+    void aBusyLeaderGivesUpOnASpareThatDiesWhileItsSeatIsFilled() throws IOException, InterruptedException {
+        try (var cluster = new InProcessCluster(root, 7);
+                Transport transport = Transport.client(cluster.config);
+                ScheduledExecutorService timer = Executors.newSingleThreadScheduledExecutor()) {
+            cluster.record("saved");
+            ClusterStatus before = cluster.awaitSettled(7);
+            Address leader = before.leader().address();
+            keepBusy(leader, transport, timer);
+            List<Address> spares = new ArrayList<>(cluster.addresses());
+            spares.removeAll(before.voters());
+            // The delay leaves time to kill a spare between its taking the seat and catching up.
+            spares.forEach(
+                    spare -> cluster.setFaults(spare, Faults.NONE.withDelay(Duration.ofMillis(700), Duration.ZERO)));
+            List<Address> followers = new ArrayList<>(before.voters());
+            followers.remove(leader);
+            cluster.kill(followers.subList(0, 1));
+
+            Predicate<Address> isSeated =
+                    spare -> cluster.data(spare).resolve("control").toFile().list().length > 0;
+            InProcessCluster.await(() -> spares.stream().anyMatch(isSeated));
+            Address chosen = spares.stream().filter(isSeated).findAny().orElseThrow();
+            // Its answer to the offer must get out first.
+            Thread.sleep(900);
+            cluster.kill(List.of(chosen));
+            spares.remove(chosen);
+            cluster.setFaults(spares.getFirst(), Faults.NONE);
+
+            assertThat(cluster.awaitSettled(5).voters()).hasSize(5).contains(spares.getFirst());
+            assertThat(cluster.recorded()).containsExactly("saved");
+        }
+    }
+
+    @Test
     void aBusyLeaderMakesWayWhenAllItsFollowersRestart() throws IOException {
         try (var cluster = new InProcessCluster(root, 3);
                 Transport transport = Transport.client(cluster.config);
                 ScheduledExecutorService timer = Executors.newSingleThreadScheduledExecutor()) {
             cluster.record("saved");
             Address leader = cluster.client.status().leader().address();
-            Calls calls = new Calls(transport);
-            timer.scheduleAtFixedRate(
-                    () -> calls.send(leader, new Request.Cancel(1), Duration.ofSeconds(1)),
-                    0,
-                    100,
-                    TimeUnit.MILLISECONDS);
+            keepBusy(leader, transport, timer);
             List<Address> followers = cluster.addresses().stream()
                     .filter(node -> !node.equals(leader))
                     .toList();
@@ -161,6 +190,12 @@ class MembershipTest {
                     .isInstanceOf(ClusterException.class)
                     .hasMessageContaining("no leader");
         }
+    }
+
+    private static void keepBusy(Address leader, Transport transport, ScheduledExecutorService timer) {
+        Calls calls = new Calls(transport);
+        timer.scheduleAtFixedRate(
+                () -> calls.send(leader, new Request.Cancel(1), Duration.ofSeconds(1)), 0, 100, TimeUnit.MILLISECONDS);
     }
 
     private static NodeRecord at(ClusterStatus status, Address address) {
