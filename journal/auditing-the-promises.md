@@ -14,6 +14,17 @@ has what an independent audit then found. This page has its design, and its revi
 - *Damage falls on any file of a disk*, and not only on logs and blobs. That found the hang after a torn digest file.
 - *Every voter is asked directly*, as well as through the client, which would not stay with a deposed leader.
 
+## A seat that never filled
+
+Seed 73101 killed a node under a second after the leader had offered it a seat. Ratis was set to give up on a silent new
+seat after 3 s, yet did so after 110 s, when the last run ended. Like its look for a lost majority, that one seems to be made
+only by an idle leader. Meanwhile no other seat could be replaced, so two lost ones stayed lost.
+
+The leader now steps down when the offered seat has not served for 12 s, which calls the change off. A plain time limit
+on the change was not tried, since it would also cut short a seat that is slowly catching up. The first test of this passed
+without the fix, because the spare caught up before it was killed. With a longer delay on the spare, it fails after 60 s
+without the fix, and passes in 19 s with it.
+
 ## Tests that had been changed after they failed
 
 | Change | Verdict | Now |

@@ -56,4 +56,4 @@ destroyed, and 6 were the watchdog's false alarms above, which pass with the cor
 
 At commit `d36c2e2`, **100,000 schedules passed and none failed** (the 8 examples and 192 tangles, 500 each; 411 s on 10
 threads): 98,490 finished, and 1,510 stopped rightly. Both searches ran `SchedulesTest`'s workloads and seeds from a plain
-`main`, to show progress. Later changes to the engine have had only the suite's 1,100.
+`main`, to show progress. At `b3966fe`, 10,000 more passed, with new seeds and tangles.
