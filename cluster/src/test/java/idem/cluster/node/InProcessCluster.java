@@ -29,6 +29,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.UUID;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ThreadLocalRandom;
@@ -41,6 +42,9 @@ import java.util.stream.Stream;
 
 /** Real nodes on loopback, in this process, whose disks a test can copy, restore, damage and wipe. */
 final class InProcessCluster implements AutoCloseable {
+    /** Tests run side by side, and a port looks free to the others until its node starts, and while it is down. */
+    private static final Set<Integer> PORTS_DRAWN = ConcurrentHashMap.newKeySet();
+
     private static final Duration PATIENCE = Duration.ofSeconds(60);
 
     final ClusterConfig config;
@@ -72,11 +76,12 @@ final class InProcessCluster implements AutoCloseable {
     Address newAddress() {
         while (true) {
             Address address = Address.loopback(ThreadLocalRandom.current().nextInt(10_000, 32_000));
+            if (!PORTS_DRAWN.add(address.port())) {
+                continue;
+            }
             try (var _ = new ServerSocket(address.port())) {
-                if (!addresses.contains(address)) {
-                    addresses.add(address);
-                    return address;
-                }
+                addresses.add(address);
+                return address;
             } catch (IOException taken) {
                 continue;
             }
