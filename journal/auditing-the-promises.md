@@ -35,5 +35,5 @@ without the fix, and passes in 19 s with it.
 | The divergent replay is planted in `Words.setLong`, not `WordWriter.putLong`. | As strict. The one calls the other, and the assertions are the same. | Kept. |
 | `FaultsTest` goes on with further seeds until eight faults have struck. | Stricter. The first seed is kept, and every run is checked. | Kept. |
 | `Trials.search` looks through its 400 seeds for a planted bug's symptom, and not only at the first breach. | As strict: the same bug must show the same symptom in the same seeds. | Kept. |
-| A second review of the watchdog as it was put back. | Still looser than the first: shards that were moved over and over would replay their loops, and be excused. | Excused time is forfeited when a shard starts again before a commit. |
+| A second review of the watchdog as it was put back. | Still looser than the first: shards that were moved over and over would replay their loops, and be excused. | Excused time is forfeited when a shard starts again before a commit. [Later](the-price-of-a-loop.md), all excuses went. |
 | `LedgerTest` expects the holders from before a repair as well as those after. | As exact, and right: a holder too many costs a question, and one too few can lose a result. But nothing checked any more that a repair can drop a holder. | Kept, with a test of that, and an exact list in the test of a later run. |

@@ -32,13 +32,8 @@ schedules could not have. What `tangle` does not do is still the search's blind 
 
 ## False alarms
 
-- The first watchdog counted only requests, so 6 of 1,000 schedules of `fanout` were called stuck in the middle of one long
-  method; 367250707400095 ends after 700 virtual seconds. The second allowed 400 minutes if
-  anything at all was happening, which an independent review found too lax: a livelock of the engine is activity too. The
-  first limit is back, and only time in which the program's own loops turn is excused.
-- **Still open:** schedule 367250707400114 of `fanout` is called stuck, one in 1,000 tried. Its workers are so slow that the
-  one long method needs 51 virtual minutes, and the watchdog allows 50. The loop advanced steadily, to 7,004 of its 7,143
-  polls. The limit has not been raised to suit it.
+- The watchdog called 6 of 1,000 schedules of `fanout` stuck in the middle of one long method. It was loosened three times
+  and is now as it was at first; [the fault was in the model's price for a loop](the-price-of-a-loop.md).
 - One seed gave two traces when the test started it from two places. A checkpoint can hold a caught exception, whose stack
   trace names the simulator's callers, so each schedule now gets a thread of its own.
 
@@ -52,7 +47,7 @@ children collected, 11,609 futures forgotten, 142 values given in answer to a pi
 After the four fixes, 100,000 schedules (the 8 examples and 92 tangles, 1,000 each) took 557 s on 10 threads. They
 committed 1.29 million epochs, recovered 261,315 times from a lost node and 5,785 times from a lost checkpoint, and
 restored 552,428 shards. 98,522 finished with the reference's answer, 1,472 stopped rightly because their program had been
-destroyed, and 6 were the watchdog's false alarms above, which pass with the corrected one.
+destroyed, and 6 were the watchdog's false alarms above, which pass now.
 
 At commit `d36c2e2`, **100,000 schedules passed and none failed** (the 8 examples and 192 tangles, 500 each; 411 s on 10
 threads): 98,490 finished, and 1,510 stopped rightly. Both searches ran `SchedulesTest`'s workloads and seeds from a plain

@@ -24,6 +24,7 @@ final class Node implements Network {
     private final Cluster cluster;
     private final Timeline timeline;
     private final Dice dice;
+    private final Pace pace;
     private final Deque<Runnable> tasks = new ArrayDeque<>();
     private final List<Runnable> heldUp = new ArrayList<>();
     /** Like {@link System#nanoTime}, each process's clock starts anywhere. */
@@ -42,6 +43,7 @@ final class Node implements Network {
         this.cluster = cluster;
         timeline = cluster.timeline;
         dice = cluster.dice;
+        pace = new Pace(cluster);
         cores = dice.between(1, 3);
         originNs = dice.anyLong();
         blobs = new NodeBlobs(this, cluster);
@@ -69,7 +71,7 @@ final class Node implements Network {
     }
 
     long nanoTime() {
-        clockNs = Math.max(clockNs, timeline.nowNs()) + (working ? dice.upTo(cluster.conditions.clockStepNs()) : 1);
+        clockNs = Math.max(clockNs, timeline.nowNs()) + (working ? dice.upTo(pace.clockStepNs()) : 1);
         return originNs + clockNs;
     }
 
@@ -126,6 +128,7 @@ final class Node implements Network {
             host.connectionReset(leader.node.number);
         }
         host.tick();
+        pace.watch(host);
         post(TICK_NS, this::tick);
     }
 
@@ -139,7 +142,7 @@ final class Node implements Network {
 
     private void awaitWorker() {
         long aheadNs = Math.max(0, clockNs - timeline.nowNs());
-        post(aheadNs + dice.upTo(cluster.conditions.workerDelayNs()), this::work);
+        post(aheadNs + dice.upTo(pace.workerDelayNs()), this::work);
     }
 
     private void work() {

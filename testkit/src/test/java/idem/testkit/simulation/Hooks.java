@@ -25,6 +25,11 @@ public final class Hooks {
         return x + skew;
     }
 
+    /** Puts a loop's counter back once it has got some way. */
+    public static long putBack(long word) {
+        return word > 1_000 && word < 100_000 ? 0 : word;
+    }
+
     public static int noIncarnation(Object packetOrOwner) {
         return 0;
     }

@@ -25,6 +25,12 @@ record Patch(String owner, String method, Consumer<MethodNode> change) {
         return new Patch(owner, method, node -> node.instructions.insert(listOf(code)));
     }
 
+    /** Passes the method's {@code long} argument in {@code slot} through {@code hook} of {@link Hooks}. */
+    static Patch argument(String owner, String method, int slot, String hook) {
+        return prologue(
+                owner, method, new VarInsnNode(Opcodes.LLOAD, slot), hook(hook), new VarInsnNode(Opcodes.LSTORE, slot));
+    }
+
     /** Has the method drop its result, and return what {@code code} pushes. */
     static Patch result(String owner, String method, AbstractInsnNode... code) {
         return new Patch(owner, method, node -> {

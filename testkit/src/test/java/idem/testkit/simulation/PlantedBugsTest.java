@@ -86,17 +86,20 @@ class PlantedBugsTest {
     @Test
     void aReplayThatDisagreesStopsTheRun() throws Exception {
         assertThat(Trials.replayAnotherWay()).isEmpty();
-        Patch skew = Patch.prologue(
-                "idem/engine/calls/Words",
-                "setLong",
-                new VarInsnNode(Opcodes.LLOAD, 2),
-                hook("skewed"),
-                new VarInsnNode(Opcodes.LSTORE, 2));
+        Patch skew = Patch.argument("idem/engine/calls/Words", "setLong", 2, "skewed");
         List<String> violations = PatchedIdem.run(List.of(skew), "replayAnotherWay");
         assertThat(violations)
                 .singleElement()
                 .asString()
                 .contains("the requests of source to sink: a replay sent other messages than were sent before");
+    }
+
+    /** Its loop turns all the while and every epoch commits, and it gains no time by that. */
+    @Test
+    void aSuspendedMethodThatLosesItsWork() throws Exception {
+        Patch forgetful = Patch.argument("idem/engine/frames/Strand", "saveWord", 1, "putBack");
+        String verdict = PatchedIdem.run(List.of(forgetful), "runTheSlowestMethod");
+        assertThat(verdict).matches(".*the run is stuck .* after 10 minutes");
     }
 
     @Test

@@ -25,11 +25,7 @@ public final class Trials {
      * {@code symptom}, and returns that breach, if it is. A bug has several symptoms, and which comes first is chance.
      */
     public static Optional<String> search(String example, String promise, String symptom) {
-        Subject subject = Workload.examples().stream()
-                .filter(workload -> workload.toString().startsWith(example))
-                .findFirst()
-                .orElseThrow()
-                .subject();
+        Subject subject = Workload.example(example).subject();
         return IntStream.range(0, MOST_SCHEDULES / BATCH)
                 .mapToObj(batch -> Campaign.run(subject, (long) batch * BATCH, BATCH, 4))
                 .flatMap(campaign -> campaign.failures().stream())
@@ -70,6 +66,12 @@ public final class Trials {
         script.cluster.crash(script.machineOf("source"));
         Hooks.skew = 1;
         return describe(script.finish());
+    }
+
+    /** Runs the schedule in which one method takes longest, and says how it went and for how many whole minutes. */
+    public static String runTheSlowestMethod() {
+        Verdict verdict = Simulation.run(Workload.example("fanout").subject(), LongMethodTest.SLOWEST_SEED);
+        return describe(verdict) + " after " + verdict.coverage().of("virtual seconds") / 60 + " minutes";
     }
 
     /** Runs random schedules of some tangles, and returns how often each place called {@link Hooks#reach}. */

@@ -36,6 +36,13 @@ record Workload(Class<? extends Program> program, Input input, String options) {
                 sized(Firehose.class, "requests=9000", "futures=600", "work=5"));
     }
 
+    static Workload example(String name) {
+        return examples().stream()
+                .filter(workload -> workload.toString().startsWith(name))
+                .findFirst()
+                .orElseThrow();
+    }
+
     static Workload tangle(long seed) {
         return sized(Tangle.class, "seed=" + seed);
     }

@@ -1,0 +1,29 @@
+package idem.testkit.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** The schedules, of {@code fanout}'s first thousand, whose one long method used to outlast the watchdog. */
+class LongMethodTest {
+    static final long SLOWEST_SEED = 367250707400114L;
+
+    private static final Subject FANOUT = Workload.example("fanout").subject();
+
+    @ParameterizedTest
+    @ValueSource(
+            longs = {
+                367250707400095L,
+                SLOWEST_SEED,
+                367250707400251L,
+                367250707400597L,
+                367250707400639L,
+                367250707400846L
+            })
+    void aSlowNodeGetsThroughALongMethod(long seed) {
+        Verdict verdict = Simulation.run(FANOUT, seed);
+        assertThat(verdict.violations()).isEmpty();
+        assertThat(verdict.coverage().of("runs finished")).isOne();
+    }
+}
