@@ -39,8 +39,8 @@ final class Coordinators {
         }
         List<Member> live = ledger.roster().disks().stream()
                 .filter(NodeRecord::isLive)
-                .map(node ->
-                        new Member(node.node(), node.who().cores(), voters.contains(node.address()), node.draining()))
+                .map(node -> new Member(
+                        node.node(), node.disk(), node.who().cores(), voters.contains(node.address()), node.draining()))
                 .toList();
         for (RunRecord run : running) {
             try {

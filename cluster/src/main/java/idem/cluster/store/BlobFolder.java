@@ -1,6 +1,7 @@
 package idem.cluster.store;
 
 import idem.cluster.net.DistinctLog;
+import idem.engine.ports.Retention;
 import java.io.IOException;
 import java.io.RandomAccessFile;
 import java.nio.channels.FileChannel;
@@ -26,15 +27,15 @@ import org.jspecify.annotations.Nullable;
  * The files of one disk. It is thread-safe, and blocks on the disk.
  *
  * <pre>
- * uploads/NUMBER             being written; never read
- * copies/SHA256              a lasting blob
- * copies/SHA256_RUN_EPOCH    a checkpoint
+ * uploads/NUMBER                   being written; never read
+ * copies/SHA256                    a lasting blob
+ * copies/SHA256_RUN_EPOCH_SHARD    a layer of a checkpoint
  * </pre>
  *
  * Content that is put on two shelves is two files, so that dropping one epoch can't take what a later one needs.
  */
 final class BlobFolder {
-    private static final Pattern NAME = Pattern.compile("([0-9a-f]{64})(?:_(-?\\d{1,19})_(-?\\d{1,19}))?");
+    private static final Pattern NAME = Pattern.compile("([0-9a-f]{64})(?:_(-?\\d{1,19})_(\\d{1,10})_(\\d{1,10}))?");
     /** Left free for the control group's log, which shares the disk. */
     private static final long RESERVE_BYTES = 32 << 20;
 
@@ -62,7 +63,10 @@ final class BlobFolder {
                         name.group(1),
                         name.group(2) == null
                                 ? new Shelf.Lasting()
-                                : new Shelf.Checkpoint(Long.parseLong(name.group(2)), Long.parseLong(name.group(3)))));
+                                : new Shelf.Checkpoint(
+                                        Long.parseLong(name.group(2)),
+                                        Integer.parseInt(name.group(3)),
+                                        Integer.parseInt(name.group(4)))));
             }
         }
     }
@@ -131,11 +135,11 @@ final class BlobFolder {
         return new BlobAnswer.Stock(lasting, List.copyOf(runs), System.currentTimeMillis());
     }
 
-    void dropCheckpoints(long run, long beforeEpoch) throws IOException {
+    void retainCheckpoints(long run, Retention retention) throws IOException {
         for (Copy copy : all()) {
             if (copy.shelf instanceof Shelf.Checkpoint checkpoint
                     && checkpoint.run() == run
-                    && checkpoint.epoch() < beforeEpoch) {
+                    && !retention.keeps(checkpoint.epoch(), checkpoint.shard())) {
                 drop(copy);
             }
         }
@@ -216,7 +220,8 @@ final class BlobFolder {
     private Path pathOf(Copy copy) {
         String name = switch (copy.shelf) {
             case Shelf.Lasting _ -> copy.sha256;
-            case Shelf.Checkpoint(long run, long epoch) -> copy.sha256 + "_" + run + "_" + epoch;
+            case Shelf.Checkpoint(long run, int epoch, int shard) ->
+                copy.sha256 + "_" + run + "_" + epoch + "_" + shard;
         };
         if (!NAME.matcher(name).matches()) {
             throw new IllegalArgumentException("'" + copy.sha256 + "' is not a SHA-256 in hex");

@@ -4,6 +4,7 @@ import idem.cluster.net.Service;
 import idem.cluster.net.Transport;
 import idem.engine.ports.BlobRef;
 import idem.engine.ports.Blobs;
+import idem.engine.ports.Retention;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
@@ -57,7 +58,7 @@ public final class BlobStore implements AutoCloseable {
         if (blobs != null) {
             blobs.underWay.close();
         }
-        service.dropCheckpoints(run, Long.MAX_VALUE);
+        service.retainCheckpoints(run, Retention.NOTHING);
     }
 
     @Override
@@ -85,10 +86,12 @@ public final class BlobStore implements AutoCloseable {
         }
 
         @Override
-        public CompletableFuture<BlobRef> putCheckpoint(long epoch, byte[] content) {
+        public CompletableFuture<BlobRef> putCheckpoint(int epoch, int shard, byte[] content) {
             return underWay.start(() -> {
                 Put put = new Put(
-                        disks, Content.of(new Shelf.Checkpoint(run, epoch), content), BlobStore.this::neighbours);
+                        disks,
+                        Content.of(new Shelf.Checkpoint(run, epoch, shard), content),
+                        BlobStore.this::neighbours);
                 BlobRef blob = put.awaitQuorum(checkpointTurns);
                 var _ = underWay.start(() -> put.awaitAll(blob) ? shortOfCopies.remove(blob) : shortOfCopies.add(blob));
                 return blob;
@@ -116,8 +119,8 @@ public final class BlobStore implements AutoCloseable {
         }
 
         @Override
-        public void dropCheckpointsBefore(long epoch) {
-            service.dropCheckpoints(run, epoch);
+        public void retainCheckpoints(Retention retention) {
+            service.retainCheckpoints(run, retention);
         }
     }
 }

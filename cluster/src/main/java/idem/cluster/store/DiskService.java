@@ -4,6 +4,7 @@ import idem.cluster.net.DistinctLog;
 import idem.cluster.net.Peer;
 import idem.cluster.net.RequestHandler;
 import idem.engine.ports.BlobRef;
+import idem.engine.ports.Retention;
 import java.io.IOException;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
@@ -57,8 +58,8 @@ final class DiskService implements RequestHandler, AutoCloseable {
                 .thenApply(Disks.ANSWERS::encode);
     }
 
-    void dropCheckpoints(long run, long beforeEpoch) {
-        var _ = change(() -> folder.dropCheckpoints(run, beforeEpoch));
+    void retainCheckpoints(long run, Retention retention) {
+        var _ = change(() -> folder.retainCheckpoints(run, retention));
     }
 
     private CompletableFuture<BlobAnswer> serve(BlobRequest request) {
@@ -91,7 +92,7 @@ final class DiskService implements RequestHandler, AutoCloseable {
 
     private void collect(BlobRequest.Collect collect) throws IOException {
         for (long run : collect.endedRuns()) {
-            folder.dropCheckpoints(run, Long.MAX_VALUE);
+            folder.retainCheckpoints(run, Retention.NOTHING);
         }
         for (LastingCopy orphan : collect.orphans()) {
             folder.dropUnlessRewritten(orphan);

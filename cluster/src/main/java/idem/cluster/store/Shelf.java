@@ -5,6 +5,6 @@ sealed interface Shelf {
     /** Kept until the leader finds that nothing names it. */
     record Lasting() implements Shelf {}
 
-    /** Kept until a later epoch replaces it, or its run ends. */
-    record Checkpoint(long run, long epoch) implements Shelf {}
+    /** Kept until no committed checkpoint needs it, or its run ends. */
+    record Checkpoint(long run, int epoch, int shard) implements Shelf {}
 }

@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import idem.engine.ports.BlobGoneException;
 import idem.engine.ports.BlobRef;
 import idem.engine.ports.Blobs;
+import idem.engine.ports.Retention;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -45,7 +46,7 @@ class BlobStoreTest {
     void blobsOfAnySizeLandOnThreeOtherMachines() throws Exception {
         Blobs blobs = start(List.of("a", "a", "b", "b", "c", "d"));
         for (int size : new int[] {0, 1, BlobRequest.PIECE_BYTES, 3 * BlobRequest.PIECE_BYTES + 5}) {
-            BlobRef blob = blobs.putCheckpoint(1, bytes(size)).get();
+            BlobRef blob = blobs.putCheckpoint(1, 0, bytes(size)).get();
             assertThat(blob.holders().stream().map(id -> shelves.known().get(id).machine()))
                     .hasSize(3)
                     .doesNotHaveDuplicates();
@@ -101,18 +102,20 @@ class BlobStoreTest {
     }
 
     @Test
-    void droppingAnEpochSparesTheSameContentInALaterOne() throws Exception {
+    void droppingAnEpochSparesLayersInUseAndTheSameContentInALaterEpoch() throws Exception {
         Blobs blobs = start(Shelves.machines(1));
-        BlobRef old = blobs.putCheckpoint(1, bytes(1)).get();
-        BlobRef repeated = blobs.putCheckpoint(1, bytes(2)).get();
-        blobs.putCheckpoint(2, bytes(2)).get();
+        BlobRef old = blobs.putCheckpoint(1, 0, bytes(1)).get();
+        BlobRef repeated = blobs.putCheckpoint(1, 0, bytes(2)).get();
+        blobs.putCheckpoint(2, 0, bytes(2)).get();
+        BlobRef inUse = blobs.putCheckpoint(1, 5, bytes(4)).get();
         BlobRef otherRuns =
-                shelves.store(0).forRun(2).putCheckpoint(1, bytes(3)).get();
+                shelves.store(0).forRun(2).putCheckpoint(1, 0, bytes(3)).get();
 
-        blobs.dropCheckpointsBefore(2);
+        blobs.retainCheckpoints(new Retention(2, new long[] {Retention.key(1, 5)}));
         eventually(() -> shelves.disksWith(old).isEmpty()
                 && shelves.copiesOn(0, repeated).size() == 1);
         assertThat(blobs.get(repeated).get()).isEqualTo(bytes(2));
+        assertThat(blobs.get(inUse).get()).isEqualTo(bytes(4));
         shelves.store(0).endRun(1);
         eventually(() -> shelves.disksWith(repeated).isEmpty());
         assertThat(shelves.disksWith(otherRuns)).containsExactly(0);
@@ -121,7 +124,7 @@ class BlobStoreTest {
     @Test
     void aCheckpointIsNotFullyHeldOnceAHolderIsSuspected() throws Exception {
         Blobs blobs = start(Shelves.machines(5));
-        BlobRef blob = blobs.putCheckpoint(1, bytes(9)).get();
+        BlobRef blob = blobs.putCheckpoint(1, 0, bytes(9)).get();
         assertThat(blobs.isFullyHeld(blob)).isTrue();
         shelves.suspected.add(blob.holders().getFirst());
         assertThat(blobs.isFullyHeld(blob)).isFalse();

@@ -260,7 +260,7 @@ public final class RunHost implements AutoCloseable {
             waiting.forEach(packet -> route(packet.fromNode(), packet.packet()));
         }
         if (view.standing().epoch() > known) {
-            blobs.dropCheckpointsBefore(view.standing().oldestLayer());
+            blobs.retainCheckpoints(view.retention());
             slabs.dropIdle();
         }
         if (view.standing().ended()) {

@@ -8,10 +8,10 @@ import java.util.concurrent.CompletableFuture;
  */
 public interface Blobs {
     /**
-     * Stores a blob that matters only until a later epoch replaces it. Completes once it is synced on a quorum of
+     * Stores a layer, which matters only until later ones replace it. Completes once it is synced on a quorum of
      * machines, or exceptionally if too few disks have room.
      */
-    CompletableFuture<BlobRef> putCheckpoint(long epoch, byte[] content);
+    CompletableFuture<BlobRef> putCheckpoint(int epoch, int shard, byte[] content);
 
     /** Stores a blob for good, completing as {@link #putCheckpoint} does. It is repaired once a run's state names it. */
     CompletableFuture<BlobRef> putLasting(byte[] content);
@@ -22,6 +22,6 @@ public interface Blobs {
     /** Says whether all of a checkpoint's copies are believed to be on live nodes. If not, the engine writes it anew. */
     boolean isFullyHeld(BlobRef checkpoint);
 
-    /** Lets this node's disk delete the checkpoints that were put for earlier epochs. */
-    void dropCheckpointsBefore(long epoch);
+    /** Lets this node's disk delete all other checkpoints. */
+    void retainCheckpoints(Retention retention);
 }

@@ -75,7 +75,7 @@ public final class Coordinator {
         if (known == null || course.epoch() > known.epoch.number()) {
             int previous = known == null ? 0 : known.epoch.number();
             Loads loads = known == null ? new Loads(course.shards().size()) : known.loads;
-            known = new Known(state, new OpenEpoch(course), new Views(state, live.size()), loads);
+            known = new Known(state, new OpenEpoch(course), new Views(state, live), loads);
             checkpointWanted = false;
             announce(known, previous);
         }

@@ -1,5 +1,6 @@
 package idem.engine.run;
 
+import idem.engine.snapshot.Image;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -71,20 +72,9 @@ public record Course(
 
     /** Returns the checkpoint that results from putting {@code layer}, written in {@code epoch}, on another. */
     public static List<Layer> stack(List<Layer> checkpoint, int epoch, RunCommand.NewLayer layer) {
-        List<Layer> layers = new ArrayList<>(checkpoint.subList(checkpoint.size() - layer.keeps(), checkpoint.size()));
+        List<Layer> layers = new ArrayList<>(Image.select(checkpoint, layer.kept()));
         layers.add(new Layer(epoch, layer.blob()));
         return layers;
-    }
-
-    /** Returns the epoch of the oldest layer that any shard could be started from. */
-    int oldestLayer() {
-        int oldest = epoch;
-        for (ShardRecord shard : shards) {
-            if (!shard.checkpoint().isEmpty()) {
-                oldest = Math.min(oldest, shard.checkpoint().getFirst().epoch());
-            }
-        }
-        return oldest;
     }
 
     Course withoutShards() {

@@ -1,6 +1,7 @@
 package idem.engine.run;
 
 import idem.engine.ports.BlobRef;
+import idem.engine.ports.Retention;
 import idem.engine.wire.PacketKind;
 import idem.engine.wire.RecordCodec;
 import java.util.LinkedHashMap;
@@ -22,8 +23,10 @@ public sealed interface Direction {
      *     are bare numbers because the first view names every shard to every node.
      * @param starts those of them that are now this host's
      * @param packs empty, unless the host must start a shard from the wiring's state
+     * @param retention what the host's disk must keep
      */
-    record View(int since, Standing standing, int[] owners, List<Start> starts, List<BlobRef> packs)
+    record View(
+            int since, Standing standing, int[] owners, List<Start> starts, List<BlobRef> packs, Retention retention)
             implements Direction {
         /** Lists, by shard, the owners that are newer than epoch {@code known}. */
         public SequencedMap<Integer, Owner> ownersAfter(int known) {
@@ -47,18 +50,11 @@ public sealed interface Direction {
      * The state of the run as a whole.
      *
      * @param checkpointWanted whether the open epoch's checkpoints are to be taken now
-     * @param oldestLayer checkpoints of earlier epochs can be deleted
      * @param reportGapNs how often a host may report when it has nothing urgent to say
      */
     record Standing(
-            int epoch,
-            int committed,
-            boolean checkpointWanted,
-            long slackWords,
-            boolean ended,
-            int oldestLayer,
-            long reportGapNs) {
-        public static final Standing UNKNOWN = new Standing(0, 0, false, 0, false, 0, 500_000_000);
+            int epoch, int committed, boolean checkpointWanted, long slackWords, boolean ended, long reportGapNs) {
+        public static final Standing UNKNOWN = new Standing(0, 0, false, 0, false, 500_000_000);
 
         public boolean isAfter(Standing other) {
             return epoch > other.epoch || (epoch == other.epoch && checkpointWanted && !other.checkpointWanted);

@@ -22,8 +22,8 @@ public sealed interface RunCommand {
 
     record Move(int shard, int node) {}
 
-    /** A blob that goes on top of the newest {@code keeps} layers of the previous checkpoint. */
-    record NewLayer(BlobRef blob, int keeps) {}
+    /** A blob that goes on top of some layers of the previous checkpoint: those with a bit in {@code kept}, from the oldest. */
+    record NewLayer(BlobRef blob, int kept) {}
 
     /** Why shards get new owners. */
     enum Cause {

@@ -1,6 +1,8 @@
 package idem.engine.run;
 
 import idem.engine.ports.BlobRef;
+import idem.engine.ports.Member;
+import idem.engine.ports.Retention;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -15,16 +17,23 @@ final class Views {
     private static final long LEAST_REPORT_GAP_NS = 20_000_000;
 
     private final RunState state;
-    private final int oldestLayer;
+    private final Map<Integer, Retention> retentionsByNode = new HashMap<>();
     private final long reportGapNs;
     private final Map<Integer, Changes> changesBySince = new HashMap<>();
 
     private record Changes(int[] owners, Map<Integer, List<Direction.Start>> startsByNode) {}
 
-    Views(RunState state, int hosts) {
+    Views(RunState state, List<Member> hosts) {
         this.state = state;
-        oldestLayer = state.course().oldestLayer();
-        reportGapNs = Math.max(LEAST_REPORT_GAP_NS, hosts * 1_000_000_000L / REPORTS_PER_SECOND);
+        Map<Integer, List<Long>> layersByDisk = layersByDisk(state.course());
+        for (Member host : hosts) {
+            long[] inUse = layersByDisk.getOrDefault(host.disk(), List.of()).stream()
+                    .mapToLong(key -> key)
+                    .sorted()
+                    .toArray();
+            retentionsByNode.put(host.node(), new Retention(state.course().epoch(), inUse));
+        }
+        reportGapNs = Math.max(LEAST_REPORT_GAP_NS, hosts.size() * 1_000_000_000L / REPORTS_PER_SECOND);
     }
 
     Direction.View forHost(int node, int since, boolean checkpointWanted) {
@@ -34,14 +43,24 @@ final class Views {
         List<BlobRef> packs =
                 starts.stream().anyMatch(start -> start.checkpoint().isEmpty()) ? state.packs() : List.of();
         var standing = new Direction.Standing(
-                course.epoch(),
-                course.committed(),
-                checkpointWanted,
-                course.slackWords(),
-                course.ended(),
-                oldestLayer,
-                reportGapNs);
-        return new Direction.View(since, standing, changes.owners, starts, packs);
+                course.epoch(), course.committed(), checkpointWanted, course.slackWords(), course.ended(), reportGapNs);
+        // A host that joined during this epoch tidies its disk in the next.
+        Retention retention = since < course.epoch()
+                ? retentionsByNode.getOrDefault(node, Retention.EVERYTHING)
+                : Retention.EVERYTHING;
+        return new Direction.View(since, standing, changes.owners, starts, packs, retention);
+    }
+
+    private static Map<Integer, List<Long>> layersByDisk(Course course) {
+        Map<Integer, List<Long>> layers = new HashMap<>();
+        for (int shard = 0; shard < course.shards().size(); shard++) {
+            for (Layer layer : course.shards().get(shard).checkpoint()) {
+                for (int disk : layer.blob().holders()) {
+                    layers.computeIfAbsent(disk, _ -> new ArrayList<>()).add(Retention.key(layer.epoch(), shard));
+                }
+            }
+        }
+        return layers;
     }
 
     private Changes changesSince(int since) {

@@ -15,8 +15,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Sees a shard's checkpoint through: taken, sealed with the batches in flight, stored, and committed or abandoned. */
 final class Checkpoints {
-    /** Old layers are rewritten so that disks can delete by epoch alone. Shards take turns, to spread the cost. */
-    private static final int LEAST_LAYER_EPOCHS = 12;
+    /** A disk can lose a copy unnoticed, so even a layer that is all in use is written anew in the end. */
+    private static final int LEAST_LAYER_EPOCHS = 128;
 
     private final int shard;
     private final Surroundings world;
@@ -47,15 +47,16 @@ final class Checkpoints {
 
     /** Returns what the image of {@code epoch} may build on. Leaving out a layer that has lost a copy repairs it. */
     ImageChain foundation(int epoch) {
-        int usable = 0;
-        for (Layer layer : committed.reversed()) {
-            if (epoch - layer.epoch() > LEAST_LAYER_EPOCHS + shard % 8
-                    || !world.blobs().isFullyHeld(layer.blob())) {
-                break;
-            }
-            usable++;
+        ImageChain usable = chain;
+        for (int position = 0; position < committed.size(); position++) {
+            Layer layer = committed.get(position);
+            // Shards take turns, to spread the cost.
+            boolean old = epoch - layer.epoch() > LEAST_LAYER_EPOCHS + shard % LEAST_LAYER_EPOCHS;
+            usable = old || !world.blobs().isFullyHeld(layer.blob())
+                    ? usable.without(position)
+                    : usable.storedIn(position, layer.blob().size());
         }
-        return chain.newest(usable);
+        return usable;
     }
 
     void taken(Taken checkpoint) {
@@ -67,14 +68,14 @@ final class Checkpoints {
             return;
         }
         int epoch = unsealed.epoch();
-        int keeps = unsealed.image().keeps();
+        int kept = unsealed.image().kept();
         ImageChain next = unsealed.image().chain();
         Census census = unsealed.census();
         Report.Usage usage = unsealed.usage();
         byte[] image = unsealed.image().blob();
         byte[] content = LayerBlob.of(image, links.seal());
         driver.wrote(image.length, content.length - image.length, usage.snapshotNs());
-        storing = world.blobs().putCheckpoint(epoch, content);
+        storing = world.blobs().putCheckpoint(epoch, shard, content);
         unsealed = null;
         var _ = storing.whenComplete((blob, failure) -> driver.post(() -> {
             if (storing == null || links.checkpointed() != epoch) {
@@ -84,7 +85,7 @@ final class Checkpoints {
                 driver.fail("a checkpoint could not be stored: " + failure.getMessage());
                 return;
             }
-            stored = new Stored(epoch, new RunCommand.NewLayer(blob, keeps), next);
+            stored = new Stored(epoch, new RunCommand.NewLayer(blob, kept), next);
             driver.checkpointed(epoch, new Report.Checkpoint(shard, stored.layer(), census, usage));
         }));
     }

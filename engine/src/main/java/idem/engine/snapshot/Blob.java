@@ -21,8 +21,6 @@ import org.jspecify.annotations.Nullable;
  * The seal is a hash of the manifest, which holds the hash of everything else.
  */
 final class Blob {
-    /** The most earlier blobs that one may need. It bounds the fetches of a recovery, and fits a place's age. */
-    static final int MAX_KEPT = 64;
 
     private static final int MAGIC = 0x494D4731;
     private static final int TRAILER_BYTES = 16;

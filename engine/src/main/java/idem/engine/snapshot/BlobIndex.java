@@ -7,16 +7,28 @@ import java.util.Map;
 /** Which chunks one blob holds, without their bytes. */
 final class BlobIndex {
     private final long seal;
-    private final int blobBytes;
+    private final int storedBytes;
     private final Map<ChunkName, Integer> numbers;
 
-    BlobIndex(long seal, int blobBytes, List<ChunkName> chunks) {
-        this.seal = seal;
-        this.blobBytes = blobBytes;
-        this.numbers = HashMap.newHashMap(chunks.size());
+    BlobIndex(long seal, int storedBytes, List<ChunkName> chunks) {
+        this(seal, storedBytes, HashMap.newHashMap(chunks.size()));
         for (int i = 0; i < chunks.size(); i++) {
             numbers.put(chunks.get(i), i);
         }
+    }
+
+    private BlobIndex(long seal, int storedBytes, Map<ChunkName, Integer> numbers) {
+        this.seal = seal;
+        this.storedBytes = storedBytes;
+        this.numbers = numbers;
+    }
+
+    BlobIndex storedIn(int bytes) {
+        return new BlobIndex(seal, bytes, numbers);
+    }
+
+    BlobIndex emptied() {
+        return new BlobIndex(seal, storedBytes, Map.of());
     }
 
     /** Returns the hash of the blob's manifest, which tells it from every other blob. */
@@ -24,8 +36,8 @@ final class BlobIndex {
         return seal;
     }
 
-    int blobBytes() {
-        return blobBytes;
+    int storedBytes() {
+        return storedBytes;
     }
 
     /** Returns the chunk's place in the blob, or -1. */

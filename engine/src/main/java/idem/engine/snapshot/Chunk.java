@@ -10,7 +10,7 @@ final class Chunk {
     final long offsetBytes;
     final int length;
 
-    /** How many images ago the blob that holds it was written: 0 for the new blob. */
+    /** How far back in the chain the blob that holds it is: 0 for the new blob. */
     int age;
 
     /** Its place in that blob. */

@@ -19,7 +19,7 @@ final class ChunkWriter {
     private int lastFoundAge;
 
     ChunkWriter(ImageChain previous) {
-        this.previous = previous.newest(Blob.MAX_KEPT);
+        this.previous = previous;
     }
 
     /** Appends a copy of the first {@code length} bytes to the stream. */
@@ -48,20 +48,22 @@ final class ChunkWriter {
     }
 
     Image finish() {
-        int keeps = worthKeeping();
+        int kept = worthKeeping();
         List<Chunk> fresh = new ArrayList<>();
         for (Chunk chunk : distinct.values()) {
-            if (chunk.age == 0 || chunk.age > keeps) {
+            int keptSince = kept >> (previous.length() - chunk.age);
+            if ((keptSince & 1) == 1) {
+                chunk.age = Integer.bitCount(keptSince);
+            } else {
                 chunk.age = 0;
                 chunk.number = fresh.size();
                 fresh.add(chunk);
             }
         }
-        ImageChain kept = previous.newest(keeps);
-        Blob blob = Blob.assemble(fresh, kept, stream, arrays);
-        List<BlobIndex> chain = new ArrayList<>(kept.oldestFirst());
+        List<BlobIndex> chain = Image.select(previous.oldestFirst(), kept);
+        Blob blob = Blob.assemble(fresh, new ImageChain(chain), stream, arrays);
         chain.add(blob.index());
-        return new Image(blob.bytes, keeps, new ImageChain(chain));
+        return new Image(blob.bytes, kept, new ImageChain(chain));
     }
 
     /** Looks first where the last chunk was, then in newer blobs: an array tends to be filled from start to end. */
@@ -79,23 +81,16 @@ final class ChunkWriter {
         return chunk;
     }
 
-    /**
-     * Returns the length of the longest run of recent blobs that ends in a useful one and is at least half live. So a
-     * chain stays within twice its live bytes, and what is stored again costs no more than the garbage dropped with it.
-     */
     private int worthKeeping() {
         long[] liveBytes = new long[previous.length() + 1];
         for (Chunk chunk : distinct.values()) {
             liveBytes[chunk.age] += chunk.length;
         }
-        int keeps = 0;
-        long surplusBytes = 0;
+        List<Compaction.Candidate> candidates = new ArrayList<>();
         for (int age = 1; age <= previous.length(); age++) {
-            surplusBytes += 2 * liveBytes[age] - previous.aged(age).blobBytes();
-            if (liveBytes[age] > 0 && surplusBytes >= 0) {
-                keeps = age;
-            }
+            candidates.add(new Compaction.Candidate(
+                    previous.length() - age, liveBytes[age], previous.aged(age).storedBytes()));
         }
-        return keeps;
+        return Compaction.choose(candidates, liveBytes[0]);
     }
 }

@@ -1,10 +1,22 @@
 package idem.engine.snapshot;
 
+import java.util.ArrayList;
+import java.util.List;
+
 /**
- * A finished image. To read it takes the newest {@code keeps} blobs of the previous chain, and then {@code blob}.
+ * A finished image. To read it takes the blobs of the previous chain that it has kept, and then {@code blob}.
  *
  * @param blob the new chunks and the manifest
- * @param keeps how many of the previous chain's most recent blobs this image still refers to
+ * @param kept a bit for each blob of the previous chain that this image refers to; the lowest is the oldest
  * @param chain what the next image may build on, once this one is stored
  */
-public record Image(byte[] blob, int keeps, ImageChain chain) {}
+public record Image(byte[] blob, int kept, ImageChain chain) {
+    /** Picks the {@code kept} ones from a list that has an element for each blob of the previous chain. */
+    public static <T> List<T> select(List<T> oldestFirst, int kept) {
+        List<T> selected = new ArrayList<>();
+        for (int rest = kept; rest != 0; rest &= rest - 1) {
+            selected.add(oldestFirst.get(Integer.numberOfTrailingZeros(rest)));
+        }
+        return selected;
+    }
+}

@@ -1,8 +1,9 @@
 package idem.engine.snapshot;
 
+import java.util.ArrayList;
 import java.util.List;
 
-/** An immutable index of the chunks in a run of consecutive blobs, which a new image need not store again. */
+/** An immutable index of the chunks in the blobs that an image needs, which a new image need not store again. */
 public final class ImageChain {
     /** The chain before the first image. */
     public static final ImageChain EMPTY = new ImageChain(List.of());
@@ -18,17 +19,28 @@ public final class ImageChain {
         return oldestFirst.size();
     }
 
-    /** Forgets all but the newest {@code count} blobs, so that the next image stores anew what it needs of the rest. */
-    public ImageChain newest(int count) {
-        return count >= length() ? this : new ImageChain(oldestFirst.subList(length() - count, length()));
+    /** Forgets what one blob holds, counting from the oldest, so that the next image stores anew what it needs of it. */
+    public ImageChain without(int position) {
+        return with(position, oldestFirst.get(position).emptied());
     }
 
-    /** Returns the blob that is {@code age} images older than the next one, from 1. */
+    /** Notes that one blob is stored with other bytes, which keeping it would keep too, in {@code bytes} altogether. */
+    public ImageChain storedIn(int position, int bytes) {
+        return with(position, oldestFirst.get(position).storedIn(bytes));
+    }
+
+    /** Returns the blob of an age: 1 is the newest. */
     BlobIndex aged(int age) {
         return oldestFirst.get(length() - age);
     }
 
     List<BlobIndex> oldestFirst() {
         return oldestFirst;
+    }
+
+    private ImageChain with(int position, BlobIndex blob) {
+        List<BlobIndex> blobs = new ArrayList<>(oldestFirst);
+        blobs.set(position, blob);
+        return new ImageChain(blobs);
     }
 }

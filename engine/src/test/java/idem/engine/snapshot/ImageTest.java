@@ -17,7 +17,7 @@ class ImageTest {
     private static final StaticObjects STATICS = StaticObjects.of(new TreeMap<>(), ImageTest.class.getClassLoader());
 
     private final Random random = new Random(1);
-    private final List<byte[]> stored = new ArrayList<>();
+    private List<byte[]> stored = new ArrayList<>();
     private ImageChain chain = ImageChain.EMPTY;
 
     @Test
@@ -119,7 +119,7 @@ class ImageTest {
                 state[random.nextInt(40)][random.nextInt(8192)] = random.nextLong();
             }
             if (random.nextInt(90) == 0) {
-                chain = chain.newest(random.nextInt(5));
+                chain = chain.without(random.nextInt(chain.length()));
             }
             checkpoint(state);
             if (round % 7 == 0) {
@@ -127,9 +127,25 @@ class ImageTest {
             }
 
             assertThat(Arrays.deepEquals((long[][]) restore(), state)).isTrue();
-            assertThat(stored).hasSize(chain.length()).hasSizeLessThanOrEqualTo(Blob.MAX_KEPT + 1);
-            assertThat(stored.stream().mapToInt(blob -> blob.length).sum()).isLessThan(stateBytes * 21 / 10);
+            assertThat(stored).hasSize(chain.length()).hasSizeLessThanOrEqualTo(Compaction.MOST_KEPT + 1);
+            assertThat(stored.stream().mapToInt(blob -> blob.length).sum()).isLessThan(stateBytes * 16 / 10);
         }
+    }
+
+    @Test
+    void whatNeverChangesIsStoredOnceAndWhatGrowsOnlyAFewTimes() {
+        int rounds = 200;
+        int step = Chunk.ARRAY_BYTES / Long.BYTES;
+        long[][] state = {random.longs(1_000_000).toArray(), new long[rounds * step]};
+        byte[] first = checkpoint(state).blob();
+        long writtenBytes = 0;
+        for (int round = 0; round < rounds; round++) {
+            state[1][round * step] = random.nextLong();
+            writtenBytes += checkpoint(state).blob().length;
+        }
+        assertThat(stored.getFirst()).isSameAs(first);
+        assertThat(writtenBytes).isLessThan(6L * rounds * Chunk.ARRAY_BYTES);
+        assertThat(Arrays.deepEquals((long[][]) restore(), state)).isTrue();
     }
 
     @Test
@@ -185,7 +201,7 @@ class ImageTest {
         ImageWriter out = new ImageWriter(STATICS, chain);
         out.writeGraph(state, NONE);
         Image image = out.finish();
-        stored.subList(0, stored.size() - image.keeps()).clear();
+        stored = Image.select(stored, image.kept());
         stored.add(image.blob());
         chain = image.chain();
         return image;

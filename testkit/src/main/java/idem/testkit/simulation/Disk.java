@@ -1,5 +1,6 @@
 package idem.testkit.simulation;
 
+import java.util.Collections;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -10,15 +11,15 @@ import org.jspecify.annotations.Nullable;
 
 /** A model of one disk's blobs. What is written is lost in a crash unless it has been synced. */
 final class Disk {
-    static final long LASTING = Long.MAX_VALUE;
+    static final int LASTING = Integer.MAX_VALUE;
 
     final int id;
     private final Set<Copy> unsynced = new HashSet<>();
     private final Map<Copy, byte[]> synced = new LinkedHashMap<>();
     private Map<Copy, byte[]> backup = Map.of();
 
-    /** A blob as it was put: for an epoch, or {@link #LASTING}. */
-    record Copy(String sha256, long epoch) {}
+    /** A blob as it was put: for a shard's epoch, or {@link #LASTING}. */
+    record Copy(String sha256, int epoch, int shard) {}
 
     Disk(int id) {
         this.id = id;
@@ -54,6 +55,10 @@ final class Disk {
         List<Copy> deleted = synced.keySet().stream().filter(chosen).toList();
         deleted.forEach(synced::remove);
         return deleted;
+    }
+
+    Map<Copy, byte[]> contents() {
+        return Collections.unmodifiableMap(synced);
     }
 
     void losePower() {

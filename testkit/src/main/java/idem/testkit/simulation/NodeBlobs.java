@@ -3,6 +3,7 @@ package idem.testkit.simulation;
 import idem.engine.ports.BlobGoneException;
 import idem.engine.ports.BlobRef;
 import idem.engine.ports.Blobs;
+import idem.engine.ports.Retention;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
@@ -24,15 +25,15 @@ final class NodeBlobs implements Blobs {
     }
 
     @Override
-    public CompletableFuture<BlobRef> putCheckpoint(long epoch, byte[] content) {
-        var put = new Put(new Disk.Copy(Storage.sha256(content), epoch), content);
+    public CompletableFuture<BlobRef> putCheckpoint(int epoch, int shard, byte[] content) {
+        var put = new Put(new Disk.Copy(Storage.sha256(content), epoch, shard), content);
         put.attempt();
         return put.done;
     }
 
     @Override
     public CompletableFuture<BlobRef> putLasting(byte[] content) {
-        return putCheckpoint(Disk.LASTING, content);
+        return putCheckpoint(Disk.LASTING, 0, content);
     }
 
     @Override
@@ -53,8 +54,8 @@ final class NodeBlobs implements Blobs {
     }
 
     @Override
-    public void dropCheckpointsBefore(long epoch) {
-        cluster.storage.dropBefore(node.machine.disk, epoch);
+    public void retainCheckpoints(Retention retention) {
+        cluster.storage.retain(node.machine.disk, retention);
     }
 
     private void fetch(BlobRef blob, CompletableFuture<byte[]> done, long startNs) {

@@ -1,10 +1,12 @@
 package idem.testkit.simulation;
 
 import idem.engine.ports.BlobRef;
+import idem.engine.ports.Retention;
 import idem.engine.run.Layer;
 import idem.engine.run.RunState;
 import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.HexFormat;
@@ -25,7 +27,7 @@ final class Storage {
     private final Cluster cluster;
     private final Map<String, Set<Integer>> everSyncedOn = new HashMap<>();
     private final Set<Disk.Copy> lasting = new LinkedHashSet<>();
-    private final Set<Disk.Copy> dropped = new HashSet<>();
+    private final Map<Disk.Copy, Set<Integer>> droppedFrom = new HashMap<>();
     private boolean checkpointMissed;
     private boolean programDestroyed;
 
@@ -47,7 +49,7 @@ final class Storage {
 
     /** Stores a blob at once, as a client has before it submits a run. */
     BlobRef preload(String sha256, byte[] content) {
-        var copy = new Disk.Copy(sha256, Disk.LASTING);
+        var copy = new Disk.Copy(sha256, Disk.LASTING, 0);
         List<Disk> disks =
                 cluster.dice.shuffled(disks().toList()).stream().limit(COPIES).toList();
         for (Disk disk : disks) {
@@ -81,12 +83,17 @@ final class Storage {
                 .orElse(null);
     }
 
-    void dropBefore(Disk disk, long epoch) {
-        dropped.addAll(disk.delete(copy -> copy.epoch() < epoch));
+    void retain(Disk disk, Retention retention) {
+        for (Disk.Copy copy : disk.delete(held -> !retention.keeps(held.epoch(), held.shard()))) {
+            droppedFrom.computeIfAbsent(copy, _ -> new HashSet<>()).add(disk.id);
+        }
     }
 
-    boolean wasDropped(Layer layer) {
-        return dropped.contains(new Disk.Copy(layer.blob().sha256(), layer.epoch()));
+    /** Says whether any of a layer's holders has dropped it. Nobody would ask another disk for it. */
+    boolean wasDropped(int shard, Layer layer) {
+        var copy = new Disk.Copy(layer.blob().sha256(), layer.epoch(), shard);
+        return !Collections.disjoint(
+                droppedFrom.getOrDefault(copy, Set.of()), layer.blob().holders());
     }
 
     /** Notes that a fault has put a checkpoint beyond a node's reach, for good or for very long. */

@@ -4,6 +4,8 @@ import idem.engine.links.Batch;
 import idem.engine.links.Links;
 import idem.engine.wire.WordCursor;
 import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
 
 /** What patched code calls. Each patched copy of Idem has a copy of this class, and so of its fields. */
 public final class Hooks {
@@ -28,6 +30,10 @@ public final class Hooks {
     /** Puts a loop's counter back once it has got some way. */
     public static long putBack(long word) {
         return word > 1_000 && word < 100_000 ? 0 : word;
+    }
+
+    public static Map<Integer, List<Long>> noLayers() {
+        return Map.of();
     }
 
     public static int noIncarnation(Object packetOrOwner) {

@@ -20,7 +20,6 @@ class PlantedBugsTest {
     private static final String INBOX = "idem/engine/channels/Inbox";
     private static final String LINKS = "idem/engine/links/Links";
     private static final String OUT_LINK = "idem/engine/links/OutLink";
-    private static final String COURSE = "idem/engine/run/Course";
     private static final String MODEL = "idem/testkit/simulation/";
 
     /** The engine's own audit at the end would stop the run before the checker saw it, so that goes too. */
@@ -70,7 +69,7 @@ class PlantedBugsTest {
 
     @Test
     void checkpointsDroppedTooSoon() throws Exception {
-        Patch dropsAll = Patch.result(COURSE, "oldestLayer", load(0), field(COURSE, "epoch", "I"));
+        Patch dropsAll = Patch.result("idem/engine/run/Views", "layersByDisk", hook("noLayers"));
         assertCaught("stencil", "LOCAL_RECOVERY", "that is in use", dropsAll);
     }
 
