@@ -1,14 +1,13 @@
 package idem.verifier.graph;
 
 import idem.api.Future;
+import idem.verifier.heap.Nature;
 import java.lang.reflect.GenericArrayType;
 import java.lang.reflect.ParameterizedType;
 import java.lang.reflect.RecordComponent;
 import java.lang.reflect.Type;
 import java.lang.reflect.TypeVariable;
 import java.lang.reflect.WildcardType;
-import java.math.BigDecimal;
-import java.math.BigInteger;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -21,19 +20,6 @@ import java.util.Set;
  * stand for values, and each use of it must then supply values. So recursive types need no special care.
  */
 public final class ValueTypes {
-    private static final Set<Class<?>> SCALARS = Set.of(
-            Boolean.class,
-            Byte.class,
-            Short.class,
-            Character.class,
-            Integer.class,
-            Long.class,
-            Float.class,
-            Double.class,
-            Void.class,
-            String.class,
-            BigInteger.class,
-            BigDecimal.class);
     private static final Set<Class<?>> CONTAINERS =
             Set.of(List.class, Set.class, Map.class, Optional.class, Future.class);
 
@@ -60,7 +46,8 @@ public final class ValueTypes {
     /** Tells whether {@code type} is a value with no parts. */
     public static boolean isScalar(Class<?> type) {
         return type.isPrimitive()
-                || SCALARS.contains(type)
+                || type == Void.class
+                || Nature.SCALARS.contains(type)
                 || (Enum.class.isAssignableFrom(type) && type != Enum.class);
     }
 

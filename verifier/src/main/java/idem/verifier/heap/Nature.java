@@ -20,7 +20,8 @@ public enum Nature {
     /** Belongs to the JVM, which keeps state for it outside its fields. It can't be copied, and must not be entered. */
     OPAQUE;
 
-    private static final Set<Class<?>> ATOMS = Set.of(
+    /** The atoms that may also travel in a request. */
+    public static final Set<Class<?>> SCALARS = Set.of(
             String.class,
             Boolean.class,
             Byte.class,
@@ -31,9 +32,8 @@ public enum Nature {
             Float.class,
             Double.class,
             BigInteger.class,
-            BigDecimal.class,
-            Class.class,
-            Locale.class);
+            BigDecimal.class);
+
     private static final List<Class<?>> OPAQUE_FAMILIES =
             List.of(Thread.class, ThreadLocal.class, ClassLoader.class, Module.class, Reference.class);
 
@@ -44,7 +44,9 @@ public enum Nature {
                 return PLAIN;
             }
             boolean ofJdk = type.getClassLoader() == null;
-            if (ATOMS.contains(type)
+            if (SCALARS.contains(type)
+                    || type == Class.class
+                    || type == Locale.class
                     || (ofJdk
                             && (Charset.class.isAssignableFrom(type)
                                     || ZoneId.class.isAssignableFrom(type)

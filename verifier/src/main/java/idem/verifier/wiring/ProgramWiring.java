@@ -17,7 +17,7 @@ import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** The {@link Wiring} that a program is handed. It notes a mistake and carries on where it can, to find the next. */
-final class ProgramWiring implements Wiring {
+final class ProgramWiring extends Anonymous implements Wiring {
     private final StaticObjects statics;
     private final Findings findings;
     private final WiringActivity activity;
@@ -41,6 +41,7 @@ final class ProgramWiring implements Wiring {
     }
 
     ProgramWiring(StaticObjects statics, Findings findings, WiringActivity activity, WiringInput input) {
+        super("wiring");
         this.statics = statics;
         this.findings = findings;
         this.activity = activity;
@@ -158,20 +159,5 @@ final class ProgramWiring implements Wiring {
                     name + " holds a " + held.getClass().getName() + ", which belongs to one JVM",
                     "keep plain data in the object, and make this in the method that needs it");
         }
-    }
-
-    @Override
-    public int hashCode() {
-        return 0;
-    }
-
-    @Override
-    public boolean equals(Object other) {
-        return this == other;
-    }
-
-    @Override
-    public String toString() {
-        return "wiring";
     }
 }

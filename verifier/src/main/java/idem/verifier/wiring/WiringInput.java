@@ -6,12 +6,13 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** The input as a program sees it: only while it is being wired, and with nothing of the host showing through. */
-final class WiringInput implements Input {
+final class WiringInput extends Anonymous implements Input {
     private final Input files;
     private final WiringActivity activity;
     private @Nullable UncheckedIOException readFailure;
 
     WiringInput(Input files, WiringActivity activity) {
+        super("input");
         this.files = files;
         this.activity = activity;
     }
@@ -38,20 +39,5 @@ final class WiringInput implements Input {
         if (readFailure != null) {
             throw readFailure;
         }
-    }
-
-    @Override
-    public int hashCode() {
-        return 0;
-    }
-
-    @Override
-    public boolean equals(Object other) {
-        return this == other;
-    }
-
-    @Override
-    public String toString() {
-        return "input";
     }
 }
