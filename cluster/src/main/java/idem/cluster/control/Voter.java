@@ -12,6 +12,7 @@ import idem.cluster.protocol.SeatReport;
 import idem.cluster.protocol.Seating;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
@@ -22,7 +23,9 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.locks.LockSupport;
 import org.apache.ratis.proto.RaftProtos.RaftGroupIdProto;
 import org.apache.ratis.proto.RaftProtos.RaftRpcRequestProto;
 import org.apache.ratis.proto.RaftProtos.StartLeaderElectionRequestProto;
@@ -43,12 +46,15 @@ import org.apache.ratis.server.protocol.TermIndex;
 import org.apache.ratis.server.storage.RaftStorage;
 import org.apache.ratis.statemachine.SnapshotInfo;
 import org.apache.ratis.thirdparty.com.google.protobuf.ByteString;
+import org.apache.ratis.util.LifeCycle;
 import org.jspecify.annotations.Nullable;
 
 /** One seat's running Ratis server. A node that never makes one never loads Ratis. It is thread-safe. */
 public final class Voter implements AutoCloseable {
     /** Seats are told apart by their names, and clusters by the transport, so every group can have the same id. */
     private static final RaftGroupId GROUP = RaftGroupId.valueOf(new UUID(0, 1));
+
+    private static final Duration CLOSE_TIMEOUT = Duration.ofSeconds(10);
 
     private final Seat seat;
     private final Fence fence;
@@ -220,6 +226,21 @@ public final class Voter implements AutoCloseable {
     public void close() throws IOException {
         requests.shutdown();
         server.close();
+        awaitClosed();
+    }
+
+    /**
+     * Ratis also closes by itself, as when it is told that its seat has left the group, and then a second close returns
+     * at once. Until the first is over, the folder is locked and may still be written.
+     */
+    private void awaitClosed() throws IOException {
+        long startNs = System.nanoTime();
+        while (division.getInfo().getLifeCycleState() == LifeCycle.State.CLOSING) {
+            if (System.nanoTime() - startNs > CLOSE_TIMEOUT.toNanos()) {
+                throw new IOException("Ratis is still closing after " + CLOSE_TIMEOUT.toSeconds() + " s");
+            }
+            LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(5));
+        }
     }
 
     /** Ratis passes over a snapshot that it can't read, and would lead with an empty ledger and the end of a log. */
