@@ -4,6 +4,7 @@ import idem.cluster.local.Lifetime;
 import idem.cluster.local.LocalCluster;
 import idem.cluster.local.LocalNode;
 import idem.cluster.local.NodeOptions;
+import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import picocli.CommandLine.Command;
@@ -15,7 +16,7 @@ import picocli.CommandLine.Option;
         name = "up",
         description = {
             "Start whichever of a local cluster's nodes are not running, making the cluster if need be.",
-            "Only the number of nodes is remembered, so give options such as --heap each time."
+            "It remembers --nodes, --heap and --cores; give any other option each time."
         })
 final class ClusterUpCommand extends Subcommand {
     @Mixin
@@ -31,11 +32,13 @@ final class ClusterUpCommand extends Subcommand {
     private boolean foreground;
 
     @Override
-    public Integer call() throws InterruptedException {
+    public Integer call() throws IOException, InterruptedException {
         Path folder = cluster.folder();
+        local.recallSizeFrom(folder);
         NodeOptions options = local.forEachOf(local.foundersIn(folder));
         try (LocalCluster up = Setup.attempt(
                 () -> LocalCluster.start(folder, options, foreground ? Lifetime.TIED : Lifetime.DETACHED))) {
+            local.recordSizeIn(folder);
             json.print(
                     "the cluster in " + folder + " is up (nodes: " + up.nodes().size()
                             + "); stop it with `idem cluster down`" + System.lineSeparator()

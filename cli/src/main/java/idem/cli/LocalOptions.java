@@ -4,11 +4,15 @@ import idem.cluster.local.NodeOptions;
 import idem.cluster.net.ClusterConfig;
 import idem.cluster.net.Faults;
 import idem.cluster.net.FreePorts;
+import java.io.IOException;
+import java.io.StringReader;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
+import java.util.Properties;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -19,6 +23,7 @@ public final class LocalOptions {
     static final int USUAL_NODES = 3;
 
     private static final int MOST_NODES = 1_000;
+    private static final String SIZE_FILE = "node-size.properties";
     private static final Pattern SIZE = Pattern.compile("(\\d{1,6})(m|g|mib|gib)?", Pattern.CASE_INSENSITIVE);
 
     @Option(
@@ -89,6 +94,26 @@ public final class LocalOptions {
         return founders;
     }
 
+    /** Takes the heap and the cores from a cluster's folder, where they were not given just now. */
+    void recallSizeFrom(Path folder) {
+        Path file = folder.resolve(SIZE_FILE);
+        if (Files.exists(file)) {
+            Properties size = Setup.attempt(() -> read(file));
+            String coresBefore = size.getProperty("cores");
+            heap = heap == null ? size.getProperty("heap") : heap;
+            if (cores == null && coresBefore != null) {
+                cores = Setup.attempt(() -> Integer.valueOf(coresBefore));
+            }
+        }
+    }
+
+    /** Leaves out what was never given, so that it stays a share of whatever machine the nodes are on. */
+    void recordSizeIn(Path folder) throws IOException {
+        Files.writeString(
+                folder.resolve(SIZE_FILE),
+                (heap == null ? "" : "heap=" + heap + "\n") + (cores == null ? "" : "cores=" + cores + "\n"));
+    }
+
     public NodeOptions forEachOf(int count) {
         NodeOptions usual = NodeOptions.sharing(count);
         return Setup.attempt(() -> {
@@ -100,6 +125,12 @@ public final class LocalOptions {
                     allowFaults || !faults.equals(Faults.NONE) ? faults : null,
                     jvmOptions);
         });
+    }
+
+    private static Properties read(Path file) throws IOException {
+        var values = new Properties();
+        values.load(new StringReader(Files.readString(file)));
+        return values;
     }
 
     private static Duration millis(double ms) {

@@ -24,6 +24,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 
 /**
@@ -77,6 +78,25 @@ public final class LocalCluster implements AutoCloseable {
     public static LocalCluster start(Path folder, NodeOptions options, Lifetime lifetime)
             throws IOException, InterruptedException {
         return new LocalCluster(folder, false, options, lifetime).startAll();
+    }
+
+    /**
+     * Starts more nodes of a cluster that is up, for good, and returns them once they have joined. The others are left
+     * alone, since they may have been started by hand.
+     */
+    public static List<LocalNode> grow(Path folder, int count, NodeOptions options)
+            throws IOException, InterruptedException {
+        List<Address> addresses = new ArrayList<>();
+        while (addresses.size() < count) {
+            addresses.add(LocalRoll.add(folder));
+        }
+        try (var cluster = new LocalCluster(folder, false, options, Lifetime.DETACHED)) {
+            List<LocalNode> added = addresses.stream().map(cluster::nodeAt).toList();
+            cluster.launchAll(added);
+            cluster.awaitJoined(added, _ -> true);
+            cluster.leaveRunning();
+            return added;
+        }
     }
 
     /** Kills the nodes that were started from a folder, by any process, and returns how many there were. */
@@ -146,19 +166,8 @@ public final class LocalCluster implements AutoCloseable {
     private LocalCluster startAll() throws IOException, InterruptedException {
         try {
             foundOnce();
-            List<LocalNode> down =
-                    nodes.stream().filter(node -> node.process().isEmpty()).toList();
-            // A thousand JVMs that start at once are all too slow to answer each other.
-            int atOnce = Math.max(Runtime.getRuntime().availableProcessors(), 5);
-            for (int i = 0; i < down.size() + atOnce; i++) {
-                if (i >= atOnce) {
-                    awaitListening(down.get(i - atOnce));
-                }
-                if (i < down.size()) {
-                    launch(down.get(i));
-                }
-            }
-            awaitJoined();
+            launchAll(nodes.stream().filter(node -> node.process().isEmpty()).toList());
+            awaitJoined(nodes, ClusterStatus::settled);
             return this;
         } catch (IOException | InterruptedException | RuntimeException e) {
             close();
@@ -174,6 +183,19 @@ public final class LocalCluster implements AutoCloseable {
                 Node.format(config, node.address(), node.data());
             }
             Files.writeString(mark, "", StandardOpenOption.CREATE, StandardOpenOption.SYNC);
+        }
+    }
+
+    private void launchAll(List<LocalNode> down) throws IOException, InterruptedException {
+        // A thousand JVMs that start at once are all too slow to answer each other.
+        int atOnce = Math.max(Runtime.getRuntime().availableProcessors(), 5);
+        for (int i = 0; i < down.size() + atOnce; i++) {
+            if (i >= atOnce) {
+                awaitListening(down.get(i - atOnce));
+            }
+            if (i < down.size()) {
+                launch(down.get(i));
+            }
         }
     }
 
@@ -198,23 +220,25 @@ public final class LocalCluster implements AutoCloseable {
         }
     }
 
-    private void awaitJoined() throws IOException, InterruptedException {
+    private void awaitJoined(List<LocalNode> awaited, Predicate<ClusterStatus> ready)
+            throws IOException, InterruptedException {
         long startNs = System.nanoTime();
         try (ClusterClient client = ClusterClient.connect(config, Duration.ofSeconds(1))) {
-            while (!haveAllJoined(client)) {
-                pauseUnlessLate(startNs, "the " + nodes.size() + " nodes did not all join");
+            while (!haveJoined(awaited, ready, client)) {
+                pauseUnlessLate(startNs, "the " + awaited.size() + " nodes did not all join");
             }
         }
     }
 
-    private boolean haveAllJoined(ClusterClient client) throws IOException {
+    private static boolean haveJoined(List<LocalNode> nodes, Predicate<ClusterStatus> ready, ClusterClient client)
+            throws IOException {
         for (LocalNode node : nodes) {
             var _ = node.isListening();
         }
         try {
             ClusterStatus status = client.status();
             Set<Address> live = status.live().stream().map(NodeRecord::address).collect(Collectors.toSet());
-            return status.settled() && nodes.stream().map(LocalNode::address).allMatch(live::contains);
+            return ready.test(status) && nodes.stream().map(LocalNode::address).allMatch(live::contains);
         } catch (ClusterException noLeaderYet) {
             return false;
         }

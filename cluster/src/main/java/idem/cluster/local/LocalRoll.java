@@ -25,8 +25,8 @@ public final class LocalRoll {
         return config.founders().stream().allMatch(Address::isLoopback);
     }
 
-    /** Lists one more node, at a free port. It joins when the folder's nodes are next started. */
-    public static Address add(Path folder) throws IOException {
+    /** Lists one more node, at a free port. */
+    static Address add(Path folder) throws IOException {
         List<Address> taken = addresses(folder, ClusterConfig.load(folder));
         Address address = FreePorts.onLoopback(1).getFirst();
         while (taken.contains(address)) {

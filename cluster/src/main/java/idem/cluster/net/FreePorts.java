@@ -5,6 +5,8 @@ import java.net.InetSocketAddress;
 import java.net.ServerSocket;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ThreadLocalRandom;
 
 /** Finds loopback ports for nodes that are yet to start. */
@@ -14,6 +16,9 @@ public final class FreePorts {
 
     private static final int HIGHEST = 32_000;
 
+    /** A port looks free until its node starts, and while it is down, so this process never hands one out twice. */
+    private static final Set<Address> HANDED_OUT = ConcurrentHashMap.newKeySet();
+
     private FreePorts() {}
 
     /** Returns neighbouring ports from a random start, which two clusters that start together are unlikely to share. */
@@ -22,7 +27,7 @@ public final class FreePorts {
         int start = ThreadLocalRandom.current().nextInt(HIGHEST - LOWEST);
         for (int i = 0; i < HIGHEST - LOWEST && free.size() < count; i++) {
             Address address = Address.loopback(LOWEST + (start + i) % (HIGHEST - LOWEST));
-            if (isFree(address)) {
+            if (HANDED_OUT.add(address) && isFree(address)) {
                 free.add(address);
             }
         }
