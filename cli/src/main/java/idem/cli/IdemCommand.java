@@ -1,9 +1,11 @@
 package idem.cli;
 
+import idem.cluster.net.Build;
 import java.io.PrintWriter;
 import java.nio.charset.StandardCharsets;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.IVersionProvider;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.ScopeType;
 
@@ -11,6 +13,7 @@ import picocli.CommandLine.ScopeType;
 @Command(
         name = "idem",
         description = "Runs active objects on many machines, and returns the bytes that one machine would.",
+        versionProvider = IdemCommand.Version.class,
         synopsisSubcommandLabel = "COMMAND",
         exitCodeListHeading = "Exit codes:%n",
         exitCodeList = {"0:done", "1:the run failed", "2:bad usage or input", "3:refused by the check"},
@@ -38,7 +41,21 @@ public final class IdemCommand {
             description = "Show this help.")
     boolean help;
 
+    @Option(
+            names = "--version",
+            versionHelp = true,
+            description = "Show the build and the JDK, which all of a cluster's machines must share.")
+    boolean version;
+
     private IdemCommand() {}
+
+    /** Is asked only for {@code --version}, so that no other command pays for the hash. */
+    static final class Version implements IVersionProvider {
+        @Override
+        public String[] getVersion() {
+            return new String[] {Build.describe()};
+        }
+    }
 
     public static void main(String[] arguments) {
         System.exit(execute(

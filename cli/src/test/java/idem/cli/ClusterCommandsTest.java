@@ -6,11 +6,14 @@ import idem.cluster.net.Address;
 import idem.cluster.net.ClusterConfig;
 import idem.cluster.net.FreePorts;
 import idem.cluster.net.Transport;
+import idem.cluster.node.Node;
+import idem.cluster.node.NodeSettings;
 import java.io.File;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.regex.Matcher;
@@ -67,7 +70,8 @@ class ClusterCommandsTest {
 
             assertThat(succeed("cluster", "down", "--cluster", cluster)).contains("stopped: 3");
             assertFails(1, ": Connection refused); start it", "status", "--cluster", cluster);
-            succeed("cluster", "up", "--cluster", cluster, "--heap", "256m", "--cores", 1);
+            assertThat(commandOfANode(succeed("cluster", "up", "--cluster", cluster, "--json")))
+                    .contains("-Xmx256m", "-XX:ActiveProcessorCount=1");
             succeed("results", "--cluster", cluster, "--out", folder.resolve("again"));
             assertThat(contentsOf("again")).isNotEmpty().isEqualTo(contentsOf("first"));
             assertFails(2, "no run 99", "results", 99, "--cluster", cluster);
@@ -115,6 +119,34 @@ class ClusterCommandsTest {
             assertFails(1, "still answers", "cluster", "down", "--cluster", cluster);
         }
         assertThat(succeed("cluster", "down", "--cluster", cluster)).contains("is down");
+    }
+
+    @Test
+    void aNodeCanBeAddedToOnesThatWereStartedByHand() throws IOException {
+        Path cluster = folder.resolve("cluster");
+        succeed("cluster", "init", "--cluster", cluster, "--nodes", 1);
+        ClusterConfig config = ClusterConfig.load(cluster);
+        var settings =
+                new NodeSettings(config, config.founders().getFirst(), "by-hand", folder.resolve("data"), 1, false);
+        Node.format(config, settings.address(), settings.data());
+        try (Node _ = Node.start(settings)) {
+            assertThat(succeed("cluster", "add", "--cluster", cluster, "--heap", "128m", "--cores", 1))
+                    .contains("has joined");
+            assertThat(succeed("status", "--cluster", cluster)).contains("2 of 2 nodes are live");
+            assertThat(cluster.resolve("node-0")).doesNotExist();
+        } finally {
+            succeed("cluster", "down", "--cluster", cluster);
+        }
+    }
+
+    @Test
+    void theVersionNamesTheBuildAndTheJdk() {
+        assertThat(succeed("--version")).matches("Idem [\\d.]+\\+\\p{XDigit}{12} on JDK 25[\\d.]*\\R");
+    }
+
+    private static List<String> commandOfANode(String json) {
+        long pid = Long.parseLong(json.replaceAll("(?s).*\"pid\":(\\d+).*", "$1"));
+        return List.of(ProcessHandle.of(pid).orElseThrow().info().arguments().orElseThrow());
     }
 
     private static String succeed(Object... arguments) {

@@ -3,6 +3,7 @@ package idem.cluster.client;
 import idem.cluster.ledger.NodeRecord;
 import idem.cluster.ledger.Origin;
 import idem.cluster.net.Address;
+import idem.cluster.net.Build;
 import idem.cluster.net.ClusterConfig;
 import idem.cluster.net.Transport;
 import idem.cluster.protocol.Calls;
@@ -125,6 +126,7 @@ public final class ClusterClient implements AutoCloseable {
                 Sha256.ofAll(program.classes().values()),
                 new TreeMap<>(inputHashes),
                 Runtime.version().toString(),
+                Build.describe(),
                 System.currentTimeMillis());
         RunState state = RunState.submitted(stored.getFirst(), stored.subList(1, stored.size()), submission.shards());
         return line.ask(new Request.Submit(UUID.randomUUID().toString(), origin, state), Reply.Submitted.class)

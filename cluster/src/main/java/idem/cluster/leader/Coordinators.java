@@ -5,12 +5,15 @@ import idem.cluster.ledger.Ledger;
 import idem.cluster.ledger.NodeRecord;
 import idem.cluster.ledger.RunRecord;
 import idem.cluster.net.Address;
+import idem.cluster.net.Build;
 import idem.engine.ports.Member;
 import idem.engine.run.Coordinator;
 import idem.engine.run.Progress;
 import idem.engine.run.RunCommand;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
@@ -24,6 +27,7 @@ final class Coordinators {
     private final Term term;
     private final RunPorts ports;
     private final Map<Long, Coordinator> byRun = new ConcurrentHashMap<>();
+    private final Set<Long> stopping = new HashSet<>();
 
     Coordinators(Term term, RunPorts ports) {
         this.term = term;
@@ -43,6 +47,10 @@ final class Coordinators {
                         node.node(), node.disk(), node.who().cores(), voters.contains(node.address()), node.draining()))
                 .toList();
         for (RunRecord run : running) {
+            if (!run.origin().build().equals(Build.describe())) {
+                stopForeign(run);
+                continue;
+            }
             try {
                 Coordinator coordinator = byRun.computeIfAbsent(run.id(), this::create);
                 if (coordinator != null) {
@@ -66,6 +74,15 @@ final class Coordinators {
     Progress progress(long run) {
         Coordinator coordinator = byRun.get(run);
         return coordinator == null ? new Progress(0, 0) : coordinator.progress();
+    }
+
+    /** Builds that differ never connect, so this takes a restart of the whole cluster. */
+    private void stopForeign(RunRecord run) {
+        if (stopping.add(run.id())) {
+            String why = "it was begun by " + run.origin().build() + ", and the cluster now runs " + Build.describe()
+                    + "; its saved results stand, but submit it again for the rest";
+            var _ = advance(run.id(), new RunCommand.Fail(why)).whenComplete((_, _) -> stopping.remove(run.id()));
+        }
     }
 
     private @Nullable Coordinator create(long run) {

@@ -70,6 +70,7 @@ final class RunDesk {
                         origin.codeSha256(),
                         origin.inputHashes(),
                         origin.jdk(),
+                        origin.build(),
                         origin.submittedAtMillis()),
                 ledger.locate(state.plan()),
                 state.phase(),

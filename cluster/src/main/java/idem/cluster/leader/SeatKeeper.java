@@ -1,5 +1,6 @@
 package idem.cluster.leader;
 
+import idem.cluster.ledger.Entry;
 import idem.cluster.ledger.NodeRecord;
 import idem.cluster.ledger.Roster;
 import idem.cluster.net.Address;
@@ -16,6 +17,8 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.TimeUnit;
+import java.util.function.IntUnaryOperator;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -34,6 +37,10 @@ final class SeatKeeper {
 
     /** Longer than {@link #TAKE_TIMEOUT}, since an offer that gets no answer fails by itself. */
     private static final long ABANDON_AFTER_MS = 12_000;
+
+    private static final Duration FORFEIT_TIMEOUT = Duration.ofSeconds(1);
+    private static final long FIRST_BACK_OFF_MS = 20_000;
+    private static final int MOST_DOUBLINGS = 5;
 
     private static final Logger LOG = LoggerFactory.getLogger(SeatKeeper.class);
 
@@ -81,7 +88,7 @@ final class SeatKeeper {
         return !changing
                 && term.voter().committedSeating().isPresent()
                 && seats.stream().allMatch(seat -> serves.containsKey(seat) && !isLost(seat, roster))
-                && (seats.size() >= Seat.MOST || spare(seats, roster).isEmpty());
+                && (seats.size() >= Seat.MOST || spares(seats, roster).findAny().isEmpty());
     }
 
     /**
@@ -105,7 +112,7 @@ final class SeatKeeper {
 
     void tick(Roster roster) {
         seats = term.voter().seating().all();
-        abandonDeadOffer();
+        abandonDeadOffer(roster);
         if (changing
                 || clock.millis() < retryAtMs
                 || term.voter().committedSeating().isEmpty()) {
@@ -146,14 +153,25 @@ final class SeatKeeper {
 
     /**
      * Ratis gives up on a new seat that has died only when it is idle, and allows no other change until then. Stepping
-     * down is the one way to call the change off.
+     * down is the one way to call the change off. The ledger tells the next leader whose fault that was.
      */
-    private void abandonDeadOffer() {
+    private void abandonDeadOffer(Roster roster) {
         if (offered != null && clock.millis() - offeredServedAtMs > ABANDON_AFTER_MS) {
             LOG.info("the new seat at {} does not serve, so this leader steps down", offered.address());
             offeredServedAtMs = clock.millis();
-            var _ = term.voter().handOver(null);
+            var _ = countForfeits(offered, roster, forfeits -> forfeits + 1)
+                    .orTimeout(FORFEIT_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS)
+                    .whenComplete((_, _) -> {
+                        var _ = term.voter().handOver(null);
+                    });
         }
+    }
+
+    private CompletableFuture<?> countForfeits(Seat seat, Roster roster, IntUnaryOperator count) {
+        NodeRecord node = roster.at(seat.address()).orElse(null);
+        return node == null || count.applyAsInt(node.forfeits()) == node.forfeits()
+                ? CompletableFuture.completedFuture(null)
+                : term.commit(new Entry.Forfeit(node.disk(), count.applyAsInt(node.forfeits())));
     }
 
     private static boolean isDraining(Seat seat, Roster roster) {
@@ -182,16 +200,26 @@ final class SeatKeeper {
     }
 
     /** Draws at random, so that one node that can't take a seat does not hold the group up. */
-    private static Optional<NodeRecord> spare(List<Seat> serving, Roster roster) {
-        Set<String> taken = machines(serving, roster);
-        List<NodeRecord> spares = roster.disks().stream()
-                .filter(node -> node.isLive()
-                        && !node.draining()
-                        && !taken.contains(node.who().machine()))
-                .toList();
+    private Optional<NodeRecord> spare(List<Seat> serving, Roster roster) {
+        List<NodeRecord> spares =
+                spares(serving, roster).filter(this::hasWaited).toList();
         return spares.isEmpty()
                 ? Optional.empty()
                 : Optional.of(spares.get(ThreadLocalRandom.current().nextInt(spares.size())));
+    }
+
+    private static Stream<NodeRecord> spares(List<Seat> serving, Roster roster) {
+        Set<String> taken = machines(serving, roster);
+        return roster.disks().stream()
+                .filter(node -> node.isLive()
+                        && !node.draining()
+                        && !taken.contains(node.who().machine()));
+    }
+
+    /** A forfeit ends a term, so the wait is counted from the start of this one. */
+    private boolean hasWaited(NodeRecord spare) {
+        return spare.forfeits() == 0
+                || clock.millis() >= FIRST_BACK_OFF_MS << Math.min(spare.forfeits() - 1, MOST_DOUBLINGS);
     }
 
     private static Set<String> machines(List<Seat> seats, Roster roster) {
@@ -217,6 +245,9 @@ final class SeatKeeper {
     }
 
     private void changed(List<Seat> next, @Nullable Throwable failure) {
+        if (failure == null && offered != null) {
+            var _ = countForfeits(offered, term.ledger().roster(), _ -> 0);
+        }
         changing = false;
         offered = null;
         List<Address> addresses = next.stream().map(Seat::address).toList();

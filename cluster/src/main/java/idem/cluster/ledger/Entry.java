@@ -16,6 +16,9 @@ public sealed interface Entry {
 
     record Remove(int disk) implements Entry {}
 
+    /** Sets {@link NodeRecord#forfeits}. */
+    record Forfeit(int disk, int inARow) implements Entry {}
+
     record Submit(String token, Origin origin, RunState state) implements Entry {}
 
     record Advance(long run, RunCommand command) implements Entry {}

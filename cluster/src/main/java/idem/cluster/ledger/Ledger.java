@@ -8,6 +8,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /**
@@ -27,8 +28,9 @@ public record Ledger(long version, Roster roster, List<RunRecord> runs, Map<Stri
             case Entry.Revive revive -> with(roster.move(revive.node(), Standing.SUSPECTED, Standing.LIVE, next));
             case Entry.Drain drain -> with(roster.drain(drain.disk(), drain.draining(), next));
             case Entry.Remove remove -> with(roster.remove(remove.disk(), next));
+            case Entry.Forfeit forfeit -> with(roster.forfeit(forfeit.disk(), forfeit.inARow(), next));
             case Entry.Submit submit -> new Ledger(next, roster, submit(submit), moved);
-            case Entry.Advance advance -> new Ledger(next, roster, advance(advance), moved);
+            case Entry.Advance advance -> advance(advance);
             case Entry.Move move -> new Ledger(next, roster, runs, move(move));
         };
     }
@@ -93,14 +95,24 @@ public record Ledger(long version, Roster roster, List<RunRecord> runs, Map<Stri
         return next;
     }
 
-    private List<RunRecord> advance(Entry.Advance advance) {
-        List<RunRecord> next = new ArrayList<>(runs);
-        run(advance.run())
-                .ifPresent(run -> next.set(
-                        (int) run.id() - 1,
-                        new RunRecord(
-                                run.id(), run.token(), run.origin(), run.state().apply(advance.command()))));
-        return next;
+    private Ledger advance(Entry.Advance advance) {
+        RunRecord run = run(advance.run()).filter(RunRecord::isRunning).orElse(null);
+        if (run == null) {
+            return with(roster);
+        }
+        var advanced =
+                new RunRecord(run.id(), run.token(), run.origin(), run.state().apply(advance.command()));
+        List<RunRecord> nextRuns = new ArrayList<>(runs);
+        nextRuns.set((int) run.id() - 1, advanced);
+        var next = new Ledger(version + 1, roster, nextRuns, moved);
+        return advanced.isRunning() ? next : next.withoutUnwantedMoves();
+    }
+
+    /** A run that stops no longer needs its plan and initial state, but another run may have stored the same bytes. */
+    private Ledger withoutUnwantedMoves() {
+        Map<String, List<Integer>> wanted = new HashMap<>(moved);
+        wanted.keySet().retainAll(namedBlobs().map(BlobRef::sha256).collect(Collectors.toSet()));
+        return new Ledger(version, roster, runs, wanted);
     }
 
     private Map<String, List<Integer>> move(Entry.Move move) {

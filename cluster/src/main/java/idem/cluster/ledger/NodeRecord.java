@@ -7,9 +7,11 @@ import idem.cluster.store.Disk;
  * A disk, and the latest process to have joined with it.
  *
  * @param node the number of that process, which no other ever has
+ * @param forfeits how many new seats in a row it has taken and then lost, each at the cost of a leader's term
  * @param changedAt the ledger's version when this record was written, by which nodes are sent only what they lack
  */
-public record NodeRecord(int disk, int node, Applicant who, Standing standing, boolean draining, long changedAt) {
+public record NodeRecord(
+        int disk, int node, Applicant who, Standing standing, boolean draining, int forfeits, long changedAt) {
     public Address address() {
         return who.address();
     }
@@ -23,7 +25,11 @@ public record NodeRecord(int disk, int node, Applicant who, Standing standing, b
     }
 
     NodeRecord with(Standing nextStanding, boolean nextDraining, long version) {
-        return new NodeRecord(disk, node, who, nextStanding, nextDraining, version);
+        return new NodeRecord(disk, node, who, nextStanding, nextDraining, forfeits, version);
+    }
+
+    NodeRecord withForfeits(int inARow, long version) {
+        return new NodeRecord(disk, node, who, standing, draining, inARow, version);
     }
 
     @Override

@@ -9,6 +9,7 @@ import java.util.Map;
  * @param jar the program as it was submitted
  * @param codeSha256 of the classes that passed the check, which covers libraries outside the jar too
  * @param inputHashes the SHA-256 of each input file, by its name
+ * @param build the only one that may run it, as {@link idem.cluster.net.Build#describe} puts it
  * @param submittedAtMillis by the client's wall clock; it is only ever shown
  */
 public record Origin(
@@ -17,4 +18,5 @@ public record Origin(
         String codeSha256,
         Map<String, String> inputHashes,
         String jdk,
+        String build,
         long submittedAtMillis) {}

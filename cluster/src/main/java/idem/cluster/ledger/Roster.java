@@ -44,9 +44,11 @@ public record Roster(long history, int lives, List<NodeRecord> disks) {
                 disk -> disk.with(Standing.REPLACED, disk.draining(), version));
         List<NodeRecord> next = new ArrayList<>(cleared.disks);
         if (old == null) {
-            next.add(new NodeRecord(disks.size(), lives, who, Standing.LIVE, false, version));
+            next.add(new NodeRecord(disks.size(), lives, who, Standing.LIVE, false, 0, version));
         } else {
-            next.set(old.disk(), new NodeRecord(old.disk(), lives, who, Standing.LIVE, old.draining(), version));
+            next.set(
+                    old.disk(),
+                    new NodeRecord(old.disk(), lives, who, Standing.LIVE, old.draining(), old.forfeits(), version));
         }
         return new Roster(lives == 0 ? who.life() : history, lives + 1, next);
     }
@@ -63,6 +65,10 @@ public record Roster(long history, int lives, List<NodeRecord> disks) {
 
     Roster remove(int number, long version) {
         return change(disk -> disk.disk() == number, disk -> disk.with(Standing.REMOVED, disk.draining(), version));
+    }
+
+    Roster forfeit(int number, int inARow, long version) {
+        return change(disk -> disk.disk() == number, disk -> disk.withForfeits(inARow, version));
     }
 
     private Roster change(Predicate<NodeRecord> which, UnaryOperator<NodeRecord> how) {

@@ -1,32 +1,25 @@
 package idem.cluster.net;
 
-import java.io.IOException;
-import java.io.InputStream;
-import java.io.UncheckedIOException;
 import java.net.ProtocolException;
 import java.nio.charset.StandardCharsets;
 import java.security.MessageDigest;
 import java.util.Objects;
-import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The first frame in each direction. The dialler speaks first, so a stranger learns nothing.
  *
  * <pre>
- * UTF-8 lines: cluster id | JDK version | build version | lane | life | address, or "client"
+ * UTF-8 lines: cluster id | JDK version | Idem's build | lane | life | address, or "client"
  * </pre>
  */
 record Hello(String cluster, String jdk, String build, Lane lane, Peer peer) {
     static final int MAX_BYTES = 1024;
 
     private static final String CLIENT = "client";
-    private static final String JDK =
-            Runtime.version().version().stream().map(String::valueOf).collect(Collectors.joining("."));
-    private static final String BUILD = readBuildVersion();
 
     static Hello of(ClusterConfig config, Lane lane, Peer self) {
-        return new Hello(config.id(), JDK, BUILD, lane, self);
+        return new Hello(config.id(), Build.JDK, Build.IDEM, lane, self);
     }
 
     static Hello parse(Frame frame) throws ProtocolException {
@@ -59,16 +52,9 @@ record Hello(String cluster, String jdk, String build, Lane lane, Peer peer) {
             return "it runs JDK " + jdk + ", not " + other.jdk + "; use the same JDK everywhere";
         }
         if (!build.equals(other.build)) {
-            return "it runs Idem " + build + ", not " + other.build + "; use the same version everywhere";
+            return "it runs Idem " + build + ", not " + other.build
+                    + "; use the same build everywhere (see `idem --version`)";
         }
         return null;
-    }
-
-    private static String readBuildVersion() {
-        try (InputStream in = Objects.requireNonNull(Hello.class.getResourceAsStream("version"))) {
-            return new String(in.readAllBytes(), StandardCharsets.UTF_8).strip();
-        } catch (IOException e) {
-            throw new UncheckedIOException(e);
-        }
     }
 }

@@ -6,8 +6,11 @@ import idem.cluster.net.Address;
 import idem.engine.ports.BlobRef;
 import idem.engine.run.RunCommand;
 import idem.engine.run.RunState;
+import idem.engine.run.SavedResult;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 class LedgerTest {
@@ -45,7 +48,7 @@ class LedgerTest {
         BlobRef plan = new BlobRef("aa", 1, List.of(0, 1, 2));
         BlobRef jar = new BlobRef("bb", 1, List.of(0, 1, 2));
         Entry submit = new Entry.Submit(
-                "t", new Origin("p", jar, "", Map.of(), "25", 0), RunState.submitted(plan, List.of(), 1));
+                "t", new Origin("p", jar, "", Map.of(), "25", "", 0), RunState.submitted(plan, List.of(), 1));
         Ledger ledger = Ledger.EMPTY.apply(submit).apply(submit).apply(new Entry.Move("aa", List.of(1, 2, 3)));
         assertThat(ledger.runs()).hasSize(1);
         assertThat(ledger.lastingBlobs()).containsExactly(new BlobRef("aa", 1, List.of(0, 1, 2, 3)), jar);
@@ -67,6 +70,49 @@ class LedgerTest {
                 .apply(new Entry.Move("aa", List.of(1, 2, 4)));
         assertThat(ledger.locate(new BlobRef("aa", 1, List.of(0, 1, 2))).holders())
                 .containsExactly(0, 1, 2, 4);
+    }
+
+    @Test
+    void aRunThatHasEndedKeepsItsResultsAndNothingThatGrowsWithItsShards() {
+        SavedResult result = new SavedResult("answer", blob("result"));
+        Ledger few = runToItsEnd(1, result);
+        Ledger many = runToItsEnd(100, result);
+        assertThat(many.runs()).isEqualTo(few.runs());
+        assertThat(many.runs().getFirst().state().results()).containsExactly(result);
+        assertThat(many.moved()).containsOnlyKeys("result");
+        assertThat(many.holdersOf("result")).containsExactly(0, 1, 2, 3);
+    }
+
+    @Test
+    void theEndOfOneRunLeavesTheRepairsThatAnotherNeeds() {
+        RunState state = RunState.submitted(blob("plan"), List.of(blob("pack")), 1);
+        Ledger ledger = submit(submit(Ledger.EMPTY, "first", state), "second", state)
+                .apply(new Entry.Move("pack", List.of(3)))
+                .apply(new Entry.Advance(1, new RunCommand.Cancel()));
+        assertThat(ledger.holdersOf("pack")).contains(3);
+    }
+
+    private static Ledger runToItsEnd(int shards, SavedResult result) {
+        List<BlobRef> packs = IntStream.range(0, shards)
+                .mapToObj(shard -> blob("pack-" + shard))
+                .toList();
+        var layers = Collections.nCopies(shards, new RunCommand.NewLayer(blob("layer"), 0));
+        Ledger ledger = submit(Ledger.EMPTY, "t", RunState.submitted(blob("plan"), packs, shards))
+                .apply(new Entry.Advance(1, new RunCommand.Commit(1, layers, RunCommand.Verdict.ENDED)))
+                .apply(new Entry.Advance(1, new RunCommand.Save(0, 0, List.of(result))))
+                .apply(new Entry.Move("result", List.of(3)));
+        for (BlobRef pack : packs) {
+            ledger = ledger.apply(new Entry.Move(pack.sha256(), List.of(3)));
+        }
+        return ledger.apply(new Entry.Advance(1, new RunCommand.Finish(blob("outcome"))));
+    }
+
+    private static Ledger submit(Ledger ledger, String token, RunState state) {
+        return ledger.apply(new Entry.Submit(token, new Origin("p", blob("jar"), "", Map.of(), "25", "", 0), state));
+    }
+
+    private static BlobRef blob(String sha256) {
+        return new BlobRef(sha256, 1, List.of(0, 1, 2));
     }
 
     private static Ledger join(Ledger ledger, long life, String folder) {

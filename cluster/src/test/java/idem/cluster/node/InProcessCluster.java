@@ -8,6 +8,7 @@ import idem.cluster.net.Address;
 import idem.cluster.net.ClusterConfig;
 import idem.cluster.net.FaultInjection;
 import idem.cluster.net.Faults;
+import idem.cluster.net.FreePorts;
 import idem.cluster.net.Transport;
 import idem.cluster.protocol.Calls;
 import idem.cluster.protocol.ClusterStatus;
@@ -18,7 +19,7 @@ import idem.engine.run.RunCommand;
 import idem.engine.run.RunState;
 import java.io.File;
 import java.io.IOException;
-import java.net.ServerSocket;
+import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -29,10 +30,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.UUID;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
-import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.concurrent.locks.LockSupport;
@@ -42,9 +41,6 @@ import java.util.stream.Stream;
 
 /** Real nodes on loopback, in this process, whose disks a test can copy, restore, damage and wipe. */
 final class InProcessCluster implements AutoCloseable {
-    /** Tests run side by side, and a port looks free to the others until its node starts, and while it is down. */
-    private static final Set<Integer> PORTS_DRAWN = ConcurrentHashMap.newKeySet();
-
     private static final Duration PATIENCE = Duration.ofSeconds(60);
 
     final ClusterConfig config;
@@ -72,20 +68,13 @@ final class InProcessCluster implements AutoCloseable {
         awaitSettled(founders);
     }
 
-    /** Picks a free port below the range that outgoing connections use, so that it is still free at a restart. */
     Address newAddress() {
-        while (true) {
-            Address address = Address.loopback(ThreadLocalRandom.current().nextInt(10_000, 32_000));
-            if (!PORTS_DRAWN.add(address.port())) {
-                continue;
-            }
-            try (var _ = new ServerSocket(address.port())) {
-                addresses.add(address);
-                return address;
-            } catch (IOException taken) {
-                continue;
-            }
+        try {
+            addresses.addAll(FreePorts.onLoopback(1));
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
         }
+        return addresses.getLast();
     }
 
     List<Address> addresses() {
@@ -155,7 +144,7 @@ final class InProcessCluster implements AutoCloseable {
     void record(String name) {
         BlobRef nothing = new BlobRef("0".repeat(64), 0, List.of());
         RunState stopped = RunState.submitted(nothing, List.of(), 0).apply(new RunCommand.Cancel());
-        Request submit = new Request.Submit(name, new Origin(name, nothing, "", Map.of(), "", 0), stopped);
+        Request submit = new Request.Submit(name, new Origin(name, nothing, "", Map.of(), "", "", 0), stopped);
         await(() -> ask(submit) instanceof Reply.Submitted);
     }
 

@@ -49,8 +49,7 @@ class MembershipTest {
             NodeRecord again = at(cluster.awaitSettled(6), leader);
             assertThat(again.disk()).isEqualTo(at(before, leader).disk());
             assertThat(again.node()).isEqualTo(6);
-            InProcessCluster.await(
-                    () -> cluster.data(leader).resolve("control").toFile().list().length == 0);
+            InProcessCluster.await(() -> seatsAt(cluster, leader).isEmpty());
         }
     }
 
@@ -100,29 +99,33 @@ class MembershipTest {
                 ScheduledExecutorService timer = Executors.newSingleThreadScheduledExecutor()) {
             cluster.record("saved");
             ClusterStatus before = cluster.awaitSettled(7);
-            Address leader = before.leader().address();
-            keepBusy(leader, transport, timer);
-            List<Address> spares = new ArrayList<>(cluster.addresses());
-            spares.removeAll(before.voters());
-            // The delay leaves time to kill a spare between its taking the seat and catching up.
-            spares.forEach(
-                    spare -> cluster.setFaults(spare, Faults.NONE.withDelay(Duration.ofMillis(700), Duration.ZERO)));
-            List<Address> followers = new ArrayList<>(before.voters());
-            followers.remove(leader);
-            cluster.kill(followers.subList(0, 1));
-
-            Predicate<Address> isSeated =
-                    spare -> cluster.data(spare).resolve("control").toFile().list().length > 0;
-            InProcessCluster.await(() -> spares.stream().anyMatch(isSeated));
-            Address chosen = spares.stream().filter(isSeated).findAny().orElseThrow();
-            // Its answer to the offer must get out first.
-            Thread.sleep(900);
-            cluster.kill(List.of(chosen));
-            spares.remove(chosen);
+            keepBusy(before.leader().address(), transport, timer);
+            List<Address> spares = sparesOf(cluster, before);
+            spares.remove(killASpareAsItTakesASeat(cluster, before));
             cluster.setFaults(spares.getFirst(), Faults.NONE);
 
             assertThat(cluster.awaitSettled(5).voters()).hasSize(5).contains(spares.getFirst());
             assertThat(cluster.recorded()).containsExactly("saved");
+        }
+    }
+
+    @Test
+    void theOnlySpareWaitsForAnotherSeatOnceItHasCostALeaderItsTerm() throws IOException, InterruptedException {
+        try (var cluster = new InProcessCluster(root, 6);
+                Transport transport = Transport.client(cluster.config);
+                ScheduledExecutorService timer = Executors.newSingleThreadScheduledExecutor()) {
+            ClusterStatus before = cluster.awaitSettled(6);
+            before.voters().forEach(voter -> keepBusy(voter, transport, timer));
+            Address spare = killASpareAsItTakesASeat(cluster, before);
+            cluster.start(List.of(spare));
+            List<String> lost = seatsAt(cluster, spare);
+
+            cluster.awaitStatus(
+                    status -> status.leader().term() > before.leader().term());
+            long steppedDownNs = System.nanoTime();
+            InProcessCluster.await(() -> !lost.containsAll(seatsAt(cluster, spare)));
+            assertThat(Duration.ofNanos(System.nanoTime() - steppedDownNs)).isGreaterThan(Duration.ofSeconds(10));
+            assertThat(cluster.awaitSettled(5).voters()).hasSize(5).contains(spare);
         }
     }
 
@@ -190,6 +193,35 @@ class MembershipTest {
                     .isInstanceOf(ClusterException.class)
                     .hasMessageContaining("no leader");
         }
+    }
+
+    /** Kills a follower, and then whichever spare is offered its seat, which it returns. */
+    private static Address killASpareAsItTakesASeat(InProcessCluster cluster, ClusterStatus status)
+            throws InterruptedException {
+        List<Address> spares = sparesOf(cluster, status);
+        // The delay leaves time to kill a spare between its taking the seat and catching up.
+        spares.forEach(spare -> cluster.setFaults(spare, Faults.NONE.withDelay(Duration.ofMillis(700), Duration.ZERO)));
+        List<Address> followers = new ArrayList<>(status.voters());
+        followers.remove(status.leader().address());
+        cluster.kill(followers.subList(0, 1));
+
+        Predicate<Address> isSeated = spare -> !seatsAt(cluster, spare).isEmpty();
+        InProcessCluster.await(() -> spares.stream().anyMatch(isSeated));
+        Address chosen = spares.stream().filter(isSeated).findAny().orElseThrow();
+        // Its answer to the offer must get out first.
+        Thread.sleep(900);
+        cluster.kill(List.of(chosen));
+        return chosen;
+    }
+
+    private static List<Address> sparesOf(InProcessCluster cluster, ClusterStatus status) {
+        List<Address> spares = new ArrayList<>(cluster.addresses());
+        spares.removeAll(status.voters());
+        return spares;
+    }
+
+    private static List<String> seatsAt(InProcessCluster cluster, Address node) {
+        return List.of(cluster.data(node).resolve("control").toFile().list());
     }
 
     private static void keepBusy(Address leader, Transport transport, ScheduledExecutorService timer) {

@@ -7,10 +7,15 @@ import idem.api.Idem;
 import idem.api.Program;
 import idem.api.Publisher;
 import idem.api.Wiring;
+import idem.cluster.ledger.Origin;
 import idem.cluster.net.Address;
+import idem.cluster.net.Build;
 import idem.cluster.net.Faults;
+import idem.cluster.protocol.Request;
 import idem.cluster.protocol.RunStatus;
+import idem.engine.ports.BlobRef;
 import idem.engine.run.Phase;
+import idem.engine.run.RunState;
 import idem.engine.run.SavedResult;
 import idem.verifier.MemoryInput;
 import idem.verifier.ProgramSource;
@@ -145,6 +150,18 @@ class RunsTest {
                 value = Steps.next(value);
                 assertThat(cluster.client.fetch(result.blob())).asString().isEqualTo(Long.toString(value));
             }
+        }
+    }
+
+    @Test
+    void aRunThatAnotherBuildBeganIsNotCarriedOn() throws IOException {
+        try (var cluster = new InProcessCluster(root, 1)) {
+            BlobRef nothing = new BlobRef("0".repeat(64), 0, List.of());
+            var origin = new Origin("old", nothing, "", Map.of(), "", "Idem 0.0.1", 0);
+            cluster.ask(new Request.Submit("old", origin, RunState.submitted(nothing, List.of(), 1)));
+            RunStatus status = cluster.client.await(1, _ -> {}, _ -> {});
+            assertThat(status.phase()).isEqualTo(Phase.FAILED);
+            assertThat(status.error()).contains("begun by Idem 0.0.1", Build.describe());
         }
     }
 

@@ -96,7 +96,7 @@ class SavedCopiesTest {
         RunState start = RunState.submitted(blob, List.of(), 0);
         RunState end = new RunState(
                 Phase.CANCELLED, blob, List.of(), start.course(), List.of(new SavedResult("result", blob)), null, "");
-        Request submit = new Request.Submit(name, new Origin(name, blob, "", Map.of(), "", 0), end);
+        Request submit = new Request.Submit(name, new Origin(name, blob, "", Map.of(), "", "", 0), end);
         InProcessCluster.await(() -> cluster.ask(submit) instanceof Reply.Submitted);
         return cluster.recorded().indexOf(name) + 1;
     }

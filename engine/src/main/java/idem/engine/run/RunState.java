@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
  * Everything that the control group holds about one run. It is immutable, and a function of the log alone.
  *
  * @param plan the program's classes and layout
- * @param packs the shards as the wiring left them
+ * @param packs the shards as the wiring left them; like the shards' records, they are dropped when the run stops
  * @param results in the order saved; entries are only ever added
  * @param outcome an encoded {@link idem.verifier.outcome.Outcome}, once the run has finished
  * @param error why the run failed, or empty
@@ -101,6 +101,6 @@ public record RunState(
     }
 
     private RunState stop(Phase last, @Nullable BlobRef finalOutcome, String why) {
-        return new RunState(last, plan, packs, course.withoutShards(), results, finalOutcome, why);
+        return new RunState(last, plan, List.of(), course.withoutShards(), results, finalOutcome, why);
     }
 }
