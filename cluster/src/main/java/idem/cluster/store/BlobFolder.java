@@ -10,7 +10,6 @@ import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -18,6 +17,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
@@ -27,7 +27,7 @@ import org.jspecify.annotations.Nullable;
  * The files of one disk. It is thread-safe, and blocks on the disk.
  *
  * <pre>
- * uploads/NUMBER                   being written; never read
+ * uploads/NUMBER                   being written, or spare; never read
  * copies/SHA256                    a lasting blob
  * copies/SHA256_RUN_EPOCH_SHARD    a layer of a checkpoint
  * </pre>
@@ -36,20 +36,20 @@ import org.jspecify.annotations.Nullable;
  */
 final class BlobFolder {
     private static final Pattern NAME = Pattern.compile("([0-9a-f]{64})(?:_(-?\\d{1,19})_(\\d{1,10})_(\\d{1,10}))?");
-    /** Left free for the control group's log, which shares the disk. */
-    private static final long RESERVE_BYTES = 32 << 20;
-
-    private static final Duration ABANDONED_AFTER = Duration.ofMinutes(5);
 
     private record Copy(String sha256, Shelf shelf) {}
 
-    private final Path uploads;
+    private final Drafts drafts;
     private final Path copies;
     private final Map<String, Set<Shelf>> shelves = new HashMap<>();
     private final DistinctLog log = new DistinctLog();
+    private final AtomicLong shelved = new AtomicLong();
+    private final Object syncTurn = new Object();
+    private long synced;
 
     BlobFolder(Path folder) throws IOException {
-        uploads = Files.createDirectories(folder.resolve("uploads"));
+        Path uploads = Files.createDirectories(folder.resolve("uploads"));
+        drafts = new Drafts(uploads);
         copies = Files.createDirectories(folder.resolve("copies"));
         sync(folder);
         sync(Objects.requireNonNull(folder.toAbsolutePath().getParent()));
@@ -71,27 +71,16 @@ final class BlobFolder {
         }
     }
 
-    /** Writes a piece. After the last one, the blob has been checked against its name and survives a power cut. */
+    /** Writes a piece. After the last one, the blob survives a power cut. */
     void write(BlobRequest.Write write) throws IOException {
-        Path upload = uploads.resolve(Long.toHexString(write.upload()));
-        try {
-            if (write.offset() == 0 && uploads.toFile().getUsableSpace() < write.size() + RESERVE_BYTES) {
-                throw new IOException("the disk of " + copies + " is full");
+        Path whole = drafts.write(write);
+        if (whole != null) {
+            try {
+                shelve(whole, new Copy(write.sha256(), write.shelf()));
+            } catch (IOException e) {
+                Files.deleteIfExists(whole);
+                throw e;
             }
-            boolean last = write.offset() + write.piece().length == write.size();
-            try (RandomAccessFile file = new RandomAccessFile(upload.toFile(), "rw")) {
-                file.seek(write.offset());
-                file.write(write.piece());
-                if (last) {
-                    file.getFD().sync();
-                }
-            }
-            if (last) {
-                shelve(upload, new Copy(write.sha256(), write.shelf()));
-            }
-        } catch (IOException e) {
-            Files.deleteIfExists(upload);
-            throw e;
         }
     }
 
@@ -136,13 +125,20 @@ final class BlobFolder {
     }
 
     void retainCheckpoints(long run, Retention retention) throws IOException {
+        // What a whole epoch has not used is not needed.
+        drafts.dropSpares();
         for (Copy copy : all()) {
             if (copy.shelf instanceof Shelf.Checkpoint checkpoint
                     && checkpoint.run() == run
                     && !retention.keeps(checkpoint.epoch(), checkpoint.shard())) {
-                drop(copy);
+                recycle(copy);
             }
         }
+    }
+
+    void dropCheckpoints(long run) throws IOException {
+        retainCheckpoints(run, new Retention(Integer.MAX_VALUE, new long[0]));
+        drafts.dropSpares();
     }
 
     synchronized void dropUnlessRewritten(LastingCopy orphan) throws IOException {
@@ -153,22 +149,32 @@ final class BlobFolder {
     }
 
     void dropAbandonedUploads() throws IOException {
-        for (Path upload : list(uploads)) {
-            if (upload.toFile().lastModified() < System.currentTimeMillis() - ABANDONED_AFTER.toMillis()) {
-                Files.deleteIfExists(upload);
-            }
-        }
+        drafts.dropAbandoned();
+        drafts.dropSpares();
     }
 
-    private void shelve(Path upload, Copy copy) throws IOException {
-        if (!Sha256.of(upload).equals(copy.sha256)) {
-            throw new IOException("blob " + copy.sha256 + " did not read back as it was written to " + uploads);
+    /** A checkpoint can be recomputed, so its pieces' checksums are enough, and it is not hashed again by each holder. */
+    private void shelve(Path whole, Copy copy) throws IOException {
+        if (copy.shelf instanceof Shelf.Lasting && !Sha256.of(whole).equals(copy.sha256)) {
+            throw new IOException("blob " + copy.sha256 + " did not read back as it was written to " + whole);
         }
         synchronized (this) {
-            Files.move(upload, pathOf(copy), StandardCopyOption.ATOMIC_MOVE);
+            Files.move(whole, pathOf(copy), StandardCopyOption.ATOMIC_MOVE);
             index(copy);
         }
-        sync(copies);
+        syncNames();
+    }
+
+    /** One sync of the folder serves all the files that were moved into it before the sync began. */
+    private void syncNames() throws IOException {
+        long number = shelved.incrementAndGet();
+        synchronized (syncTurn) {
+            if (synced < number) {
+                long covered = shelved.get();
+                sync(copies);
+                synced = covered;
+            }
+        }
     }
 
     private void verify(Copy copy) throws IOException {
@@ -202,6 +208,15 @@ final class BlobFolder {
 
     private synchronized void drop(Copy copy) throws IOException {
         Files.deleteIfExists(pathOf(copy));
+        forget(copy);
+    }
+
+    private synchronized void recycle(Copy copy) throws IOException {
+        drafts.recycle(pathOf(copy));
+        forget(copy);
+    }
+
+    private synchronized void forget(Copy copy) {
         shelves.computeIfPresent(copy.sha256, (_, held) -> held.remove(copy.shelf) && held.isEmpty() ? null : held);
     }
 

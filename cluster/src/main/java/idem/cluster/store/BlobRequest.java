@@ -12,7 +12,8 @@ sealed interface BlobRequest {
     record Addressed(int disk, BlobRequest request) {}
 
     /** One piece of an upload. Pieces come in order, and the answer to the last means that the blob is synced. */
-    record Write(long upload, Shelf shelf, String sha256, int size, int offset, byte[] piece) implements BlobRequest {}
+    record Write(long upload, Shelf shelf, String sha256, int size, int offset, int checksum, byte[] piece)
+            implements BlobRequest {}
 
     record Read(String sha256, int size, int offset) implements BlobRequest {}
 

@@ -58,7 +58,7 @@ public final class BlobStore implements AutoCloseable {
         if (blobs != null) {
             blobs.underWay.close();
         }
-        service.retainCheckpoints(run, Retention.NOTHING);
+        service.dropCheckpoints(run);
     }
 
     @Override

@@ -3,6 +3,7 @@ package idem.cluster.store;
 import java.util.Arrays;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.stream.IntStream;
+import java.util.zip.CRC32C;
 
 /** A blob on its way to a shelf. */
 record Content(Shelf shelf, String sha256, byte[] bytes) {
@@ -14,7 +15,14 @@ record Content(Shelf shelf, String sha256, byte[] bytes) {
     }
 
     static byte[] pieceAt(byte[] bytes, int offset) {
-        return Arrays.copyOfRange(bytes, offset, offset + Math.min(BlobRequest.PIECE_BYTES, bytes.length - offset));
+        int length = Math.min(BlobRequest.PIECE_BYTES, bytes.length - offset);
+        return length == bytes.length ? bytes : Arrays.copyOfRange(bytes, offset, offset + length);
+    }
+
+    static int checksum(byte[] piece) {
+        CRC32C crc = new CRC32C();
+        crc.update(piece);
+        return (int) crc.getValue();
     }
 
     /** Returns where each piece starts. An empty blob has one, empty, piece. */
@@ -28,8 +36,10 @@ record Content(Shelf shelf, String sha256, byte[] bytes) {
     Iterable<BlobRequest.Write> writes() {
         long upload = ThreadLocalRandom.current().nextLong();
         return () -> IntStream.of(offsets(bytes.length))
-                .mapToObj(offset ->
-                        new BlobRequest.Write(upload, shelf, sha256, bytes.length, offset, pieceAt(bytes, offset)))
+                .mapToObj(offset -> {
+                    byte[] piece = pieceAt(bytes, offset);
+                    return new BlobRequest.Write(upload, shelf, sha256, bytes.length, offset, checksum(piece), piece);
+                })
                 .iterator();
     }
 

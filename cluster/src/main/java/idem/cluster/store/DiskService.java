@@ -62,6 +62,10 @@ final class DiskService implements RequestHandler, AutoCloseable {
         var _ = change(() -> folder.retainCheckpoints(run, retention));
     }
 
+    void dropCheckpoints(long run) {
+        var _ = change(() -> folder.dropCheckpoints(run));
+    }
+
     private CompletableFuture<BlobAnswer> serve(BlobRequest request) {
         return switch (request) {
             case BlobRequest.Write write -> change(() -> folder.write(write));
@@ -92,7 +96,7 @@ final class DiskService implements RequestHandler, AutoCloseable {
 
     private void collect(BlobRequest.Collect collect) throws IOException {
         for (long run : collect.endedRuns()) {
-            folder.retainCheckpoints(run, Retention.NOTHING);
+            folder.dropCheckpoints(run);
         }
         for (LastingCopy orphan : collect.orphans()) {
             folder.dropUnlessRewritten(orphan);

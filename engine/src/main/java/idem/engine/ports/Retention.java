@@ -11,7 +11,6 @@ import java.util.Arrays;
  */
 public record Retention(int openEpoch, long[] inUse) {
     public static final Retention EVERYTHING = new Retention(0, new long[0]);
-    public static final Retention NOTHING = new Retention(Integer.MAX_VALUE, new long[0]);
 
     /** Names a layer. In one epoch a shard has one owner, which takes at most one checkpoint. */
     public static long key(int epoch, int shard) {

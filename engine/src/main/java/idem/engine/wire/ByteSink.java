@@ -31,7 +31,7 @@ final class ByteSink {
     }
 
     byte[] toArray() {
-        return Arrays.copyOf(bytes, end);
+        return end == bytes.length ? bytes : Arrays.copyOf(bytes, end);
     }
 
     private void reserve(int more) {
