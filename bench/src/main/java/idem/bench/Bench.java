@@ -9,6 +9,7 @@ import idem.bench.jobs.Workload;
 import idem.bench.trial.Report;
 import idem.bench.trial.Trial;
 import idem.cli.LocalOptions;
+import idem.cli.Training;
 import idem.cluster.local.LocalCluster;
 import idem.cluster.local.NodeOptions;
 import idem.cluster.net.Faults;
@@ -80,6 +81,7 @@ public final class Bench implements Callable<Integer> {
         Printout.line(
                 "%s, seed %d, on %d nodes of %d cores and %d MiB",
                 workload, input.seed(), local.nodes(), options.cores(), options.heapMiB());
+        Training.beforeStarting(local.nodes());
         Report report;
         try (Workspace workspace = new Workspace()) {
             Job job = input.prepare(workload, workspace.folder());

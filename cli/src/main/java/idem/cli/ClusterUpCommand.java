@@ -35,7 +35,9 @@ final class ClusterUpCommand extends Subcommand {
     public Integer call() throws IOException, InterruptedException {
         Path folder = cluster.folder();
         local.recallSizeFrom(folder);
-        NodeOptions options = local.forEachOf(local.foundersIn(folder));
+        int founders = local.foundersIn(folder);
+        NodeOptions options = local.forEachOf(founders);
+        Training.beforeStarting(founders);
         try (LocalCluster up = Setup.attempt(
                 () -> LocalCluster.start(folder, options, foreground ? Lifetime.TIED : Lifetime.DETACHED))) {
             local.recordSizeIn(folder);

@@ -55,6 +55,7 @@ final class RunCommand extends Subcommand {
     }
 
     private LocalCluster start(NodeOptions options) throws IOException, InterruptedException {
+        Training.beforeStarting(local.nodes());
         return keep == null
                 ? LocalCluster.start(local.nodes(), options)
                 : LocalCluster.start(keep, local.forEachOf(local.foundersIn(keep)), Lifetime.TIED);

@@ -68,9 +68,15 @@ public final class LocalCluster implements AutoCloseable {
 
     /** Starts a new cluster in a temporary folder, which closing deletes, and waits until every node has joined. */
     public static LocalCluster start(int nodes, NodeOptions options) throws IOException, InterruptedException {
+        return start(nodes, options, false);
+    }
+
+    /** Does the same, with TLS if it is asked for. */
+    public static LocalCluster start(int nodes, NodeOptions options, boolean tls)
+            throws IOException, InterruptedException {
         List<Address> addresses = FreePorts.onLoopback(nodes);
         Path folder = Files.createTempDirectory("idem-");
-        ClusterConfig.create(folder, addresses, false);
+        ClusterConfig.create(folder, addresses, tls);
         return new LocalCluster(folder, true, options, Lifetime.TIED).startAll();
     }
 

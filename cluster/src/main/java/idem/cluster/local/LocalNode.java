@@ -97,8 +97,13 @@ public final class LocalNode {
         ProcessBuilder builder = new ProcessBuilder(command)
                 .redirectErrorStream(true)
                 .redirectOutput(ProcessBuilder.Redirect.appendTo(files.log().toFile()));
-        builder.environment().put("CLASSPATH", System.getProperty("java.class.path"));
-        builder.environment().putIfAbsent("MALLOC_ARENA_MAX", "2");
+        builder.environment()
+                .put(
+                        "CLASSPATH",
+                        StartCache.ofThisBuild()
+                                .map(StartCache::classPath)
+                                .orElse(System.getProperty("java.class.path")));
+        builder.environment().putIfAbsent("MALLOC_ARENA_MAX", options.heapMiB() < NodeJvm.TINY_HEAP_MIB ? "1" : "2");
         child = builder.start();
         process = child.toHandle();
         Files.writeString(files.process(), process.pid() + " " + startedMs(process));

@@ -8,12 +8,16 @@ import java.util.List;
 
 /** The options that suit a node's JVM, whether a local cluster or the launcher starts it. */
 public final class NodeJvm {
+    /** Below this, a node is one of hundreds on its machine, and has too little work to repay the optimizing compiler. */
+    static final int TINY_HEAP_MIB = 128;
+
     /** Below this, a collection is too short to be worth sharing among threads. */
     private static final int PARALLEL_HEAP_MIB = 256;
 
     /** Below this, a node is one of many on its machine, and staying small matters more than pauses do. */
     private static final int ROOMY_HEAP_MIB = 1024;
 
+    private static final int COMPRESSED_HEAP_MIB = 31 << 10;
     private static final int YOUNG_MIB_PER_CORE = 192;
 
     private static final List<String> ALWAYS = List.of(
@@ -32,13 +36,25 @@ public final class NodeJvm {
             // calls.
             "-XX:Tier4MinInvocationThreshold=200");
 
+    private static final List<String> TINY = List.of(
+            "-XX:TieredStopAtLevel=1",
+            // The heap grows only for what stays alive.
+            "-XX:MinHeapFreeRatio=15",
+            "-XX:+UnlockDiagnosticVMOptions",
+            // Classes that are mapped at a random address can't share their pages with other processes.
+            "-XX:ArchiveRelocationMode=0",
+            // Linux often allows 32,768 threads in all.
+            "--finalization=disabled",
+            // Netty's pooled buffers come in chunks of megabytes.
+            "-Dio.netty.allocator.type=unpooled");
+
     private NodeJvm() {}
 
     /** Prints, for the launcher, the options for a node with this JVM's heap and cores and with the options given. */
     public static void main(String[] chosen) {
         Runtime runtime = Runtime.getRuntime();
         int heapMiB = (int) (runtime.maxMemory() >> 20);
-        System.out.println(String.join(" ", options(heapMiB, runtime.availableProcessors(), List.of(chosen))));
+        options(heapMiB, runtime.availableProcessors(), List.of(chosen)).forEach(System.out::println);
     }
 
     /** Returns the usual options, and then {@code chosen}, which override them. */
@@ -53,6 +69,16 @@ public final class NodeJvm {
                 heapMiB < ROOMY_HEAP_MIB || ownCollector
                         ? List.of("-Xms" + Math.min(heapMiB / 4, 256 * cores) + "m")
                         : roomy(heapMiB, cores));
+        if (heapMiB < TINY_HEAP_MIB) {
+            options.addAll(TINY);
+        }
+        // A cache holds compressed references, and the JVM refuses to be given two archives.
+        if (heapMiB < COMPRESSED_HEAP_MIB
+                && chosen.stream().noneMatch(option -> option.matches("-X(X:AOT|X:Shared|share).*"))) {
+            StartCache.ofThisBuild()
+                    .filter(StartCache::exists)
+                    .ifPresent(cache -> options.addAll(cache.optionsToUse()));
+        }
         options.addAll(chosen);
         return options;
     }

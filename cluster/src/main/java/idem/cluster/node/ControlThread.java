@@ -43,6 +43,7 @@ final class ControlThread implements AutoCloseable {
     private final Consumer<Leadership> onLeading;
     private volatile @Nullable Leadership leadership;
     private @Nullable Repairer repairer;
+    private boolean ticking;
 
     ControlThread(
             NodeSettings settings,
@@ -71,7 +72,9 @@ final class ControlThread implements AutoCloseable {
 
     void start() {
         seats.start();
-        var _ = thread.scheduleWithFixedDelay(this::tick, TICK_MS, TICK_MS, TimeUnit.MILLISECONDS);
+        if (!seats.held().isEmpty()) {
+            wake();
+        }
     }
 
     /** A request that a leadership can't see through is sent on its way, like one that reaches a follower. */
@@ -118,6 +121,11 @@ final class ControlThread implements AutoCloseable {
 
     private void tick() {
         woken.set(false);
+        // Most nodes never have a seat, and are spared the thread and its ticks.
+        if (!ticking && !thread.isShutdown()) {
+            ticking = true;
+            var _ = thread.scheduleWithFixedDelay(this::tick, TICK_MS, TICK_MS, TimeUnit.MILLISECONDS);
+        }
         try {
             if (leadership != null && leadership.isOver()) {
                 resign();

@@ -24,6 +24,9 @@ import org.slf4j.LoggerFactory;
  */
 final class MemoryGuard implements AutoCloseable {
     private static final long POLL_MS = 10;
+    /** A run that is alone takes no turns, and the reserve tells of a sudden appetite. */
+    private static final long LONE_POLL_MS = 100;
+
     private static final long TURN_MS = 20;
     private static final long TRIAL_MS = 200;
     /** How long the others wait for a task that overruns its turn. */
@@ -97,7 +100,7 @@ final class MemoryGuard implements AutoCloseable {
             heap.watch(1);
         } else {
             all.forEach(RunWorkers::release);
-            heap.watch(POLL_MS);
+            heap.watch(all.size() > 1 ? POLL_MS : LONE_POLL_MS);
         }
     }
 

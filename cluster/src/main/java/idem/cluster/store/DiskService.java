@@ -15,7 +15,9 @@ import java.util.concurrent.TimeUnit;
 
 /** Answers requests for this node's disk. All I/O runs on threads of its own, which end when they are idle. */
 final class DiskService implements RequestHandler, AutoCloseable {
-    private static final int THREADS = 16;
+    /** A small heap means many nodes on this machine, which limits the threads of all of them together. */
+    private static final int THREADS = Math.clamp(Runtime.getRuntime().maxMemory() >> 25, 2, 16);
+
     private static final BlobAnswer DONE = new BlobAnswer.Done();
 
     private interface DiskStep {

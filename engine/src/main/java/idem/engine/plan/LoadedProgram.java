@@ -12,7 +12,7 @@ import java.util.TreeMap;
 
 /** A run's program as one node has loaded it. It is immutable, and all the node's shards share it. */
 public final class LoadedProgram {
-    private final List<String> names;
+    private final Names names;
     private final int[] shardOf;
     private final int childShards;
     private final int[] packOf;

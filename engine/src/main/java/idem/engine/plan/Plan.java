@@ -1,7 +1,6 @@
 package idem.engine.plan;
 
 import idem.engine.wire.RecordCodec;
-import java.util.List;
 import java.util.Map;
 
 /**
@@ -9,7 +8,6 @@ import java.util.Map;
  *
  * @param checked the classes as the check left them, which fix the numbering of static objects
  * @param runnable the same classes made suspendable, and the stubs
- * @param names of the wired objects, by id
  * @param shardOf by id
  * @param childShards children are spread over the shards below this
  * @param packOf by shard: which pack holds its initial state
@@ -17,7 +15,7 @@ import java.util.Map;
 public record Plan(
         Map<String, byte[]> checked,
         Map<String, byte[]> runnable,
-        List<String> names,
+        Names names,
         int[] shardOf,
         int childShards,
         int[] packOf) {

@@ -40,7 +40,7 @@ public record Submission(byte[] plan, List<byte[]> packs, int shards) {
                 .toList();
         int[] packOf = new int[partition.shards()];
         List<byte[]> packs = pack(images, packOf);
-        List<String> names = program.objects().stream().map(WiredObject::name).toList();
+        Names names = Names.of(program.objects().stream().map(WiredObject::name).toList());
         var plan = new Plan(program.classes(), runnable.join(), names, partition.shardOf(), wantedShards, packOf);
         return new Submission(Plan.CODEC.encode(plan), packs, partition.shards());
     }

@@ -1,0 +1,89 @@
+package idem.cli;
+
+import idem.cluster.local.Lifetime;
+import idem.cluster.local.LocalCluster;
+import idem.cluster.local.LocalNode;
+import idem.cluster.local.NodeOptions;
+import idem.cluster.local.StartCache;
+import idem.cluster.protocol.Seat;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.io.StringWriter;
+import java.io.Writer;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+
+/** Makes the {@link StartCache}, by recording a node that has no seat while it runs some of the examples. */
+public final class Training {
+    /** With fewer nodes than this, training would cost more than it saves in their first start. */
+    private static final int CROWD = 48;
+
+    private static final NodeOptions SMALL = new NodeOptions(96, 1, null, List.of());
+    private static final long WRITE_TIMEOUT_S = 120;
+
+    /** Between them, these merge, block, create children and pass futures on. Their own classes are not cached. */
+    private static final List<String> PROGRAMS = List.of("tangle", "fanout", "tally");
+
+    private Training() {}
+
+    /** Makes the cache if it is missing, and so many nodes are about to start that it pays. They can do without it. */
+    public static void beforeStarting(int nodes) throws InterruptedException {
+        StartCache cache = StartCache.ofThisBuild().orElse(null);
+        if (nodes >= CROWD && cache != null && !cache.exists()) {
+            try {
+                make(cache, false);
+            } catch (IOException e) {
+                System.err.println("idem: the nodes start without a cache of classes: " + e.getMessage());
+            }
+        }
+    }
+
+    static void make(StartCache cache, boolean tls) throws IOException, InterruptedException {
+        Path draft = Files.createTempFile(cache.file().getParent(), "draft-", ".aot");
+        NodeOptions recorded = SMALL.withHeapMiB(120).withJvmOptions(cache.optionsToRecord(draft));
+        try (LocalCluster cluster = LocalCluster.start(Seat.MOST + 1, SMALL, tls)) {
+            cluster.node(Seat.MOST).wipe();
+            try (LocalCluster again = LocalCluster.start(cluster.folder(), recorded, Lifetime.TIED)) {
+                for (String program : PROGRAMS) {
+                    run(program, cluster.folder());
+                }
+                end(again.node(Seat.MOST), draft);
+            }
+            Files.move(draft, cache.file(), StandardCopyOption.ATOMIC_MOVE);
+        } finally {
+            Files.deleteIfExists(draft);
+        }
+    }
+
+    private static void run(String program, Path cluster) throws IOException {
+        StringWriter errors = new StringWriter();
+        int exitCode = IdemCommand.execute(
+                new PrintWriter(Writer.nullWriter()),
+                new PrintWriter(errors),
+                "submit",
+                program,
+                "--cluster",
+                cluster.toString());
+        if (exitCode != ExitCode.DONE) {
+            throw new IOException(
+                    "training on " + program + " failed: " + errors.toString().strip());
+        }
+    }
+
+    /** The JVM writes the cache on its way out. */
+    private static void end(LocalNode node, Path draft) throws IOException, InterruptedException {
+        node.process().ifPresent(ProcessHandle::destroy);
+        long startNs = System.nanoTime();
+        while (node.process().isPresent()
+                && TimeUnit.NANOSECONDS.toSeconds(System.nanoTime() - startNs) < WRITE_TIMEOUT_S) {
+            Thread.sleep(20);
+        }
+        if (node.process().isPresent() || !Files.exists(draft) || Files.size(draft) == 0) {
+            throw new IOException("the JVM wrote no cache; the last that it said was: "
+                    + Files.readAllLines(node.log()).getLast());
+        }
+    }
+}
