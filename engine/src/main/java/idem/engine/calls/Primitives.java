@@ -10,6 +10,9 @@ import static idem.engine.calls.Values.LONG;
 import static idem.engine.calls.Values.SHORT;
 
 import java.lang.reflect.Array;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
+import java.nio.IntBuffer;
 import java.util.Arrays;
 import java.util.List;
 
@@ -26,6 +29,9 @@ final class Primitives {
             Long.class,
             Float.class,
             Double.class);
+
+    /** From this length on, a bulk copy repays the cost of setting it up. */
+    private static final int BULK_BYTES = 64;
 
     private Primitives() {}
 
@@ -67,8 +73,12 @@ final class Primitives {
         switch (array) {
             case int[] ints -> System.arraycopy(ints, 0, words, at, length);
             case byte[] bytes -> {
-                Arrays.fill(words, at, at + size, 0);
-                for (int i = 0; i < length; i++) {
+                int whole = length < BULK_BYTES ? 0 : length >> 2;
+                if (whole > 0) {
+                    asWords(bytes).get(words, at, whole);
+                }
+                Arrays.fill(words, at + whole, at + size, 0);
+                for (int i = whole << 2; i < length; i++) {
                     words[at + (i >> 2)] |= (bytes[i] & 0xFF) << (8 * (i & 3));
                 }
             }
@@ -114,7 +124,11 @@ final class Primitives {
             case INT -> Arrays.copyOfRange(words, at, at + length);
             case BYTE -> {
                 byte[] bytes = new byte[length];
-                for (int i = 0; i < length; i++) {
+                int whole = length < BULK_BYTES ? 0 : length >> 2;
+                if (whole > 0) {
+                    asWords(bytes).put(words, at, whole);
+                }
+                for (int i = whole << 2; i < length; i++) {
                     bytes[i] = (byte) (words[at + (i >> 2)] >>> (8 * (i & 3)));
                 }
                 yield bytes;
@@ -162,6 +176,10 @@ final class Primitives {
                 yield doubles;
             }
         };
+    }
+
+    private static IntBuffer asWords(byte[] bytes) {
+        return ByteBuffer.wrap(bytes).order(ByteOrder.LITTLE_ENDIAN).asIntBuffer();
     }
 
     private static int sizeInWords(int type, int length) {

@@ -95,6 +95,22 @@ class ValuesTest {
     }
 
     @Test
+    void bytesOfAnyLengthAreFourToAWordWithTheFirstLowest() {
+        for (int length = 0; length < 140; length++) {
+            byte[] bytes = new byte[length];
+            int[] words = new int[2 + Math.ceilDiv(length, 4)];
+            words[0] = 23;
+            words[1] = length;
+            for (int i = 0; i < length; i++) {
+                bytes[i] = (byte) (37 * i + 1);
+                words[2 + i / 4] |= (bytes[i] & 0xFF) << (8 * (i % 4));
+            }
+            assertThat(tapeOf(bytes).written()).isEqualTo(words);
+            assertThat(values().read(tapeOf(bytes).reader())).isEqualTo(bytes);
+        }
+    }
+
+    @Test
     void setsKeepTheSendersOrder() {
         Object copy = values().read(
                         tapeOf(new TreeSet<>(List.of(1, 2, 3)).descendingSet()).reader());
