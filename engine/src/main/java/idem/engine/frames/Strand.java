@@ -129,6 +129,17 @@ public final class Strand {
         return calleeOutcome();
     }
 
+    /**
+     * Runs {@code action}, which may call into the program and take its continuation, on top of the code that is running.
+     * That code's own frames stay out of the continuation.
+     */
+    public void interpose(Runnable action) {
+        Continuation callers = outer;
+        outer = null;
+        action.run();
+        outer = callers;
+    }
+
     // The rest is for transformed code only.
 
     /** {@return whether the caller must now save its frame and return} */

@@ -10,6 +10,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Decides whom an object serves next. The answer depends on the object's history alone, never on what has arrived. */
 final class Policies {
+    /** Looking through this many inboxes misses the cache less often than a look in the shard's map does. */
+    private static final int FEW_SENDERS = 8;
+
     private Policies() {}
 
     /**
@@ -38,6 +41,13 @@ final class Policies {
 
     /** Returns the inbox for a sender that the program has named, or null if that one can never send here. */
     static @Nullable Inbox from(ActiveObject object, long sender, Post post) {
+        if (object.inboxes.length <= FEW_SENDERS) {
+            for (Inbox inbox : object.inboxes) {
+                if (inbox.sender() == sender) {
+                    return inbox;
+                }
+            }
+        }
         return sender < 0 ? null : post.existingInbox(Channel.requests(sender, object.id));
     }
 

@@ -35,6 +35,11 @@ public final class Server {
     private final BooleanSupplier sliceOver;
     private final @Nullable RoundTrip roundTrip;
     private final BooleanSupplier yieldTest = this::shouldYield;
+    private final Services.Shortcut shortcut = this::serveOnTop;
+
+    /** A request that was suspended on top of another, until that one has been suspended too. */
+    private @Nullable Suspended onTop;
+
     private Strand strand = Strand.current();
     private long steps;
     private long polls;
@@ -105,9 +110,13 @@ public final class Server {
             if (!(object.suspended == null ? serveNext(object) : carryOn(object, object.suspended))) {
                 return;
             }
-            if (++steps % STEPS_BETWEEN_CLOCKS == 0) {
-                outOfTime |= sliceOver.getAsBoolean();
-            }
+            countStep();
+        }
+    }
+
+    private void countStep() {
+        if (++steps % STEPS_BETWEEN_CLOCKS == 0) {
+            outOfTime |= sliceOver.getAsBoolean();
         }
     }
 
@@ -192,13 +201,39 @@ public final class Server {
         services.reason = request.reason();
         Object result = null;
         Throwable failure = null;
+        // Only a resumed request has no entry open. A round trip would replace the object under its running frames.
+        services.shortcut = roundTrip == null ? shortcut : null;
         try {
             result = strand.resume(request.frames(), population.program().resumePoints());
         } catch (Throwable thrown) {
             failure = thrown;
         }
+        services.shortcut = null;
         conclude(object, request.method(), request.sender(), request.future(), result, failure);
+        if (object.state == null) {
+            object.suspended = null;
+        } else if (onTop != null) {
+            object.suspended = onTop.with(onTop.frames(), object.suspended);
+            onTop = null;
+        }
         return true;
+    }
+
+    /** If the request stops short, the object ends up just as if the asker had been suspended first. */
+    private Suspended.@Nullable Reason serveOnTop(ActiveObject object, long sender) {
+        Inbox inbox = Policies.from(object, sender, post);
+        if (inbox == null || inbox.isEmpty() || outOfTime || object.heldBy != null || !strand.canSuspend()) {
+            return Suspended.Reason.SERVE;
+        }
+        Suspended beneath = object.suspended;
+        object.suspended = null;
+        services.shortcut = null;
+        strand.interpose(() -> serve(object, inbox));
+        services.shortcut = shortcut;
+        onTop = object.suspended;
+        object.suspended = beneath;
+        countStep();
+        return onTop == null && object.state != null ? null : Suspended.Reason.SERVED;
     }
 
     /** Deals with whichever way a request has stopped running. */

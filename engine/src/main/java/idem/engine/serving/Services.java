@@ -33,6 +33,16 @@ public final class Services extends Activity {
 
     long awaitedSender;
 
+    /** Set only while it is safe to take. */
+    @Nullable
+    Shortcut shortcut;
+
+    /** Serves a request that is already queued on top of the one that asks for it, which saves suspending that. */
+    interface Shortcut {
+        /** Returns why the asker must be suspended after all, or null if it can go on. */
+        Suspended.@Nullable Reason serve(ActiveObject object, long sender);
+    }
+
     /** A publisher as the engine's objects hold it. To a program it looks the same as the wiring's. */
     record ShardPublisher(WiredPublisher wired, Services services) implements Publisher {
         @Override
@@ -71,9 +81,12 @@ public final class Services extends Activity {
         if (requireNonNull(running().protocol).merged()) {
             throw Misuse.serveWhileMerged();
         }
-        awaitedSender = sender.id();
-        Strand.current().suspend();
-        reason = Suspended.Reason.SERVE;
+        Suspended.Reason stop = shortcut == null ? Suspended.Reason.SERVE : shortcut.serve(running(), sender.id());
+        if (stop != null) {
+            awaitedSender = sender.id();
+            Strand.current().suspend();
+            reason = stop;
+        }
     }
 
     @Override
