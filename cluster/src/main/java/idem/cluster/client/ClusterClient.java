@@ -38,6 +38,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.function.Consumer;
 import java.util.function.LongPredicate;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
@@ -105,12 +106,13 @@ public final class ClusterClient implements AutoCloseable {
      * @param inputHashes the SHA-256 of each input file, by its name
      */
     public long submit(String name, CheckedProgram program, byte[] jar, Map<String, String> inputHashes) {
-        int cores = awaitMembers(1).live().stream()
+        int[] cores = awaitMembers(1).live().stream()
                 .filter(node -> !node.draining())
                 .mapToInt(node -> node.who().cores())
-                .sum();
+                .toArray();
         CompletableFuture<BlobRef> storedJar = blobs.putLasting(jar);
-        Submission submission = Submission.of(program, Math.max(cores, 1));
+        Submission submission =
+                Submission.of(program, cores.length, IntStream.of(cores).sum());
         List<byte[]> contents = Stream.concat(Stream.of(submission.plan()), submission.packs().stream())
                 .toList();
         long bytes = jar.length

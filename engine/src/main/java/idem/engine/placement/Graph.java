@@ -51,6 +51,19 @@ final class Graph {
         return fanIn(object) == 1 ? senders[object][0] : -1;
     }
 
+    /** Counts the references within shards whose two ends can call each other. */
+    long mutualWithin(int[] shardOf) {
+        long count = 0;
+        for (int object = 0; object < size(); object++) {
+            for (int sender : senders[object]) {
+                if (shardOf[sender] == shardOf[object] && Arrays.binarySearch(senders[sender], object) >= 0) {
+                    count++;
+                }
+            }
+        }
+        return count;
+    }
+
     long weight(int object) {
         return OWN_WEIGHT + 2L * fanIn(object) + fanOut[object];
     }

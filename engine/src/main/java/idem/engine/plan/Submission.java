@@ -2,6 +2,7 @@ package idem.engine.plan;
 
 import idem.engine.calls.Stubs;
 import idem.engine.frames.Suspendable;
+import idem.engine.placement.Grain;
 import idem.engine.placement.Partition;
 import idem.verifier.program.CheckedProgram;
 import idem.verifier.program.WiredObject;
@@ -21,18 +22,22 @@ public record Submission(byte[] plan, List<byte[]> packs, int shards) {
     /** Enough for a lost node's work to spread, and for a move to be a small step; each costs a checkpoint an epoch. */
     private static final int SHARDS_PER_CORE = 6;
 
+    /** Whoever takes over one of a lost node's shards then has only a third more to do. */
+    private static final int LEAST_SHARDS_PER_NODE = 3;
+
     private static final int LEAST_PACK_BYTES = 256 << 10;
 
-    /** Prepares a program for a cluster that has {@code cores} in all. */
-    public static Submission of(CheckedProgram program, int cores) {
-        return inShards(program, Math.multiplyExact(Math.max(cores, 1), SHARDS_PER_CORE));
+    /** Prepares a program for a cluster of {@code nodes}, which have {@code cores} in all. */
+    public static Submission of(CheckedProgram program, int nodes, int cores) {
+        int many = Math.multiplyExact(Math.max(cores, 1), SHARDS_PER_CORE);
+        int few = Math.max(cores, Math.max(nodes, 1) * LEAST_SHARDS_PER_NODE);
+        return inShards(program, Grain.choose(sendersIn(program), few, many));
     }
 
     /** Prepares a program with about {@code wantedShards}; busy objects may get a few more of their own. */
     public static Submission inShards(CheckedProgram program, int wantedShards) {
         var runnable = CompletableFuture.supplyAsync(() -> runnableClasses(program));
-        Partition partition = Partition.of(
-                program.objects().stream().map(WiredObject::senders).toList(), wantedShards);
+        Partition partition = Partition.of(sendersIn(program), wantedShards);
         var writer = new InitialImages(program, partition);
         List<byte[]> images = IntStream.range(0, partition.shards())
                 .parallel()
@@ -43,6 +48,10 @@ public record Submission(byte[] plan, List<byte[]> packs, int shards) {
         Names names = Names.of(program.objects().stream().map(WiredObject::name).toList());
         var plan = new Plan(program.classes(), runnable.join(), names, partition.shardOf(), wantedShards, packOf);
         return new Submission(Plan.CODEC.encode(plan), packs, partition.shards());
+    }
+
+    private static List<int[]> sendersIn(CheckedProgram program) {
+        return program.objects().stream().map(WiredObject::senders).toList();
     }
 
     private static SortedMap<String, byte[]> runnableClasses(CheckedProgram program) {

@@ -1,0 +1,43 @@
+package idem.engine.placement;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+class GrainTest {
+    private static final int FEW = 32;
+    private static final int MANY = 192;
+
+    /** Objects in a ring, each of which is called by those at the given distances. */
+    private static int shardsFor(int size, int... distances) {
+        List<int[]> graph = IntStream.range(0, size)
+                .mapToObj(object -> IntStream.of(distances)
+                        .map(distance -> Math.floorMod(object + distance, size))
+                        .sorted()
+                        .toArray())
+                .toList();
+        return Grain.choose(graph, FEW, MANY);
+    }
+
+    @Test
+    void aMeshThatSmallShardsWouldShredGetsLargeOnes() {
+        assertThat(shardsFor(4096, -64, -1, 1, 64)).isEqualTo(FEW);
+    }
+
+    @Test
+    void aMeshThatIsLargeEnoughKeepsSmallShards() {
+        assertThat(shardsFor(400_000, -64, -1, 1, 64)).isEqualTo(MANY);
+    }
+
+    @Test
+    void requestsThatFlowOneWayKeepSmallShards() {
+        assertThat(shardsFor(4096, 1, 64)).isEqualTo(MANY);
+    }
+
+    @Test
+    void aGraphThatNoCutSuitsKeepsSmallShards() {
+        assertThat(shardsFor(4096, -1500, -700, 700, 1500)).isEqualTo(MANY);
+    }
+}
