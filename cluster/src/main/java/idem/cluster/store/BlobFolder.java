@@ -27,15 +27,15 @@ import org.jspecify.annotations.Nullable;
  * The files of one disk. It is thread-safe, and blocks on the disk.
  *
  * <pre>
- * uploads/NUMBER                   being written, or spare; never read
- * copies/SHA256                    a lasting blob
- * copies/SHA256_RUN_EPOCH_SHARD    a layer of a checkpoint
+ * uploads/NUMBER             being written, or spare; never read
+ * copies/SHA256              a lasting blob
+ * copies/SHA256_RUN_EPOCH    a layer of a checkpoint
  * </pre>
  *
  * Content that is put on two shelves is two files, so that dropping one epoch can't take what a later one needs.
  */
 final class BlobFolder {
-    private static final Pattern NAME = Pattern.compile("([0-9a-f]{64})(?:_(-?\\d{1,19})_(\\d{1,10})_(\\d{1,10}))?");
+    private static final Pattern NAME = Pattern.compile("([0-9a-f]{64})(?:_(-?\\d{1,19})_(\\d{1,10}))?");
 
     private record Copy(String sha256, Shelf shelf) {}
 
@@ -64,9 +64,7 @@ final class BlobFolder {
                         name.group(2) == null
                                 ? new Shelf.Lasting()
                                 : new Shelf.Checkpoint(
-                                        Long.parseLong(name.group(2)),
-                                        Integer.parseInt(name.group(3)),
-                                        Integer.parseInt(name.group(4)))));
+                                        Long.parseLong(name.group(2)), Integer.parseInt(name.group(3)))));
             }
         }
     }
@@ -130,7 +128,7 @@ final class BlobFolder {
         for (Copy copy : all()) {
             if (copy.shelf instanceof Shelf.Checkpoint checkpoint
                     && checkpoint.run() == run
-                    && !retention.keeps(checkpoint.epoch(), checkpoint.shard())) {
+                    && !retention.keeps(checkpoint.epoch(), copy.sha256)) {
                 recycle(copy);
             }
         }
@@ -235,8 +233,7 @@ final class BlobFolder {
     private Path pathOf(Copy copy) {
         String name = switch (copy.shelf) {
             case Shelf.Lasting _ -> copy.sha256;
-            case Shelf.Checkpoint(long run, int epoch, int shard) ->
-                copy.sha256 + "_" + run + "_" + epoch + "_" + shard;
+            case Shelf.Checkpoint(long run, int epoch) -> copy.sha256 + "_" + run + "_" + epoch;
         };
         if (!NAME.matcher(name).matches()) {
             throw new IllegalArgumentException("'" + copy.sha256 + "' is not a SHA-256 in hex");

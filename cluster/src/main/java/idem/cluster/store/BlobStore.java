@@ -86,12 +86,10 @@ public final class BlobStore implements AutoCloseable {
         }
 
         @Override
-        public CompletableFuture<BlobRef> putCheckpoint(int epoch, int shard, byte[] content) {
+        public CompletableFuture<BlobRef> putCheckpoint(int epoch, byte[] content) {
             return underWay.start(() -> {
                 Put put = new Put(
-                        disks,
-                        Content.of(new Shelf.Checkpoint(run, epoch, shard), content),
-                        BlobStore.this::neighbours);
+                        disks, Content.of(new Shelf.Checkpoint(run, epoch), content), BlobStore.this::neighbours);
                 BlobRef blob = put.awaitQuorum(checkpointTurns);
                 var _ = underWay.start(() -> put.awaitAll(blob) ? shortOfCopies.remove(blob) : shortOfCopies.add(blob));
                 return blob;

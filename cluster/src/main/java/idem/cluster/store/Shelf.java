@@ -6,5 +6,5 @@ sealed interface Shelf {
     record Lasting() implements Shelf {}
 
     /** Kept until no committed checkpoint needs it, or its run ends. */
-    record Checkpoint(long run, int epoch, int shard) implements Shelf {}
+    record Checkpoint(long run, int epoch) implements Shelf {}
 }

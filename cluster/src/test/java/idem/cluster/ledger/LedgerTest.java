@@ -96,7 +96,7 @@ class LedgerTest {
         List<BlobRef> packs = IntStream.range(0, shards)
                 .mapToObj(shard -> blob("pack-" + shard))
                 .toList();
-        var layers = Collections.nCopies(shards, new RunCommand.NewLayer(blob("layer"), 0));
+        var layers = Collections.nCopies(shards, new RunCommand.NewLayer(List.of(blob("layer")), 0));
         Ledger ledger = submit(Ledger.EMPTY, "t", RunState.submitted(blob("plan"), packs, shards))
                 .apply(new Entry.Advance(1, new RunCommand.Commit(1, layers, RunCommand.Verdict.ENDED)))
                 .apply(new Entry.Advance(1, new RunCommand.Save(0, 0, List.of(result))))

@@ -64,7 +64,7 @@ class BlobFolderTest {
     }
 
     private static Content layer(int epoch, int size) {
-        return Content.of(new Shelf.Checkpoint(RUN, epoch, 0), bytes(size));
+        return Content.of(new Shelf.Checkpoint(RUN, epoch), bytes(size));
     }
 
     private String[] filesIn(String name) {

@@ -46,7 +46,7 @@ class BlobStoreTest {
     void blobsOfAnySizeLandOnThreeOtherMachines() throws Exception {
         Blobs blobs = start(List.of("a", "a", "b", "b", "c", "d"));
         for (int size : new int[] {0, 1, BlobRequest.PIECE_BYTES, 3 * BlobRequest.PIECE_BYTES + 5}) {
-            BlobRef blob = blobs.putCheckpoint(1, 0, bytes(size)).get();
+            BlobRef blob = blobs.putCheckpoint(1, bytes(size)).get();
             assertThat(blob.holders().stream().map(id -> shelves.known().get(id).machine()))
                     .hasSize(3)
                     .doesNotHaveDuplicates();
@@ -104,14 +104,14 @@ class BlobStoreTest {
     @Test
     void droppingAnEpochSparesLayersInUseAndTheSameContentInALaterEpoch() throws Exception {
         Blobs blobs = start(Shelves.machines(1));
-        BlobRef old = blobs.putCheckpoint(1, 0, bytes(1)).get();
-        BlobRef repeated = blobs.putCheckpoint(1, 0, bytes(2)).get();
-        blobs.putCheckpoint(2, 0, bytes(2)).get();
-        BlobRef inUse = blobs.putCheckpoint(1, 5, bytes(4)).get();
+        BlobRef old = blobs.putCheckpoint(1, bytes(1)).get();
+        BlobRef repeated = blobs.putCheckpoint(1, bytes(2)).get();
+        blobs.putCheckpoint(2, bytes(2)).get();
+        BlobRef inUse = blobs.putCheckpoint(1, bytes(4)).get();
         BlobRef otherRuns =
-                shelves.store(0).forRun(2).putCheckpoint(1, 0, bytes(3)).get();
+                shelves.store(0).forRun(2).putCheckpoint(1, bytes(3)).get();
 
-        blobs.retainCheckpoints(new Retention(2, new long[] {Retention.key(1, 5)}));
+        blobs.retainCheckpoints(new Retention(2, new long[] {Retention.key(1, inUse.sha256())}));
         eventually(() -> shelves.disksWith(old).isEmpty()
                 && shelves.copiesOn(0, repeated).size() == 1);
         assertThat(blobs.get(repeated).get()).isEqualTo(bytes(2));
@@ -124,7 +124,7 @@ class BlobStoreTest {
     @Test
     void aCheckpointIsNotFullyHeldOnceAHolderIsSuspected() throws Exception {
         Blobs blobs = start(Shelves.machines(5));
-        BlobRef blob = blobs.putCheckpoint(1, 0, bytes(9)).get();
+        BlobRef blob = blobs.putCheckpoint(1, bytes(9)).get();
         assertThat(blobs.isFullyHeld(blob)).isTrue();
         shelves.suspected.add(blob.holders().getFirst());
         assertThat(blobs.isFullyHeld(blob)).isFalse();

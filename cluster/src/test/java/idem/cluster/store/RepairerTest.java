@@ -84,9 +84,9 @@ class RepairerTest {
             BlobRef result = shelves.store(0).forRun(1).putLasting(bytes(1)).get();
             BlobRef orphan = shelves.store(0).forRun(1).putLasting(bytes(2)).get();
             BlobRef ofEnded =
-                    shelves.store(0).forRun(1).putCheckpoint(1, 0, bytes(3)).get();
+                    shelves.store(0).forRun(1).putCheckpoint(1, bytes(3)).get();
             BlobRef ofRunning =
-                    shelves.store(0).forRun(2).putCheckpoint(1, 0, bytes(4)).get();
+                    shelves.store(0).forRun(2).putCheckpoint(1, bytes(4)).get();
             shelves.named.put(result.sha256(), result);
             shelves.running.add(2L);
             try (Repairer _ = new Repairer(shelves.client, shelves, shelves, Duration.ZERO)) {

@@ -6,6 +6,7 @@ import idem.engine.calls.WordReader;
 import idem.engine.calls.Words;
 import idem.engine.futures.Cell;
 import idem.engine.futures.FutureName;
+import idem.engine.wire.WordBuffer;
 import idem.engine.wire.WordCursor;
 import java.util.ArrayDeque;
 import java.util.Arrays;
@@ -206,7 +207,7 @@ public final class Inbox extends WordReader {
     }
 
     /** Moves the whole queue into {@link #array}. No entry may be open. */
-    void gather() {
+    private void gather() {
         Overflow rest = overflow;
         if (rest == null) {
             return;
@@ -224,12 +225,12 @@ public final class Inbox extends WordReader {
         overflow = null;
     }
 
-    int queueStart() {
-        return at;
-    }
-
-    int queueEnd() {
-        return end;
+    /** Leaves the queue's arrays as they are: a new, large one would live just long enough to be promoted. */
+    void copyQueueTo(WordBuffer out) {
+        out.append(words, at, end);
+        if (overflow != null) {
+            overflow.copyTo(out);
+        }
     }
 
     void restore(int[] queue) {
@@ -237,9 +238,12 @@ public final class Inbox extends WordReader {
         end = queue.length;
     }
 
+    @SuppressWarnings("ReferenceEquality") // One cell serves any number of mentions in a row.
     private void attach(List<Cell> cells) {
         for (int i = 0; i < cells.size(); i++) {
-            attached.addLast(cells.get(i));
+            if (attached.peekLast() != cells.get(i)) {
+                attached.addLast(cells.get(i));
+            }
         }
     }
 

@@ -2,6 +2,7 @@ package idem.engine.channels;
 
 import static java.util.Objects.requireNonNull;
 
+import idem.engine.wire.WordBuffer;
 import java.util.ArrayDeque;
 
 /** The part of a queue that is behind the array being read, so that a queue grows without being copied. */
@@ -28,6 +29,12 @@ final class Overflow {
         pieces.removeLast();
         pieces.addLast(new Piece(last.array, last.end + count));
         return array;
+    }
+
+    void copyTo(WordBuffer out) {
+        for (Piece piece : pieces) {
+            out.append(piece.array, 0, piece.end);
+        }
     }
 
     Piece removeFirst() {

@@ -6,6 +6,7 @@ import idem.engine.futures.FutureName;
 import idem.engine.links.Links;
 import idem.engine.snapshot.ImageReader;
 import idem.engine.snapshot.ImageWriter;
+import idem.engine.wire.WordBuffer;
 
 /** A shard's channels in its checkpoint. Outboxes are flushed first, so only inboxes have words. */
 public final class PostImage {
@@ -23,6 +24,8 @@ public final class PostImage {
             out.writeBoolean(outbox.closed);
         }
         out.writeInt(post.inboxes.size());
+        var queue = new WordBuffer();
+        var codec = new QueueCodec();
         for (Inbox inbox : post.inboxes.values()) {
             write(inbox.channel, out);
             out.writeLong(inbox.received);
@@ -30,9 +33,10 @@ public final class PostImage {
             out.writeLong(inbox.creditAt);
             out.writeLong(inbox.lastKey);
             out.writeBoolean(inbox.closed);
-            inbox.gather();
-            out.writeInt(inbox.queueEnd() - inbox.queueStart());
-            out.writeBytes(QueueCodec.pack(inbox.array(), inbox.queueStart(), inbox.queueEnd()));
+            queue.clear();
+            inbox.copyQueueTo(queue);
+            out.writeInt(queue.size());
+            out.writeBytes(codec.pack(queue.array(), 0, queue.size()));
             out.writeInt(inbox.attached.size());
             for (Cell cell : inbox.attached) {
                 held.add(cell);

@@ -18,12 +18,15 @@ final class QueueCodec {
     private static final int WORDS_PER_GROUP = 4;
     private static final VarHandle INT = MethodHandles.byteArrayViewVarHandle(int[].class, ByteOrder.LITTLE_ENDIAN);
 
-    private QueueCodec() {}
+    private byte[] scratch = {};
 
     /** Packs the whole entries from {@code from} up to {@code to}. */
-    static byte[] pack(int[] words, int from, int to) {
-        byte[] bytes =
-                new byte[Math.toIntExact((long) Integer.BYTES * (to - from) + (to - from) / WORDS_PER_GROUP + 1)];
+    byte[] pack(int[] words, int from, int to) {
+        int mostBytes = Math.toIntExact((long) Integer.BYTES * (to - from) + (to - from) / WORDS_PER_GROUP + 1);
+        if (scratch.length < mostBytes) {
+            scratch = new byte[mostBytes];
+        }
+        byte[] bytes = scratch;
         int size = 0;
         int group = 0;
         for (int entry = from, stride = 0; entry < to; entry += stride) {

@@ -19,7 +19,7 @@ public sealed interface External {
             case Reference reference -> {
                 out.writeInt(0);
                 out.writeLong(reference.receiver());
-                out.writeString(reference.type());
+                out.writeSymbol(reference.type());
                 out.writeString(reference.childName());
             }
             case Future future -> {
@@ -37,7 +37,7 @@ public sealed interface External {
 
     static External read(ImageReader in) {
         return switch (in.readInt()) {
-            case 0 -> new Reference(in.readLong(), in.readString(), in.readString());
+            case 0 -> new Reference(in.readLong(), in.readSymbol(), in.readString());
             case 1 -> new Future(in.readLong(), in.readLong());
             default -> {
                 List<String> patterns = new ArrayList<>();

@@ -11,7 +11,7 @@ public interface Blobs {
      * Stores a layer, which matters only until later ones replace it. Completes once it is synced on a quorum of
      * machines, or exceptionally if too few disks have room.
      */
-    CompletableFuture<BlobRef> putCheckpoint(int epoch, int shard, byte[] content);
+    CompletableFuture<BlobRef> putCheckpoint(int epoch, byte[] content);
 
     /** Stores a blob for good, completing as {@link #putCheckpoint} does. It is repaired once a run's state names it. */
     CompletableFuture<BlobRef> putLasting(byte[] content);

@@ -12,12 +12,12 @@ import java.util.Arrays;
 public record Retention(int openEpoch, long[] inUse) {
     public static final Retention EVERYTHING = new Retention(0, new long[0]);
 
-    /** Names a layer. In one epoch a shard has one owner, which takes at most one checkpoint. */
-    public static long key(int epoch, int shard) {
-        return (long) epoch << Integer.SIZE | shard;
+    /** Stands for a layer, in few bytes. If two have one key, a disk merely keeps both for as long as it needs either. */
+    public static long key(int epoch, String sha256) {
+        return (long) epoch << Integer.SIZE | Integer.toUnsignedLong(sha256.hashCode());
     }
 
-    public boolean keeps(int epoch, int shard) {
-        return epoch >= openEpoch || Arrays.binarySearch(inUse, key(epoch, shard)) >= 0;
+    public boolean keeps(int epoch, String sha256) {
+        return epoch >= openEpoch || Arrays.binarySearch(inUse, key(epoch, sha256)) >= 0;
     }
 }

@@ -73,7 +73,7 @@ public record Course(
     /** Returns the checkpoint that results from putting {@code layer}, written in {@code epoch}, on another. */
     public static List<Layer> stack(List<Layer> checkpoint, int epoch, RunCommand.NewLayer layer) {
         List<Layer> layers = new ArrayList<>(Image.select(checkpoint, layer.kept()));
-        layers.add(new Layer(epoch, layer.blob()));
+        layer.blobs().forEach(blob -> layers.add(new Layer(epoch, blob)));
         return layers;
     }
 

@@ -76,7 +76,7 @@ final class OpenEpoch {
         for (Report.Checkpoint checkpoint : checkpoints.values()) {
             int node = course.shards().get(checkpoint.shard()).owner().node();
             shares.merge(node, checkpoint.usage().load() / coresByNode.getOrDefault(node, 1), Double::sum);
-            bytes += checkpoint.layer().blob().size();
+            bytes += checkpoint.layer().bytes();
         }
         DoubleSummaryStatistics share =
                 shares.values().stream().mapToDouble(each -> each).summaryStatistics();
@@ -112,7 +112,7 @@ final class OpenEpoch {
         for (Report.Checkpoint checkpoint : checkpoints.values()) {
             int node = course.shards().get(checkpoint.shard()).owner().node();
             long ns = checkpoint.usage().snapshotNs();
-            long storingNs = STORING_NS_PER_BYTE * checkpoint.layer().blob().size();
+            long storingNs = STORING_NS_PER_BYTE * checkpoint.layer().bytes();
             long nodeNs = byNode.merge(node, (ns + storingNs) / coresByNode.getOrDefault(node, 1), Long::sum);
             worstNs = Math.max(worstNs, Math.max(ns, nodeNs));
         }

@@ -22,8 +22,12 @@ public sealed interface RunCommand {
 
     record Move(int shard, int node) {}
 
-    /** A blob that goes on top of some layers of the previous checkpoint: those with a bit in {@code kept}, from the oldest. */
-    record NewLayer(BlobRef blob, int kept) {}
+    /** One or two blobs that go on top of some layers of the previous checkpoint: those with a bit in {@code kept}, from the oldest. */
+    record NewLayer(List<BlobRef> blobs, int kept) {
+        public long bytes() {
+            return blobs.stream().mapToLong(BlobRef::size).sum();
+        }
+    }
 
     /** Why shards get new owners. */
     enum Cause {

@@ -53,10 +53,11 @@ final class Views {
 
     private static Map<Integer, List<Long>> layersByDisk(Course course) {
         Map<Integer, List<Long>> layers = new HashMap<>();
-        for (int shard = 0; shard < course.shards().size(); shard++) {
-            for (Layer layer : course.shards().get(shard).checkpoint()) {
+        for (ShardRecord shard : course.shards()) {
+            for (Layer layer : shard.checkpoint()) {
+                long key = Retention.key(layer.epoch(), layer.blob().sha256());
                 for (int disk : layer.blob().holders()) {
-                    layers.computeIfAbsent(disk, _ -> new ArrayList<>()).add(Retention.key(layer.epoch(), shard));
+                    layers.computeIfAbsent(disk, _ -> new ArrayList<>()).add(key);
                 }
             }
         }

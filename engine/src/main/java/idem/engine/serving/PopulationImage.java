@@ -2,14 +2,12 @@ package idem.engine.serving;
 
 import static java.util.Objects.requireNonNull;
 
-import idem.engine.channels.Inbox;
 import idem.engine.futures.CellWriter;
 import idem.engine.snapshot.Externals;
 import idem.engine.snapshot.ImageReader;
 import idem.engine.snapshot.ImageWriter;
 import idem.verifier.outcome.Children;
 import idem.verifier.outcome.Failure;
-import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -34,8 +32,7 @@ public final class PopulationImage {
         out.writeInt(population.objects().size());
         for (ActiveObject object : population.objects()) {
             out.writeLong(object.id);
-            out.writeLongs(
-                    Arrays.stream(object.inboxes).mapToLong(Inbox::sender).toArray());
+            out.writeLongs(senders(object));
             writeCounters(object, out);
             writeHeap(object, externals, out);
         }
@@ -56,9 +53,17 @@ public final class PopulationImage {
         }
     }
 
+    private static long[] senders(ActiveObject object) {
+        long[] senders = new long[object.inboxes.length];
+        for (int i = 0; i < senders.length; i++) {
+            senders[i] = object.inboxes[i].sender();
+        }
+        return senders;
+    }
+
     private static void writeCounters(ActiveObject object, ImageWriter out) {
         out.writeString(object.name);
-        out.writeString(object.protocol == null ? "" : object.protocol.type().getName());
+        out.writeSymbol(object.protocol == null ? "" : object.protocol.type().getName());
         out.writeLong(object.chosen);
         out.writeBoolean(object.released);
         out.writeLong(object.served);
@@ -80,7 +85,7 @@ public final class PopulationImage {
 
     private static void readCounters(Population population, ActiveObject object, ImageReader in) {
         object.name = in.readString();
-        String type = in.readString();
+        String type = in.readSymbol();
         if (!type.isEmpty()) {
             population.giveType(object, type);
         }

@@ -10,7 +10,9 @@ import idem.engine.run.RunCommand;
 import idem.engine.snapshot.Image;
 import idem.engine.snapshot.ImageChain;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Sees a shard's checkpoint through: taken, sealed with the batches in flight, stored, and committed or abandoned. */
@@ -26,7 +28,7 @@ final class Checkpoints {
     private ImageChain chain = ImageChain.EMPTY;
 
     private @Nullable Taken unsealed;
-    private @Nullable CompletableFuture<BlobRef> storing;
+    private List<CompletableFuture<BlobRef>> storing = List.of();
     private @Nullable Stored stored;
 
     record Taken(int epoch, Image image, Census census, Report.Usage usage) {}
@@ -45,16 +47,15 @@ final class Checkpoints {
         chain = restored;
     }
 
-    /** Returns what the image of {@code epoch} may build on. Leaving out a layer that has lost a copy repairs it. */
+    /** Returns what the image of {@code epoch} may build on. Storing anew what a layer holds repairs a lost copy. */
     ImageChain foundation(int epoch) {
         ImageChain usable = chain;
         for (int position = 0; position < committed.size(); position++) {
             Layer layer = committed.get(position);
             // Shards take turns, to spread the cost.
             boolean old = epoch - layer.epoch() > LEAST_LAYER_EPOCHS + shard % LEAST_LAYER_EPOCHS;
-            usable = old || !world.blobs().isFullyHeld(layer.blob())
-                    ? usable.without(position)
-                    : usable.storedIn(position, layer.blob().size());
+            usable = usable.stored(
+                    position, layer.blob().size(), !old && world.blobs().isFullyHeld(layer.blob()));
         }
         return usable;
     }
@@ -72,32 +73,42 @@ final class Checkpoints {
         ImageChain next = unsealed.image().chain();
         Census census = unsealed.census();
         Report.Usage usage = unsealed.usage();
+        byte[] survivors = unsealed.image().survivors();
         byte[] image = unsealed.image().blob();
-        byte[] content = LayerBlob.of(image, links.seal());
-        driver.wrote(image.length, content.length - image.length, usage.snapshotNs());
-        storing = world.blobs().putCheckpoint(epoch, shard, content);
+        byte[] top = LayerBlob.of(image, links.seal());
+        driver.wrote(
+                (long) image.length + (survivors == null ? 0 : survivors.length),
+                top.length - image.length,
+                usage.snapshotNs());
+        storing = Stream.of(survivors, top)
+                .filter(Objects::nonNull)
+                .map(content -> world.blobs().putCheckpoint(epoch, content))
+                .toList();
         unsealed = null;
-        var _ = storing.whenComplete((blob, failure) -> driver.post(() -> {
-            if (storing == null || links.checkpointed() != epoch) {
-                return;
-            }
-            if (blob == null) {
-                driver.fail("a checkpoint could not be stored: " + failure.getMessage());
-                return;
-            }
-            stored = new Stored(epoch, new RunCommand.NewLayer(blob, kept), next);
-            driver.checkpointed(epoch, new Report.Checkpoint(shard, stored.layer(), census, usage));
-        }));
+        var _ = CompletableFuture.allOf(storing.toArray(CompletableFuture<?>[]::new))
+                .whenComplete((_, failure) -> driver.post(() -> {
+                    if (storing.isEmpty() || links.checkpointed() != epoch) {
+                        return;
+                    }
+                    if (failure != null) {
+                        driver.fail("a checkpoint could not be stored: "
+                                + Objects.requireNonNullElse(failure.getCause(), failure)
+                                        .getMessage());
+                        return;
+                    }
+                    List<BlobRef> blobs =
+                            storing.stream().map(CompletableFuture::join).toList();
+                    stored = new Stored(epoch, new RunCommand.NewLayer(blobs, kept), next);
+                    driver.checkpointed(epoch, new Report.Checkpoint(shard, stored.layer(), census, usage));
+                }));
     }
 
     /** Ends the open epoch, and says whether it did so by committing this shard's checkpoint. */
     boolean close(int committedEpoch) {
         Stored last = stored;
-        if (storing != null) {
-            storing.cancel(false);
-        }
+        storing.forEach(put -> put.cancel(false));
         unsealed = null;
-        storing = null;
+        storing = List.of();
         stored = null;
         if (last == null || last.epoch() != committedEpoch) {
             return false;

@@ -13,21 +13,28 @@ import java.util.List;
  * builds on them.
  *
  * <pre>
- * image's length | image | for each batch in flight: receiver, count, unsettled futures, length, packet
+ * layer = image                                        if no batch was in flight, which saves copying it
+ *       | image | batch* | image's length | "BAT1"     an image never ends in this
+ * batch = receiver, count, unsettled futures, length, packet
  * </pre>
  */
 final class LayerBlob {
+    private static final int MAGIC = 0x42415431;
+    private static final int TRAILER_BYTES = 8;
+
     private LayerBlob() {}
 
     static byte[] of(byte[] image, List<Links.InFlight> inFlight) {
-        long size = Integer.BYTES + (long) image.length;
+        if (inFlight.isEmpty()) {
+            return image;
+        }
+        long size = TRAILER_BYTES + (long) image.length;
         for (Links.InFlight link : inFlight) {
             for (Batch batch : link.batches()) {
                 size += 3L * Integer.BYTES + 2L * Long.BYTES * batch.unsettled().size() + batch.packet().length;
             }
         }
-        ByteBuffer out =
-                ByteBuffer.allocate(Math.toIntExact(size)).putInt(image.length).put(image);
+        ByteBuffer out = ByteBuffer.allocate(Math.toIntExact(size)).put(image);
         for (Links.InFlight link : inFlight) {
             for (Batch batch : link.batches()) {
                 out.putInt(link.receiver()).putInt(batch.unsettled().size());
@@ -35,19 +42,19 @@ final class LayerBlob {
                 out.putInt(batch.packet().length).put(batch.packet());
             }
         }
-        return out.array();
+        return out.putInt(image.length).putInt(MAGIC).array();
     }
 
     static byte[] image(byte[] blob) {
-        return Arrays.copyOfRange(
-                blob, Integer.BYTES, Integer.BYTES + ByteBuffer.wrap(blob).getInt());
+        int length = imageBytes(blob);
+        return length == blob.length ? blob : Arrays.copyOf(blob, length);
     }
 
     /** Sends the batches that were in flight again. */
     static void resend(byte[] blob, Links links) {
         ByteBuffer in = ByteBuffer.wrap(blob);
-        in.position(Integer.BYTES + in.getInt());
-        while (in.hasRemaining()) {
+        in.position(imageBytes(blob));
+        while (in.remaining() > TRAILER_BYTES) {
             int receiver = in.getInt();
             List<FutureName> unsettled = new ArrayList<>();
             for (int left = in.getInt(); left > 0; left--) {
@@ -57,5 +64,10 @@ final class LayerBlob {
             in.get(packet);
             links.send(receiver, new Batch(packet, unsettled));
         }
+    }
+
+    private static int imageBytes(byte[] blob) {
+        ByteBuffer in = ByteBuffer.wrap(blob);
+        return in.getInt(blob.length - Integer.BYTES) == MAGIC ? in.getInt(blob.length - TRAILER_BYTES) : blob.length;
     }
 }

@@ -9,26 +9,28 @@ final class BlobIndex {
     private final long seal;
     private final int storedBytes;
     private final Map<ChunkName, Integer> numbers;
+    private final boolean reliable;
 
     BlobIndex(long seal, int storedBytes, List<ChunkName> chunks) {
-        this(seal, storedBytes, HashMap.newHashMap(chunks.size()));
+        this(seal, storedBytes, HashMap.newHashMap(chunks.size()), true);
         for (int i = 0; i < chunks.size(); i++) {
             numbers.put(chunks.get(i), i);
         }
     }
 
-    private BlobIndex(long seal, int storedBytes, Map<ChunkName, Integer> numbers) {
+    private BlobIndex(long seal, int storedBytes, Map<ChunkName, Integer> numbers, boolean reliable) {
         this.seal = seal;
         this.storedBytes = storedBytes;
         this.numbers = numbers;
+        this.reliable = reliable;
     }
 
-    BlobIndex storedIn(int bytes) {
-        return new BlobIndex(seal, bytes, numbers);
+    BlobIndex stored(int bytes, boolean safely) {
+        return new BlobIndex(seal, bytes, numbers, safely);
     }
 
-    BlobIndex emptied() {
-        return new BlobIndex(seal, storedBytes, Map.of());
+    boolean isReliable() {
+        return reliable;
     }
 
     /** Returns the hash of the blob's manifest, which tells it from every other blob. */

@@ -48,22 +48,38 @@ final class ChunkWriter {
     }
 
     Image finish() {
-        int kept = worthKeeping();
-        List<Chunk> fresh = new ArrayList<>();
+        long[] liveBytes = new long[previous.length() + 1];
         for (Chunk chunk : distinct.values()) {
-            int keptSince = kept >> (previous.length() - chunk.age);
+            liveBytes[chunk.age] += chunk.length;
+        }
+        Compaction plan = Compaction.of(previous, liveBytes);
+        List<Chunk> fresh = new ArrayList<>();
+        List<Chunk> survivors = new ArrayList<>();
+        int keptAgeShift = plan.apart() ? 1 : 0;
+        for (Chunk chunk : distinct.values()) {
+            int keptSince = plan.kept() >> (previous.length() - chunk.age);
             if ((keptSince & 1) == 1) {
-                chunk.age = Integer.bitCount(keptSince);
+                chunk.age = Integer.bitCount(keptSince) + keptAgeShift;
+            } else if (chunk.age > 0 && plan.apart()) {
+                place(chunk, 1, survivors);
             } else {
-                chunk.age = 0;
-                chunk.number = fresh.size();
-                fresh.add(chunk);
+                place(chunk, 0, fresh);
             }
         }
-        List<BlobIndex> chain = Image.select(previous.oldestFirst(), kept);
+        List<BlobIndex> chain = Image.select(previous.oldestFirst(), plan.kept());
+        Blob apart = plan.apart() ? Blob.assemble(survivors, ImageChain.EMPTY, List.of(), List.of()) : null;
+        if (apart != null) {
+            chain.add(apart.index());
+        }
         Blob blob = Blob.assemble(fresh, new ImageChain(chain), stream, arrays);
         chain.add(blob.index());
-        return new Image(blob.bytes, kept, new ImageChain(chain));
+        return new Image(apart == null ? null : apart.bytes, blob.bytes, plan.kept(), new ImageChain(chain));
+    }
+
+    private static void place(Chunk chunk, int age, List<Chunk> blob) {
+        chunk.age = age;
+        chunk.number = blob.size();
+        blob.add(chunk);
     }
 
     /** Looks first where the last chunk was, then in newer blobs: an array tends to be filled from start to end. */
@@ -79,18 +95,5 @@ final class ChunkWriter {
             }
         }
         return chunk;
-    }
-
-    private int worthKeeping() {
-        long[] liveBytes = new long[previous.length() + 1];
-        for (Chunk chunk : distinct.values()) {
-            liveBytes[chunk.age] += chunk.length;
-        }
-        List<Compaction.Candidate> candidates = new ArrayList<>();
-        for (int age = 1; age <= previous.length(); age++) {
-            candidates.add(new Compaction.Candidate(
-                    previous.length() - age, liveBytes[age], previous.aged(age).storedBytes()));
-        }
-        return Compaction.choose(candidates, liveBytes[0]);
     }
 }

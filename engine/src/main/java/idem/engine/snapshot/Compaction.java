@@ -5,53 +5,84 @@ import java.util.Comparator;
 import java.util.List;
 
 /**
- * Chooses the earlier blobs that a new image builds on. What it needs from the others, it stores again.
+ * Which earlier blobs a new image builds on. What it needs of the others, the survivors, it stores again.
  *
  * <p>A kept blob costs its size on three disks, and a fetch in every restore. So few are kept, and their garbage stays
- * within half the size of the image. A blob that is all in use and larger than the others is kept for ever.
+ * within a quarter of the image. Most chunks are gone by the next image, but those that survive tend to last. Stored
+ * apart, they make a blob that is worth keeping, where among new chunks they would be stored again and again.
+ *
+ * @param kept as in {@link Image}
+ * @param apart whether the survivors get a blob of their own
  */
-final class Compaction {
-    /** The most earlier blobs that an image may need. */
-    static final int MOST_KEPT = 7;
+record Compaction(int kept, boolean apart) {
+    /** The most earlier blobs that an image may need. With two of its own, the chain still has a bit for each. */
+    static final int MOST_KEPT = 24;
 
-    private static final int IMAGE_BYTES_PER_GARBAGE_BYTE = 2;
+    /** A large blob is fetched in many requests anyway, so only small ones are merged for a restore's sake. */
+    static final int MOST_SMALL = 4;
+
+    private static final int SMALL_BYTES = 1 << 20;
+    private static final int IMAGE_BYTES_PER_GARBAGE_BYTE = 4;
 
     /** A blob that supplies this much less than is new is not worth a fetch. */
     private static final int FRESH_BYTES_PER_TRIFLE = 16;
 
-    /** An earlier blob, of which the new image would use {@code liveBytes}. */
-    record Candidate(int position, long liveBytes, long storedBytes) {}
+    /** Fewer cost less to store once more than another blob does. */
+    private static final int LEAST_APART_BYTES = 64 << 10;
 
-    private Compaction() {}
+    private record Candidate(int position, long liveBytes, long storedBytes) {}
 
-    /** Returns a bit for the position of each blob to keep, given that {@code freshBytes} are in none of them. */
-    static int choose(List<Candidate> candidates, long freshBytes) {
-        long imageBytes =
-                freshBytes + candidates.stream().mapToLong(Candidate::liveBytes).sum();
-        List<Candidate> kept = new ArrayList<>(candidates);
-        kept.removeIf(blob -> blob.liveBytes <= freshBytes / FRESH_BYTES_PER_TRIFLE);
-        kept.sort(Comparator.comparingDouble(blob -> (double) blob.liveBytes / blob.storedBytes));
-        while (garbageBytes(kept) > imageBytes / IMAGE_BYTES_PER_GARBAGE_BYTE) {
-            kept.removeFirst();
+    /** Takes the bytes that the image has in common with each blob, by age; those of age 0 are in none. */
+    static Compaction of(ImageChain previous, long[] liveBytes) {
+        long trifleBytes = liveBytes[0] / FRESH_BYTES_PER_TRIFLE;
+        long oldBytes = 0;
+        List<Candidate> kept = new ArrayList<>();
+        for (int age = 1; age <= previous.length(); age++) {
+            BlobIndex blob = previous.aged(age);
+            oldBytes += liveBytes[age];
+            if (blob.isReliable() && liveBytes[age] > Math.min(trifleBytes, SMALL_BYTES)) {
+                kept.add(new Candidate(previous.length() - age, liveBytes[age], blob.storedBytes()));
+            }
         }
-        if (kept.size() > MOST_KEPT) {
-            mergeSmallest(kept);
+        limitGarbage(kept, (liveBytes[0] + oldBytes) / IMAGE_BYTES_PER_GARBAGE_BYTE);
+        limitCount(kept);
+        int bits = 0;
+        long survivorBytes = oldBytes;
+        for (Candidate blob : kept) {
+            bits |= 1 << blob.position;
+            survivorBytes -= blob.liveBytes;
         }
-        return kept.stream().mapToInt(blob -> 1 << blob.position).sum();
+        return new Compaction(bits, survivorBytes > Math.max(LEAST_APART_BYTES, 2 * trifleBytes));
     }
 
-    /** Merging only the smallest would leave them all alike, and a large one would then be stored again every time. */
-    private static void mergeSmallest(List<Candidate> kept) {
+    private static void limitGarbage(List<Candidate> kept, long mostBytes) {
+        kept.sort(Comparator.comparingDouble(blob -> (double) blob.liveBytes / blob.storedBytes));
+        long garbageBytes = 0;
+        for (Candidate blob : kept) {
+            garbageBytes += blob.storedBytes - blob.liveBytes;
+        }
+        while (garbageBytes > mostBytes) {
+            Candidate sparsest = kept.removeFirst();
+            garbageBytes -= sparsest.storedBytes - sparsest.liveBytes;
+        }
+    }
+
+    /** Merging only the smallest would leave them all alike, and then a large share would be stored again every time. */
+    private static void limitCount(List<Candidate> kept) {
         kept.sort(Comparator.comparingLong(Candidate::liveBytes));
-        long mergedBytes = kept.removeFirst().liveBytes;
-        while (!kept.isEmpty() && kept.getFirst().liveBytes <= 2 * mergedBytes) {
+        long mergedBytes = 0;
+        while (!kept.isEmpty() && (isCrowded(kept) || isWorthMerging(kept.getFirst(), mergedBytes, kept.size()))) {
             mergedBytes += kept.removeFirst().liveBytes;
         }
     }
 
-    private static long garbageBytes(List<Candidate> blobs) {
-        return blobs.stream()
-                .mapToLong(blob -> blob.storedBytes - blob.liveBytes)
-                .sum();
+    private static boolean isCrowded(List<Candidate> smallestFirst) {
+        int count = smallestFirst.size();
+        return count > MOST_KEPT || (count > MOST_SMALL && smallestFirst.get(MOST_SMALL).liveBytes < SMALL_BYTES);
+    }
+
+    /** Disks hold both the old blobs and the merged one for a while, so large ones are not all merged at once. */
+    private static boolean isWorthMerging(Candidate next, long mergedBytes, int count) {
+        return next.liveBytes <= 2 * mergedBytes && (next.liveBytes < SMALL_BYTES || count > MOST_KEPT * 3 / 4);
     }
 }

@@ -2,15 +2,17 @@ package idem.engine.snapshot;
 
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
- * A finished image. To read it takes the blobs of the previous chain that it has kept, and then {@code blob}.
+ * A finished image. To read it takes the blobs of the previous chain that it has kept, and then its own.
  *
+ * @param survivors chunks that are stored again, if they are enough for a blob of their own
  * @param blob the new chunks and the manifest
  * @param kept a bit for each blob of the previous chain that this image refers to; the lowest is the oldest
  * @param chain what the next image may build on, once this one is stored
  */
-public record Image(byte[] blob, int kept, ImageChain chain) {
+public record Image(byte @Nullable [] survivors, byte[] blob, int kept, ImageChain chain) {
     /** Picks the {@code kept} ones from a list that has an element for each blob of the previous chain. */
     public static <T> List<T> select(List<T> oldestFirst, int kept) {
         List<T> selected = new ArrayList<>();

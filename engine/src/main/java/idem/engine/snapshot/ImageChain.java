@@ -19,14 +19,16 @@ public final class ImageChain {
         return oldestFirst.size();
     }
 
-    /** Forgets what one blob holds, counting from the oldest, so that the next image stores anew what it needs of it. */
-    public ImageChain without(int position) {
-        return with(position, oldestFirst.get(position).emptied());
-    }
-
-    /** Notes that one blob is stored with other bytes, which keeping it would keep too, in {@code bytes} altogether. */
-    public ImageChain storedIn(int position, int bytes) {
-        return with(position, oldestFirst.get(position).storedIn(bytes));
+    /**
+     * Notes how one blob, counting from the oldest, is stored.
+     *
+     * @param bytes what keeping it costs, along with anything that was stored with it
+     * @param reliable if not, the next image stores anew what it needs of it
+     */
+    public ImageChain stored(int position, int bytes, boolean reliable) {
+        List<BlobIndex> blobs = new ArrayList<>(oldestFirst);
+        blobs.set(position, blobs.get(position).stored(bytes, reliable));
+        return new ImageChain(blobs);
     }
 
     /** Returns the blob of an age: 1 is the newest. */
@@ -36,11 +38,5 @@ public final class ImageChain {
 
     List<BlobIndex> oldestFirst() {
         return oldestFirst;
-    }
-
-    private ImageChain with(int position, BlobIndex blob) {
-        List<BlobIndex> blobs = new ArrayList<>(oldestFirst);
-        blobs.set(position, blob);
-        return new ImageChain(blobs);
     }
 }

@@ -1,6 +1,7 @@
 package idem.engine.snapshot;
 
 import idem.verifier.heap.StaticObjects;
+import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -9,6 +10,7 @@ public final class ImageReader {
     private final ChunkReader chunks;
     private final StreamReader in;
     private final GraphReader graphs;
+    private final List<String> symbols = new ArrayList<>();
 
     /**
      * Opens the image whose blob comes last. Blobs before those that it needs are ignored.
@@ -40,6 +42,14 @@ public final class ImageReader {
 
     public String readString() {
         return in.readString();
+    }
+
+    public String readSymbol() {
+        int number = in.readLength();
+        if (number == symbols.size()) {
+            symbols.add(in.readString());
+        }
+        return symbols.get(number);
     }
 
     public int[] readInts() {

@@ -1,6 +1,8 @@
 package idem.engine.snapshot;
 
 import idem.verifier.heap.StaticObjects;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -13,6 +15,7 @@ import org.jspecify.annotations.Nullable;
 public final class ImageWriter {
     private final StreamWriter out;
     private final GraphWriter graphs;
+    private final Map<String, Integer> symbols = new HashMap<>();
 
     /** Starts an image that needs no other. */
     public ImageWriter(StaticObjects statics) {
@@ -39,6 +42,16 @@ public final class ImageWriter {
 
     public void writeString(String value) {
         out.writeString(value);
+    }
+
+    /** Writes one of a few strings that recur, such as a type's name: in full the first time, and then by number. */
+    public void writeSymbol(String value) {
+        Integer number = symbols.get(value);
+        out.writeCount(number == null ? symbols.size() : number);
+        if (number == null) {
+            symbols.put(value, symbols.size());
+            out.writeString(value);
+        }
     }
 
     /** Writes the elements from {@code from} up to but not including {@code to}, and how many they are. */

@@ -37,8 +37,11 @@ public final class WordBuffer {
 
     /** Puts a count, and then that many words. */
     public WordBuffer putWords(int[] source, int from, int to) {
-        reserve(1 + to - from);
-        words[size++] = to - from;
+        return putInt(to - from).append(source, from, to);
+    }
+
+    public WordBuffer append(int[] source, int from, int to) {
+        reserve(to - from);
         System.arraycopy(source, from, words, size, to - from);
         size += to - from;
         return this;

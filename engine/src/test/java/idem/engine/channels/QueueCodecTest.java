@@ -8,6 +8,8 @@ import java.util.Random;
 import org.junit.jupiter.api.Test;
 
 class QueueCodecTest {
+    private final QueueCodec codec = new QueueCodec();
+
     @Test
     void anyQueueComesBack() {
         for (int seed = 0; seed < 2000; seed++) {
@@ -23,7 +25,7 @@ class QueueCodecTest {
                 random.ints(length).forEach(word -> queue.putInt(word >> random.nextInt(Integer.SIZE)));
             }
 
-            byte[] packed = QueueCodec.pack(queue.array(), 1, queue.size());
+            byte[] packed = codec.pack(queue.array(), 1, queue.size());
 
             assertThat(QueueCodec.unpack(packed, queue.size() - 1))
                     .as("seed %d", seed)
@@ -38,6 +40,6 @@ class QueueCodecTest {
             queue.putInt(3 << 16).putInt(key).putLong(Long.MIN_VALUE + 12_345_678);
         }
 
-        assertThat(QueueCodec.pack(queue.array(), 0, queue.size())).hasSizeLessThan(2100);
+        assertThat(codec.pack(queue.array(), 0, queue.size())).hasSizeLessThan(2100);
     }
 }

@@ -8,9 +8,11 @@ import idem.verifier.heap.StaticObjects;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Objects;
 import java.util.Random;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 class ImageTest {
@@ -19,6 +21,7 @@ class ImageTest {
     private final Random random = new Random(1);
     private List<byte[]> stored = new ArrayList<>();
     private ImageChain chain = ImageChain.EMPTY;
+    private long writtenBytes;
 
     @Test
     void readsBackPlainValuesOfEverySize() {
@@ -34,6 +37,7 @@ class ImageTest {
             out.writeInt(-length);
             out.writeBoolean(length == 1);
             out.writeString(text + (char) length);
+            out.writeSymbol("type " + length % 3);
             out.writeGraph(null, NONE);
         }
 
@@ -47,6 +51,7 @@ class ImageTest {
             assertThat(in.readInt()).isEqualTo(-length);
             assertThat(in.readBoolean()).isEqualTo(length == 1);
             assertThat(in.readString()).isEqualTo(text + (char) length);
+            assertThat(in.readSymbol()).isEqualTo("type " + length % 3);
             assertThat(in.readGraph(NONE)).isNull();
         }
         assertThatThrownBy(in::readInt).isInstanceOf(ImageException.class).hasMessageContaining("past its end");
@@ -119,7 +124,7 @@ class ImageTest {
                 state[random.nextInt(40)][random.nextInt(8192)] = random.nextLong();
             }
             if (random.nextInt(90) == 0) {
-                chain = chain.without(random.nextInt(chain.length()));
+                chain = chain.stored(random.nextInt(chain.length()), 0, false);
             }
             checkpoint(state);
             if (round % 7 == 0) {
@@ -127,8 +132,8 @@ class ImageTest {
             }
 
             assertThat(Arrays.deepEquals((long[][]) restore(), state)).isTrue();
-            assertThat(stored).hasSize(chain.length()).hasSizeLessThanOrEqualTo(Compaction.MOST_KEPT + 1);
-            assertThat(stored.stream().mapToInt(blob -> blob.length).sum()).isLessThan(stateBytes * 16 / 10);
+            assertThat(stored).hasSize(chain.length()).hasSizeLessThanOrEqualTo(Compaction.MOST_SMALL + 4);
+            assertThat(stored.stream().mapToInt(blob -> blob.length).sum()).isLessThan(stateBytes * 13 / 10);
         }
     }
 
@@ -138,14 +143,30 @@ class ImageTest {
         int step = Chunk.ARRAY_BYTES / Long.BYTES;
         long[][] state = {random.longs(1_000_000).toArray(), new long[rounds * step]};
         byte[] first = checkpoint(state).blob();
-        long writtenBytes = 0;
+        writtenBytes = 0;
         for (int round = 0; round < rounds; round++) {
             state[1][round * step] = random.nextLong();
-            writtenBytes += checkpoint(state).blob().length;
+            checkpoint(state);
         }
         assertThat(stored.getFirst()).isSameAs(first);
-        assertThat(writtenBytes).isLessThan(6L * rounds * Chunk.ARRAY_BYTES);
+        assertThat(writtenBytes).isLessThan(10L * rounds * Chunk.ARRAY_BYTES);
         assertThat(Arrays.deepEquals((long[][]) restore(), state)).isTrue();
+    }
+
+    @Test
+    void whatLastsIsNotStoredAgainAlongWithWhatChanges() {
+        int rounds = 200;
+        int changing = 128 * 1024;
+        int lasting = 24 * 1024;
+        List<long[]> state = new ArrayList<>();
+        for (int round = 0; round < rounds; round++) {
+            state.add(random.longs(lasting).toArray());
+            checkpoint(List.of(state, random.longs(changing).toArray()));
+            assertThat(stored).hasSizeLessThanOrEqualTo(Compaction.MOST_KEPT + 2);
+        }
+        assertThat(writtenBytes).isLessThan((long) rounds * (changing + 5 * lasting) * Long.BYTES);
+        List<?> restored = (List<?>) ((List<?>) restore()).getFirst();
+        assertThat(Arrays.deepEquals(restored.toArray(), state.toArray())).isTrue();
     }
 
     @Test
@@ -202,7 +223,10 @@ class ImageTest {
         out.writeGraph(state, NONE);
         Image image = out.finish();
         stored = Image.select(stored, image.kept());
-        stored.add(image.blob());
+        Stream.of(image.survivors(), image.blob()).filter(Objects::nonNull).forEach(blob -> {
+            stored.add(blob);
+            writtenBytes += blob.length;
+        });
         chain = image.chain();
         return image;
     }

@@ -18,8 +18,8 @@ final class Disk {
     private final Map<Copy, byte[]> synced = new LinkedHashMap<>();
     private Map<Copy, byte[]> backup = Map.of();
 
-    /** A blob as it was put: for a shard's epoch, or {@link #LASTING}. */
-    record Copy(String sha256, int epoch, int shard) {}
+    /** A blob as it was put: for an epoch, or {@link #LASTING}. */
+    record Copy(String sha256, int epoch) {}
 
     Disk(int id) {
         this.id = id;

@@ -4,7 +4,6 @@ import idem.engine.run.Layer;
 import idem.engine.run.RunCommand;
 import idem.engine.run.RunState;
 import idem.engine.run.ShardRecord;
-import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -12,10 +11,9 @@ import org.jspecify.annotations.Nullable;
 record LocalRecovery(Cluster cluster) implements Checker {
     @Override
     public void committed(RunState before, @Nullable RunCommand command, RunState after, Consumer<String> breach) {
-        List<ShardRecord> shards = before.course().shards();
-        for (int shard = 0; shard < shards.size(); shard++) {
-            for (Layer layer : shards.get(shard).checkpoint()) {
-                if (cluster.storage.wasDropped(shard, layer)) {
+        for (ShardRecord shard : before.course().shards()) {
+            for (Layer layer : shard.checkpoint()) {
+                if (cluster.storage.wasDropped(layer)) {
                     breach.accept("a disk was told to drop a layer of epoch " + layer.epoch() + " that is in use");
                 }
             }

@@ -25,15 +25,15 @@ final class NodeBlobs implements Blobs {
     }
 
     @Override
-    public CompletableFuture<BlobRef> putCheckpoint(int epoch, int shard, byte[] content) {
-        var put = new Put(new Disk.Copy(Storage.sha256(content), epoch, shard), content);
+    public CompletableFuture<BlobRef> putCheckpoint(int epoch, byte[] content) {
+        var put = new Put(new Disk.Copy(Storage.sha256(content), epoch), content);
         put.attempt();
         return put.done;
     }
 
     @Override
     public CompletableFuture<BlobRef> putLasting(byte[] content) {
-        return putCheckpoint(Disk.LASTING, 0, content);
+        return putCheckpoint(Disk.LASTING, content);
     }
 
     @Override

@@ -49,7 +49,7 @@ final class Storage {
 
     /** Stores a blob at once, as a client has before it submits a run. */
     BlobRef preload(String sha256, byte[] content) {
-        var copy = new Disk.Copy(sha256, Disk.LASTING, 0);
+        var copy = new Disk.Copy(sha256, Disk.LASTING);
         List<Disk> disks =
                 cluster.dice.shuffled(disks().toList()).stream().limit(COPIES).toList();
         for (Disk disk : disks) {
@@ -84,14 +84,14 @@ final class Storage {
     }
 
     void retain(Disk disk, Retention retention) {
-        for (Disk.Copy copy : disk.delete(held -> !retention.keeps(held.epoch(), held.shard()))) {
+        for (Disk.Copy copy : disk.delete(held -> !retention.keeps(held.epoch(), held.sha256()))) {
             droppedFrom.computeIfAbsent(copy, _ -> new HashSet<>()).add(disk.id);
         }
     }
 
     /** Says whether any of a layer's holders has dropped it. Nobody would ask another disk for it. */
-    boolean wasDropped(int shard, Layer layer) {
-        var copy = new Disk.Copy(layer.blob().sha256(), layer.epoch(), shard);
+    boolean wasDropped(Layer layer) {
+        var copy = new Disk.Copy(layer.blob().sha256(), layer.epoch());
         return !Collections.disjoint(
                 droppedFrom.getOrDefault(copy, Set.of()), layer.blob().holders());
     }
