@@ -10,11 +10,11 @@ import java.net.URISyntaxException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Collections;
+import java.util.HexFormat;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
-import java.util.TreeMap;
-import java.util.UUID;
+import java.util.SplittableRandom;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import java.util.zip.CRC32;
@@ -25,8 +25,7 @@ import java.util.zip.ZipFile;
  * Names the code that this process runs. Another build may write other bytes, or read a checkpoint another way.
  *
  * <p>The hash is of the files of the four modules that take part in a run, whether they are in jars or in folders. It
- * guards against mistakes only, so it is made from the checksums that a jar already lists, and costs a start next to
- * nothing.
+ * guards against mistakes only, so it is made from the checksums that a jar already lists, without unpacking it.
  */
 public final class Build {
     static final String JDK =
@@ -44,20 +43,18 @@ public final class Build {
         return "Idem " + IDEM + " on JDK " + JDK;
     }
 
+    /** Adds up the files' hashes, so that their order does not matter. */
     static String hashOf(List<Path> jarsOrFolders) throws IOException {
-        Map<String, Long> checksums = new TreeMap<>();
+        long sum = 0;
         for (Path place : jarsOrFolders) {
-            checksums.putAll(Files.isDirectory(place) ? checksumsInFolder(place) : checksumsInJar(place));
+            sum += Files.isDirectory(place) ? hashOfFolder(place) : hashOfJar(place);
         }
-        checksums.keySet().removeIf(name -> !name.startsWith("idem/") || name.endsWith("/"));
-        UUID digest = UUID.nameUUIDFromBytes(checksums.toString().getBytes(StandardCharsets.UTF_8));
-        return digest.toString().replace("-", "").substring(0, HASH_DIGITS);
+        return HexFormat.of().toHexDigits(sum, HASH_DIGITS);
     }
 
     private static String identify() {
-        List<Path> places = Stream.of(Program.class, Verifier.class, RunState.class, Build.class)
-                .map(Build::placeOf)
-                .toList();
+        List<Path> places =
+                List.of(placeOf(Program.class), placeOf(Verifier.class), placeOf(RunState.class), placeOf(Build.class));
         try (InputStream version = Objects.requireNonNull(Build.class.getResourceAsStream("version"))) {
             return new String(version.readAllBytes(), StandardCharsets.UTF_8).strip() + "+" + hashOf(places);
         } catch (IOException e) {
@@ -74,21 +71,30 @@ public final class Build {
         }
     }
 
-    private static Map<String, Long> checksumsInJar(Path jar) throws IOException {
+    private static long hashOfJar(Path jar) throws IOException {
+        long sum = 0;
         try (var zip = new ZipFile(jar.toFile())) {
-            return zip.stream().collect(Collectors.toMap(ZipEntry::getName, ZipEntry::getCrc));
+            for (ZipEntry entry : Collections.list(zip.entries())) {
+                sum += entry.isDirectory() ? 0 : hashOfFile(entry.getName(), entry.getCrc());
+            }
         }
+        return sum;
     }
 
-    private static Map<String, Long> checksumsInFolder(Path folder) throws IOException {
-        Map<String, Long> checksums = new TreeMap<>();
+    private static long hashOfFolder(Path folder) throws IOException {
+        long sum = 0;
         try (Stream<Path> paths = Files.walk(folder)) {
             for (Path file : paths.filter(Files::isRegularFile).toList()) {
                 var checksum = new CRC32();
                 checksum.update(Files.readAllBytes(file));
-                checksums.put(folder.relativize(file).toString(), checksum.getValue());
+                sum += hashOfFile(folder.relativize(file).toString(), checksum.getValue());
             }
         }
-        return checksums;
+        return sum;
+    }
+
+    /** Leaves out what only a jar has, such as its manifest. */
+    private static long hashOfFile(String name, long crc) {
+        return name.startsWith("idem/") ? new SplittableRandom((long) name.hashCode() << 32 | crc).nextLong() : 0;
     }
 }
