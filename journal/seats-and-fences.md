@@ -42,3 +42,13 @@ that was not measured again. The leader used 132 MiB, and a node with no seat 86
 
 With 48 nodes, idle, in the 10 s that began 8 s after they had joined, the leader used 0.15 of a core and another node
 0.02. That includes the JIT compiler's warm-up, and was not broken down. Larger clusters have not been measured.
+
+**A spare that keeps losing its seat.** A busy leader can call off a change of seats only by stepping down. With one
+spare, killed each time that it took a seat, a group of five lost its leader 8 times in 115 s, once every 13 s. A back-off
+in the leader's memory would go with its term, and one in the spare's with its process, so the ledger counts each disk's
+forfeits. The next leader passes that disk over for 20 s, doubled for each forfeit in a row. The same trial then lost 3
+leaders, at 11, 44 and 97 s. The price is that a spare which has recovered may wait up to 11 minutes for its seat.
+
+**A folder that was still locked.** Ratis closes a server by itself, for instance when a paused voter wakes and is told
+that it has been replaced. A second `close` then returns at once, so we opened the seat again while the first was still
+letting go, and Ratis logged `OverlappingFileLockException`. `VoterTest` met that lock in 3 of 3 tries, until `close` waited.

@@ -1,6 +1,6 @@
 package idem.bench;
 
-import idem.bench.faults.Folders;
+import idem.cluster.local.Folders;
 import idem.cluster.local.Lifetime;
 import idem.cluster.local.LocalCluster;
 import idem.cluster.local.NodeOptions;

@@ -13,10 +13,6 @@ final class JsonOption {
     @Option(names = "--json", description = "End with one line of JSON.")
     private boolean wanted;
 
-    boolean wanted() {
-        return wanted;
-    }
-
     /** Prints the summary in the form that was asked for. */
     void print(String text, Json json) {
         command.commandLine().getOut().println(wanted ? json.toString() : text);

@@ -1,7 +1,7 @@
 package idem.cli;
 
 import idem.api.Input;
-import idem.cluster.store.Sha256;
+import idem.cli.manifest.Hashes;
 import idem.verifier.FolderInput;
 import idem.verifier.MemoryInput;
 import idem.verifier.ProgramSource;
@@ -14,7 +14,6 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.LinkedHashMap;
 import java.util.Map;
-import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
@@ -64,8 +63,7 @@ final class ProgramOptions {
 
     /** Returns the SHA-256 of each input file, by its name. */
     Map<String, String> inputHashes() {
-        Input files = input();
-        return files.files().stream().collect(Collectors.toMap(file -> file, file -> Sha256.of(files.bytes(file))));
+        return Hashes.of(input());
     }
 
     private ProgramSource source() {

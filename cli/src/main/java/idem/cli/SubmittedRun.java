@@ -30,11 +30,6 @@ final class SubmittedRun {
         return id;
     }
 
-    /** Follows the run, and writes no manifest. */
-    Summary follow(@Nullable OutOption out, PrintWriter err) {
-        return follow(out, new ManifestOption(), err);
-    }
-
     /** Waits for the end, and fetches each result into {@code out}, if there is one, as soon as it is saved. */
     Summary follow(@Nullable OutOption out, ManifestOption manifest, PrintWriter err) {
         List<SavedResult> saved = new ArrayList<>();

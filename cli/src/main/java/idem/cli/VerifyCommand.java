@@ -1,6 +1,5 @@
 package idem.cli;
 
-import idem.api.Input;
 import idem.cli.manifest.Account;
 import idem.cli.manifest.Divergence;
 import idem.cli.manifest.Hashes;
@@ -132,9 +131,6 @@ final class VerifyCommand extends Subcommand {
         if (!Files.isDirectory(folder)) {
             throw CommandException.badUsage(folder + " is not a folder; give --out the run's results, or leave it out");
         }
-        Input files = new FolderInput(folder);
-        Map<String, String> hashes = new TreeMap<>();
-        files.files().forEach(file -> hashes.put(file, Sha256.of(files.bytes(file))));
-        return hashes;
+        return Hashes.of(new FolderInput(folder));
     }
 }

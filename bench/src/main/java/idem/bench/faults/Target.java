@@ -1,5 +1,6 @@
 package idem.bench.faults;
 
+import idem.cluster.local.Folders;
 import idem.cluster.local.LocalCluster;
 import idem.cluster.local.LocalNode;
 import idem.cluster.net.Address;

@@ -264,7 +264,7 @@ public final class LocalCluster implements AutoCloseable {
         try {
             kill(started);
             if (temporary) {
-                NodeFiles.deleteTree(folder);
+                Folders.delete(folder);
             }
         } catch (InterruptedException e) {
             interrupted = true;

@@ -75,7 +75,7 @@ public final class LocalNode {
     /** Kills it, and deletes its data folder. */
     public synchronized void wipe() throws IOException, InterruptedException {
         kill();
-        NodeFiles.deleteTree(files.data());
+        Folders.delete(files.data());
     }
 
     synchronized void signalKill() {

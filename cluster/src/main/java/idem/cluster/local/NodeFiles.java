@@ -1,10 +1,6 @@
 package idem.cluster.local;
 
-import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.Comparator;
-import java.util.stream.Stream;
 
 /**
  * What a local node has in its cluster's folder.
@@ -17,16 +13,5 @@ record NodeFiles(Path data, Path log, Path process, Path listening) {
         Path folder = cluster.resolve("node-" + index);
         return new NodeFiles(
                 folder.resolve("data"), folder.resolve("log"), folder.resolve("process"), folder.resolve("listening"));
-    }
-
-    static void deleteTree(Path root) throws IOException {
-        if (!Files.exists(root)) {
-            return;
-        }
-        try (Stream<Path> paths = Files.walk(root)) {
-            for (Path path : paths.sorted(Comparator.reverseOrder()).toList()) {
-                Files.deleteIfExists(path);
-            }
-        }
     }
 }

@@ -59,7 +59,7 @@ class LocalClusterTest {
             while (node.info().command().isPresent()) {
                 Thread.sleep(10);
             }
-            NodeFiles.deleteTree(folder);
+            Folders.delete(folder);
         } finally {
             parent.destroyForcibly();
         }

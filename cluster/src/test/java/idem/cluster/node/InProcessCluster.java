@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import idem.cluster.client.ClusterClient;
 import idem.cluster.ledger.Origin;
+import idem.cluster.local.Folders;
 import idem.cluster.net.Address;
 import idem.cluster.net.ClusterConfig;
 import idem.cluster.net.FaultInjection;
@@ -17,14 +18,12 @@ import idem.cluster.protocol.Request;
 import idem.engine.ports.BlobRef;
 import idem.engine.run.RunCommand;
 import idem.engine.run.RunState;
-import java.io.File;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -116,21 +115,19 @@ final class InProcessCluster implements AutoCloseable {
     }
 
     void wipe(Address node) throws IOException {
-        try (Stream<Path> paths = Files.walk(data(node))) {
-            paths.sorted(Comparator.reverseOrder()).map(Path::toFile).forEach(File::delete);
-        }
+        Folders.delete(data(node));
     }
 
     /** Copies a running node's disk, as a backup would. */
     Path backUp(Address node) throws IOException {
         Path backup = root.resolve("backup-" + UUID.randomUUID());
-        copy(data(node), backup);
+        Folders.copy(data(node), backup);
         return backup;
     }
 
     void restore(Address node, Path backup) throws IOException {
         wipe(node);
-        copy(backup, data(node));
+        Folders.copy(backup, data(node));
     }
 
     List<Path> logSegments(Address node) throws IOException {
@@ -200,13 +197,5 @@ final class InProcessCluster implements AutoCloseable {
             LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(20));
         }
         return true;
-    }
-
-    private static void copy(Path from, Path to) throws IOException {
-        try (Stream<Path> paths = Files.walk(from)) {
-            for (Path path : paths.toList()) {
-                Files.copy(path, to.resolve(from.relativize(path)));
-            }
-        }
     }
 }

@@ -1,4 +1,4 @@
-package idem.bench.faults;
+package idem.cluster.local;
 
 import java.io.IOException;
 import java.nio.file.Files;
@@ -13,12 +13,12 @@ public final class Folders {
     public static void delete(Path folder) throws IOException {
         if (Files.exists(folder)) {
             for (Path path : parentsFirst(folder).reversed()) {
-                Files.delete(path);
+                Files.deleteIfExists(path);
             }
         }
     }
 
-    static void copy(Path from, Path to) throws IOException {
+    public static void copy(Path from, Path to) throws IOException {
         for (Path path : parentsFirst(from)) {
             Files.copy(path, to.resolve(from.relativize(path)));
         }
