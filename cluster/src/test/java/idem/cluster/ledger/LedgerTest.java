@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import idem.cluster.net.Address;
 import idem.engine.ports.BlobRef;
+import idem.engine.run.Layer;
 import idem.engine.run.RunCommand;
 import idem.engine.run.RunState;
 import idem.engine.run.SavedResult;
@@ -96,7 +97,8 @@ class LedgerTest {
         List<BlobRef> packs = IntStream.range(0, shards)
                 .mapToObj(shard -> blob("pack-" + shard))
                 .toList();
-        var layers = Collections.nCopies(shards, new RunCommand.NewLayer(List.of(blob("layer")), 0));
+        var layers =
+                Collections.nCopies(shards, new RunCommand.NewLayer(List.of(new Layer(1, blob("layer"), 0, 1)), 0));
         Ledger ledger = submit(Ledger.EMPTY, "t", RunState.submitted(blob("plan"), packs, shards))
                 .apply(new Entry.Advance(1, new RunCommand.Commit(1, layers, RunCommand.Verdict.ENDED)))
                 .apply(new Entry.Advance(1, new RunCommand.Save(0, 0, List.of(result))))

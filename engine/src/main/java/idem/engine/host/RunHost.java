@@ -13,6 +13,7 @@ import idem.engine.ports.Network;
 import idem.engine.run.Direction;
 import idem.engine.run.Owner;
 import idem.engine.run.Report;
+import idem.engine.shard.Bundler;
 import idem.engine.shard.Outlook;
 import idem.engine.shard.Surroundings;
 import idem.engine.wire.PacketKind;
@@ -100,7 +101,14 @@ public final class RunHost implements AutoCloseable {
         planFetch = blobs.get(plan);
         world = planFetch.thenApplyAsync(
                 bytes -> new Surroundings(
-                        loader.apply(bytes), new Shortcut(), blobs, relay, slabs, nanoClock, settings.tuning()),
+                        loader.apply(bytes),
+                        new Shortcut(),
+                        blobs,
+                        new Bundler(blobs),
+                        relay,
+                        slabs,
+                        nanoClock,
+                        settings.tuning()),
                 workers);
         launcher = new Launcher(world, blobs, nanoClock);
     }

@@ -60,8 +60,7 @@ public record Course(
         for (int shard = 0; shard < shards.size(); shard++) {
             ShardRecord before = shards.get(shard);
             next.add(new ShardRecord(
-                    before.owner(),
-                    stack(before.checkpoint(), epoch, command.layers().get(shard))));
+                    before.owner(), stack(before.checkpoint(), command.layers().get(shard))));
         }
         long slack = command.verdict() == RunCommand.Verdict.STALLED
                 ? Math.clamp(2 * slackWords, FIRST_SLACK_WORDS, MAX_SLACK_WORDS)
@@ -70,10 +69,10 @@ public record Course(
         return new Course(epoch + 1, epoch, slack, last, recoveries, rollbacks, next);
     }
 
-    /** Returns the checkpoint that results from putting {@code layer}, written in {@code epoch}, on another. */
-    public static List<Layer> stack(List<Layer> checkpoint, int epoch, RunCommand.NewLayer layer) {
+    /** Returns the checkpoint that results from putting {@code layer} on another. */
+    public static List<Layer> stack(List<Layer> checkpoint, RunCommand.NewLayer layer) {
         List<Layer> layers = new ArrayList<>(Image.select(checkpoint, layer.kept()));
-        layer.blobs().forEach(blob -> layers.add(new Layer(epoch, blob)));
+        layers.addAll(layer.layers());
         return layers;
     }
 

@@ -22,10 +22,10 @@ public sealed interface RunCommand {
 
     record Move(int shard, int node) {}
 
-    /** One or two blobs that go on top of some layers of the previous checkpoint: those with a bit in {@code kept}, from the oldest. */
-    record NewLayer(List<BlobRef> blobs, int kept) {
+    /** One or two layers that go on top of some of the previous checkpoint: those with a bit in {@code kept}, from the oldest. */
+    record NewLayer(List<Layer> layers, int kept) {
         public long bytes() {
-            return blobs.stream().mapToLong(BlobRef::size).sum();
+            return layers.stream().mapToLong(Layer::lengthBytes).sum();
         }
     }
 

@@ -1,7 +1,6 @@
 package idem.engine.shard;
 
 import idem.engine.links.Links;
-import idem.engine.ports.BlobRef;
 import idem.engine.run.Census;
 import idem.engine.run.Course;
 import idem.engine.run.Layer;
@@ -12,7 +11,6 @@ import idem.engine.snapshot.ImageChain;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Sees a shard's checkpoint through: taken, sealed with the batches in flight, stored, and committed or abandoned. */
@@ -28,7 +26,7 @@ final class Checkpoints {
     private ImageChain chain = ImageChain.EMPTY;
 
     private @Nullable Taken unsealed;
-    private List<CompletableFuture<BlobRef>> storing = List.of();
+    private List<CompletableFuture<Layer>> storing = List.of();
     private @Nullable Stored stored;
 
     record Taken(int epoch, Image image, Census census, Report.Usage usage) {}
@@ -55,7 +53,7 @@ final class Checkpoints {
             // Shards take turns, to spread the cost.
             boolean old = epoch - layer.epoch() > LEAST_LAYER_EPOCHS + shard % LEAST_LAYER_EPOCHS;
             usable = usable.stored(
-                    position, layer.blob().size(), !old && world.blobs().isFullyHeld(layer.blob()));
+                    position, layer.lengthBytes(), !old && world.blobs().isFullyHeld(layer.blob()));
         }
         return usable;
     }
@@ -80,10 +78,8 @@ final class Checkpoints {
                 (long) image.length + (survivors == null ? 0 : survivors.length),
                 top.length - image.length,
                 usage.snapshotNs());
-        storing = Stream.of(survivors, top)
-                .filter(Objects::nonNull)
-                .map(content -> world.blobs().putCheckpoint(epoch, content))
-                .toList();
+        storing = world.bundler()
+                .store(epoch, links.shardsHere(), survivors == null ? List.of(top) : List.of(survivors, top));
         unsealed = null;
         var _ = CompletableFuture.allOf(storing.toArray(CompletableFuture<?>[]::new))
                 .whenComplete((_, failure) -> driver.post(() -> {
@@ -96,9 +92,9 @@ final class Checkpoints {
                                         .getMessage());
                         return;
                     }
-                    List<BlobRef> blobs =
+                    List<Layer> layers =
                             storing.stream().map(CompletableFuture::join).toList();
-                    stored = new Stored(epoch, new RunCommand.NewLayer(blobs, kept), next);
+                    stored = new Stored(epoch, new RunCommand.NewLayer(layers, kept), next);
                     driver.checkpointed(epoch, new Report.Checkpoint(shard, stored.layer(), census, usage));
                 }));
     }
@@ -113,7 +109,7 @@ final class Checkpoints {
         if (last == null || last.epoch() != committedEpoch) {
             return false;
         }
-        committed = Course.stack(committed, last.epoch(), last.layer());
+        committed = Course.stack(committed, last.layer());
         chain = last.chain();
         return true;
     }

@@ -37,6 +37,7 @@ import idem.engine.wire.WordCursor;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.IntStream;
 
 /**
  * One incarnation of one shard, as a state machine. Its driver calls {@link #enter}, then any of the methods that take
@@ -97,10 +98,15 @@ public final class Shard {
         begin();
     }
 
+    /** Takes the content of each layer's blob. */
     public void restore(List<Layer> layers, List<byte[]> blobs) {
+        List<byte[]> contents = IntStream.range(0, layers.size())
+                .mapToObj(i -> layers.get(i).within(blobs.get(i)))
+                .toList();
         var in = new ImageReader(
-                world.program().statics(), blobs.stream().map(LayerBlob::image).toList());
-        LayerBlob.resend(blobs.getLast(), links);
+                world.program().statics(),
+                contents.stream().map(LayerBlob::image).toList());
+        LayerBlob.resend(contents.getLast(), links);
         PostImage.read(post, links, in);
         PopulationImage.read(population, services, in);
         futures.restore(in);

@@ -12,6 +12,7 @@ public record Surroundings(
         LoadedProgram program,
         Network network,
         Blobs blobs,
+        Bundler bundler,
         Relay relay,
         Slabs slabs,
         LongSupplier nanoClock,

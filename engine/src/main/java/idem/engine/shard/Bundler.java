@@ -1,0 +1,97 @@
+package idem.engine.shard;
+
+import idem.engine.ports.BlobRef;
+import idem.engine.ports.Blobs;
+import idem.engine.run.Layer;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * Stores the small layers of one node's shards end to end, since a blob costs three requests, files and syncs whatever
+ * its size. Waiting for the node's last shard delays nothing: an epoch can't commit without it. It is thread-safe.
+ */
+public final class Bundler {
+    /** A restore fetches whole blobs, and a disk keeps one while any of its layers is needed. */
+    private static final int MOST_BUNDLE_BYTES = 1 << 20;
+
+    private static final int MOST_SMALL_BYTES = MOST_BUNDLE_BYTES / 4;
+
+    private final Blobs blobs;
+    private final List<Part> waiting = new ArrayList<>();
+    private int waitingBytes;
+    private int openEpoch;
+    private int shardsHeard;
+
+    private record Part(byte[] content, CompletableFuture<Layer> stored) {}
+
+    public Bundler(Blobs blobs) {
+        this.blobs = blobs;
+    }
+
+    /**
+     * Stores all of one shard's layers for an epoch, in which its node has {@code shardsHere}. Cancelling one of them
+     * gives up the epoch for the others in its blob too.
+     */
+    synchronized List<CompletableFuture<Layer>> store(int epoch, int shardsHere, List<byte[]> contents) {
+        List<Part> parts = contents.stream()
+                .map(content -> new Part(content, new CompletableFuture<>()))
+                .toList();
+        if (epoch > openEpoch) {
+            openEpoch = epoch;
+            shardsHeard = 0;
+            waiting.clear();
+            waitingBytes = 0;
+        }
+        if (epoch == openEpoch) {
+            parts.forEach(this::add);
+            if (++shardsHeard == shardsHere) {
+                flush();
+            }
+        }
+        return parts.stream().map(Part::stored).toList();
+    }
+
+    private void add(Part part) {
+        if (part.content.length > MOST_SMALL_BYTES) {
+            put(part.content, List.of(part));
+            return;
+        }
+        if (waitingBytes + part.content.length > MOST_BUNDLE_BYTES) {
+            flush();
+        }
+        waiting.add(part);
+        waitingBytes += part.content.length;
+    }
+
+    private void flush() {
+        if (!waiting.isEmpty()) {
+            ByteBuffer bundle = ByteBuffer.allocate(waitingBytes);
+            waiting.forEach(part -> bundle.put(part.content));
+            put(bundle.array(), waiting);
+            waiting.clear();
+            waitingBytes = 0;
+        }
+    }
+
+    private void put(byte[] content, List<Part> parts) {
+        int epoch = openEpoch;
+        CompletableFuture<BlobRef> put = blobs.putCheckpoint(epoch, content);
+        int endBytes = 0;
+        for (Part part : parts) {
+            int offsetBytes = endBytes;
+            int lengthBytes = part.content.length;
+            endBytes += lengthBytes;
+            CompletableFuture<Layer> stored = part.stored;
+            var _ = put.whenComplete((blob, failure) -> {
+                if (blob == null) {
+                    stored.completeExceptionally(failure);
+                } else {
+                    stored.complete(new Layer(epoch, blob, offsetBytes, lengthBytes));
+                }
+            });
+            var _ = stored.whenComplete((_, _) -> put.cancel(false));
+        }
+    }
+}
