@@ -12,6 +12,7 @@ import idem.cli.LocalOptions;
 import idem.cli.Training;
 import idem.cluster.local.LocalCluster;
 import idem.cluster.local.NodeOptions;
+import idem.cluster.net.ClusterConfig;
 import idem.cluster.net.Faults;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -34,6 +35,12 @@ import picocli.CommandLine.ScopeType;
         description = "Runs a workload on new node processes, checks every byte, and prints its cost last.",
         subcommands = {PlainCommand.class, CheckCommand.class, NeighboursCommand.class})
 public final class Bench implements Callable<Integer> {
+    @Option(
+            names = "--direct-up-to",
+            paramLabel = "N",
+            description = "The most nodes that all connect to each other; 0 routes through neighbours at any size.")
+    private int directUpTo = ClusterConfig.USUAL_DIRECT_UP_TO;
+
     @Option(names = "--help", usageHelp = true, scope = ScopeType.INHERIT, description = "Show this help.")
     boolean help;
 
@@ -110,7 +117,7 @@ public final class Bench implements Callable<Integer> {
 
     private Report run(Workspace workspace, NodeOptions options, Job job, Schedule schedule)
             throws IOException, InterruptedException {
-        try (LocalCluster cluster = workspace.startCluster(local.nodes(), options)) {
+        try (LocalCluster cluster = workspace.startCluster(local.nodes(), directUpTo, options)) {
             Faults links = Objects.requireNonNullElse(options.faults(), Faults.NONE);
             return new Trial(cluster, links, workspace.folder(), Duration.ofSeconds(patienceSeconds), counters)
                     .run(job, schedule);

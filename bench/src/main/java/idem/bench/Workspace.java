@@ -25,8 +25,12 @@ final class Workspace implements AutoCloseable {
 
     /** Starts a new cluster on empty data folders. */
     LocalCluster startCluster(int nodes, NodeOptions options) throws IOException, InterruptedException {
+        return startCluster(nodes, ClusterConfig.USUAL_DIRECT_UP_TO, options);
+    }
+
+    LocalCluster startCluster(int nodes, int directUpTo, NodeOptions options) throws IOException, InterruptedException {
         Path cluster = Files.createTempDirectory(folder, "cluster-");
-        ClusterConfig.create(cluster, FreePorts.onLoopback(nodes), false);
+        ClusterConfig.create(cluster, FreePorts.onLoopback(nodes), false, directUpTo);
         return LocalCluster.start(cluster, options, Lifetime.TIED);
     }
 

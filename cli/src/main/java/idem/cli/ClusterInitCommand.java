@@ -35,10 +35,18 @@ final class ClusterInitCommand extends Subcommand {
     @Option(names = "--tls", description = "Use mutual TLS even on loopback. Elsewhere it is always used.")
     private boolean tls;
 
+    @Option(
+            names = "--direct-up-to",
+            paramLabel = "N",
+            description =
+                    "The most nodes that all connect to each other. More than that talk through neighbours (default: "
+                            + ClusterConfig.USUAL_DIRECT_UP_TO + ").")
+    private int directUpTo = ClusterConfig.USUAL_DIRECT_UP_TO;
+
     @Override
     public Integer call() {
         Path folder = cluster.folder();
-        ClusterConfig config = Setup.attempt(() -> ClusterConfig.create(folder, founders(), tls));
+        ClusterConfig config = Setup.attempt(() -> ClusterConfig.create(folder, founders(), tls, directUpTo));
         stdout().println("wrote " + folder + " (nodes: " + config.founders().size()
                 + (config.credentials() == null ? ", loopback only)" : ", mutual TLS)"));
         if (config.founders().stream().allMatch(Address::isLoopback)) {

@@ -223,19 +223,13 @@ public final class ClusterClient implements AutoCloseable {
 
     /** Returns what each live node has counted, for its transport and for a running run. A silent node is left out. */
     public Map<NodeRecord, Map<String, Long>> counters(long run) {
-        Map<NodeRecord, CompletableFuture<Reply>> asked = new LinkedHashMap<>();
-        status().live()
-                .forEach(node -> asked.put(node, calls.send(node.address(), new Request.Counters(run), REFRESH)));
         Map<NodeRecord, Map<String, Long>> counters = new LinkedHashMap<>();
-        asked.forEach((node, answer) -> {
-            if (answer.exceptionally(_ -> new Reply.Done()).join() instanceof Reply.Counters reply) {
-                counters.put(node, reply.counters());
-            }
-        });
+        Canvass.ask(calls, status().live(), new Request.Counters(run), Reply.Counters.class, REFRESH)
+                .forEach((node, reply) -> counters.put(node, reply.counters()));
         return counters;
     }
 
-    /** Asks all live nodes at once how they are, and what they are doing for those of {@code runs} that are running. */
+    /** Asks all live nodes how they are, and what they are doing for those of {@code runs} that are running. */
     public Inspection inspect(LongPredicate runs) {
         return Inspection.gather(status(), runs, calls);
     }

@@ -12,7 +12,6 @@ import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.CompletableFuture;
 import java.util.function.LongPredicate;
 
 /**
@@ -36,14 +35,7 @@ public record Inspection(ClusterStatus status, Map<NodeRecord, Reply.Inspected> 
         var request = new Request.Inspect(running.stream().map(RunStatus::id).toList());
         List<NodeRecord> live = status.live();
         Duration patience = LEAST_PATIENCE.plus(PATIENCE_PER_NODE.multipliedBy(live.size()));
-        Map<NodeRecord, CompletableFuture<Reply>> asked = new LinkedHashMap<>();
-        live.forEach(node -> asked.put(node, calls.send(node.address(), request, patience)));
-        Map<NodeRecord, Reply.Inspected> answers = new LinkedHashMap<>();
-        asked.forEach((node, answer) -> {
-            if (answer.exceptionally(_ -> new Reply.Done()).join() instanceof Reply.Inspected inspected) {
-                answers.put(node, inspected);
-            }
-        });
+        Map<NodeRecord, Reply.Inspected> answers = Canvass.ask(calls, live, request, Reply.Inspected.class, patience);
         return new Inspection(
                 status,
                 answers,

@@ -4,8 +4,6 @@ import idem.cluster.net.Address;
 import idem.cluster.net.Label;
 import idem.cluster.net.Service;
 import idem.cluster.net.Transport;
-import idem.cluster.store.Disk;
-import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -14,7 +12,8 @@ import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 
 /**
- * Opens a node's connections to other machines a few at a time, before any run needs them, and keeps them in use.
+ * Opens a node's connections to its neighbours and to the voters a few at a time, before they are needed, and keeps
+ * them in use.
  *
  * <p>Left to itself, a run has hundreds of nodes dial the same few in one instant, and so does a change of leader. That
  * is seconds of handshakes on one core, and a network that sets up its paths on demand can fare far worse.
@@ -29,16 +28,14 @@ public final class Acquaintance implements AutoCloseable {
     private static final byte[] NOTHING = {};
 
     private final Transport transport;
-    private final Attendance attendance;
     private final Address self;
     private final Set<Address> met = new HashSet<>();
     private final ScheduledExecutorService timer = Executors.newSingleThreadScheduledExecutor(
             Thread.ofPlatform().name("acquaintance").daemon().factory());
     private int tick;
 
-    public Acquaintance(Transport transport, Attendance attendance, Address self) {
+    public Acquaintance(Transport transport, Address self) {
         this.transport = transport;
-        this.attendance = attendance;
         this.self = self;
         transport.onMessage(Service.BULK_GREETING, (_, _, _) -> {});
         transport.onMessage(Service.CONTROL_GREETING, (_, _, _) -> {});
@@ -56,7 +53,9 @@ public final class Acquaintance implements AutoCloseable {
     private void greetSome() {
         tick++;
         boolean metOne = false;
-        List<Address> peers = ownHalf();
+        List<Address> peers = transport.grid().neighboursOf(self).stream()
+                .filter(this::isOursToGreet)
+                .toList();
         for (int i = 0; i < peers.size(); i++) {
             boolean fresh = !metOne && met.add(peers.get(i));
             metOne |= fresh;
@@ -64,7 +63,7 @@ public final class Acquaintance implements AutoCloseable {
                 transport.send(peers.get(i), Service.BULK_GREETING, NO_RUN, NOTHING);
             }
         }
-        for (Address voter : attendance.voters()) {
+        for (Address voter : transport.grid().voters()) {
             if (isDue(31 * self.hashCode() + voter.hashCode()) && !voter.equals(self)) {
                 transport.send(voter, Service.CONTROL_GREETING, NO_RUN, NOTHING);
             }
@@ -75,15 +74,9 @@ public final class Acquaintance implements AutoCloseable {
         return Math.floorMod(turn, TICKS_PER_ROUND) == tick % TICKS_PER_ROUND;
     }
 
-    /** Lists the half of the ring of nodes that follows this one. The others greet us, and no node is everyone's first. */
-    private List<Address> ownHalf() {
-        List<Address> ring =
-                attendance.directory().live().stream().map(Disk::address).toList();
-        int own = ring.indexOf(self);
-        List<Address> half = new ArrayList<>();
-        for (int step = 1; own >= 0 && step <= ring.size() / 2; step++) {
-            half.add(ring.get((own + step) % ring.size()));
-        }
-        return half;
+    /** Gives each pair to one of its two nodes, so that it has one connection, and each node about half of its pairs. */
+    private boolean isOursToGreet(Address peer) {
+        boolean even = (self.hashCode() + peer.hashCode()) % 2 == 0;
+        return even == (self.toString().compareTo(peer.toString()) < 0);
     }
 }

@@ -3,7 +3,6 @@ package idem.cluster.membership;
 import idem.cluster.control.Seats;
 import idem.cluster.ledger.Applicant;
 import idem.cluster.ledger.NodeRecord;
-import idem.cluster.net.Address;
 import idem.cluster.net.ClusterConfig;
 import idem.cluster.protocol.Calls;
 import idem.cluster.protocol.Leader;
@@ -76,11 +75,6 @@ public final class Attendance implements AutoCloseable {
 
     public void start() {
         thread.start();
-    }
-
-    /** Lists where the voters were when last heard of. */
-    public List<Address> voters() {
-        return search.voters();
     }
 
     public Directory directory() {

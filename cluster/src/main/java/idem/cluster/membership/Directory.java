@@ -2,6 +2,8 @@ package idem.cluster.membership;
 
 import idem.cluster.ledger.NodeRecord;
 import idem.cluster.net.Address;
+import idem.cluster.net.ClusterConfig;
+import idem.cluster.net.Grid;
 import idem.cluster.protocol.Reply;
 import idem.cluster.protocol.Request;
 import idem.cluster.store.Disk;
@@ -51,6 +53,17 @@ public final class Directory implements DiskDirectory {
     /** Returns null if the node has not been heard of yet, or has been followed by another. */
     public @Nullable Address addressOf(int node) {
         return index.byNode().get(node);
+    }
+
+    /** Lays out the nodes that have been heard of. */
+    public Grid grid(ClusterConfig config, List<Address> voters) {
+        Index now = index;
+        List<Address> live = now.live().stream().map(Disk::address).toList();
+        return new Grid(
+                Places.of(now.byDisk().values()),
+                live,
+                voters,
+                config.isLarge(now.known().size()));
     }
 
     public List<Integer> nodesAt(Address address) {

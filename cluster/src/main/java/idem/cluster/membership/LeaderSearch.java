@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -22,23 +23,23 @@ import java.util.stream.Stream;
  */
 public final class LeaderSearch {
     private static final int OTHERS_ASKED = 5;
+    /** In a large cluster, only one search in this many asks one other node, which takes a new connection. */
+    private static final int SEARCHES_PER_OTHER = 8;
+
+    private static final int SEARCHES_OF_VOTERS_ALONE = 3;
     private static final Duration TIMEOUT = Duration.ofMillis(500);
 
     private final Calls calls;
-    private final List<Address> founders;
+    private final ClusterConfig config;
     private final Directory directory;
     private final AtomicInteger turn = new AtomicInteger();
     private volatile List<Address> voters;
 
     public LeaderSearch(ClusterConfig config, Calls calls, Directory directory) {
         this.calls = calls;
-        this.founders = config.founders();
+        this.config = config;
         this.directory = directory;
         this.voters = Seat.founding(config).stream().map(Seat::address).toList();
-    }
-
-    List<Address> voters() {
-        return voters;
     }
 
     public void votersAre(List<Address> addresses) {
@@ -48,13 +49,9 @@ public final class LeaderSearch {
     public CompletableFuture<Optional<Leader>> find() {
         Set<Address> asked = new LinkedHashSet<>(voters);
         // The first few searches go to the voters alone, which is enough unless all of them have been replaced.
-        int first = OTHERS_ASKED * (turn.getAndIncrement() - 3);
-        if (first >= 0) {
-            List<Address> others = Stream.concat(
-                            founders.stream(), directory.live().stream().map(Disk::address))
-                    .distinct()
-                    .toList();
-            IntStream.range(first, first + OTHERS_ASKED).forEach(i -> asked.add(others.get(i % others.size())));
+        int search = turn.getAndIncrement() - SEARCHES_OF_VOTERS_ALONE;
+        if (search >= 0) {
+            asked.addAll(others(search));
         }
         return calls.findLeader(asked, TIMEOUT);
     }
@@ -62,5 +59,20 @@ public final class LeaderSearch {
     /** Takes note that a leader has answered, so that the next search starts afresh. */
     public void succeeded() {
         turn.set(0);
+    }
+
+    private List<Address> others(int search) {
+        List<Address> all = Stream.concat(
+                        config.founders().stream(), directory.live().stream().map(Disk::address))
+                .distinct()
+                .toList();
+        if (config.isLarge(all.size())) {
+            return search % SEARCHES_PER_OTHER == SEARCHES_PER_OTHER - 1
+                    ? List.of(all.get(ThreadLocalRandom.current().nextInt(all.size())))
+                    : List.of();
+        }
+        return IntStream.range(OTHERS_ASKED * search, OTHERS_ASKED * (search + 1))
+                .mapToObj(i -> all.get(i % all.size()))
+                .toList();
     }
 }

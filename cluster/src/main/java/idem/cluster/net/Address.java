@@ -30,6 +30,15 @@ public record Address(String host, int port) {
         return host.equals("localhost") || host.equals("[::1]") || host.matches("127(\\.\\d{1,3}){3}");
     }
 
+    /** Names this address in eight bytes, by FNV-1a. */
+    long key() {
+        long hash = 0xcbf29ce484222325L;
+        for (int i = 0; i <= host.length(); i++) {
+            hash = (hash ^ (i < host.length() ? host.charAt(i) : port)) * 0x100000001b3L;
+        }
+        return hash;
+    }
+
     private static String notAnAddress(String text) {
         return "'" + text + "' is not an address; write host:port, with a port from 1 to 65535";
     }

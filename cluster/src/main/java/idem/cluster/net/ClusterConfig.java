@@ -17,9 +17,12 @@ import org.jspecify.annotations.Nullable;
  * @param id drawn at random when the cluster is made; it is secret, since on loopback it is all that a caller shows
  * @param founders the nodes that the cluster began with, and through which others find it
  * @param credentials for mutual TLS, or null if the cluster is confined to loopback
+ * @param directUpTo the most nodes that all connect to each other; more than that talk through a {@link Grid}
  */
 public record ClusterConfig(
-        String id, List<Address> founders, @Nullable Credentials credentials) {
+        String id, List<Address> founders, @Nullable Credentials credentials, int directUpTo) {
+    public static final int USUAL_DIRECT_UP_TO = 48;
+
     private static final String FILE = "cluster.properties";
 
     public ClusterConfig {
@@ -29,6 +32,10 @@ public record ClusterConfig(
         }
     }
 
+    public ClusterConfig(String id, List<Address> founders, @Nullable Credentials credentials) {
+        this(id, founders, credentials, USUAL_DIRECT_UP_TO);
+    }
+
     /** Describes a new cluster without TLS, and writes nothing. */
     public static ClusterConfig onLoopback(List<Address> founders) {
         return new ClusterConfig(Secrets.draw(), founders, null);
@@ -36,17 +43,25 @@ public record ClusterConfig(
 
     /** Writes a new cluster's folder, with credentials if they are asked for or any founder is not on loopback. */
     public static ClusterConfig create(Path folder, List<Address> founders, boolean tls) throws IOException {
+        return create(folder, founders, tls, USUAL_DIRECT_UP_TO);
+    }
+
+    public static ClusterConfig create(Path folder, List<Address> founders, boolean tls, int directUpTo)
+            throws IOException {
         if (existsIn(folder)) {
             throw new IOException(folder + " already describes a cluster; choose another folder, or delete this one");
         }
-        ClusterConfig config = onLoopback(founders);
+        ClusterConfig config = new ClusterConfig(Secrets.draw(), founders, null, directUpTo);
         Files.createDirectories(folder);
         boolean secured = tls || !founders.stream().allMatch(Address::isLoopback);
         if (secured) {
-            config = new ClusterConfig(config.id, founders, Credentials.create(folder));
+            config = new ClusterConfig(config.id, founders, Credentials.create(folder), directUpTo);
         }
         String addresses = founders.stream().map(Address::toString).collect(Collectors.joining(","));
-        Secrets.write(folder.resolve(FILE), "id=" + config.id + "\nfounders=" + addresses + "\ntls=" + secured + "\n");
+        Secrets.write(
+                folder.resolve(FILE),
+                "id=" + config.id + "\nfounders=" + addresses + "\ntls=" + secured + "\ndirectUpTo=" + directUpTo
+                        + "\n");
         return config;
     }
 
@@ -66,12 +81,19 @@ public record ClusterConfig(
                     Stream.of(required(values, "founders").split(","))
                             .map(Address::parse)
                             .toList(),
-                    required(values, "tls").equals("false") ? null : Credentials.load(folder));
+                    required(values, "tls").equals("false") ? null : Credentials.load(folder),
+                    Integer.parseInt(values.getProperty("directUpTo", "" + USUAL_DIRECT_UP_TO)
+                            .strip()));
         } catch (IllegalArgumentException e) {
             throw new IOException(
                     folder.resolve(FILE) + " is damaged (" + e.getMessage() + "); copy it again from another machine",
                     e);
         }
+    }
+
+    /** Says whether the cluster is too large for all to connect to all, when it has, or was founded with, so many. */
+    public boolean isLarge(int nodes) {
+        return Math.max(nodes, founders.size()) > directUpTo;
     }
 
     /** Refuses an address that this cluster could reach, or be reached on, only in the clear. */

@@ -7,15 +7,11 @@ import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.EventLoop;
 import java.io.IOException;
 import java.net.ProtocolException;
-import java.nio.charset.StandardCharsets;
-import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.concurrent.atomic.AtomicLong;
 import javax.net.ssl.SSLException;
 import org.jspecify.annotations.Nullable;
 
@@ -29,19 +25,22 @@ final class Connection extends ChannelInboundHandlerAdapter {
             (int) Math.min(Integer.MAX_VALUE - 64, Runtime.getRuntime().maxMemory() / 2);
     /** How many buffers one connection may write before others get their turn. */
     private static final int BUFFERS_PER_TURN = 8;
+    /** How long a receipt waits for another frame to share a write with. */
+    private static final long RECEIPT_LINGER_NS = TimeUnit.MILLISECONDS.toNanos(100);
 
     private final Links links;
     private final EventLoop loop;
     private final boolean dialled;
     private final Outbox outbox;
     private final FrameReader reader = new FrameReader();
-    private final Map<Long, CompletableFuture<byte[]>> calls = new ConcurrentHashMap<>();
-    private final AtomicLong lastCall = new AtomicLong();
+    private final PendingCalls calls = new PendingCalls();
     private final AtomicBoolean drainPending = new AtomicBoolean();
+    private final AtomicBoolean receiptsPending = new AtomicBoolean();
 
     private volatile @Nullable Route route;
     private volatile @Nullable Peer peer;
     private volatile @Nullable IOException failure;
+    private volatile long writtenNs = System.nanoTime();
     private @Nullable Channel channel;
 
     /** Takes a null route for an accepted connection, which learns its route from the greeting. */
@@ -76,17 +75,28 @@ final class Connection extends ChannelInboundHandlerAdapter {
             links.counters().framesDropped.increment();
             return false;
         }
-        if (drainPending.compareAndSet(false, true)) {
-            onLoop(this::drain);
+        if (frame.kind() == Frame.Kind.RECEIPT) {
+            if (receiptsPending.compareAndSet(false, true)) {
+                onLoop(this::drainReceipts, RECEIPT_LINGER_NS);
+            }
+        } else if (drainPending.compareAndSet(false, true)) {
+            onLoop(this::drain, isPaced() ? writtenNs + links.pace().gapNs() - System.nanoTime() : 0);
         }
         return true;
     }
 
+    /** Passes on another node's frame if there is room. If not, its two ends will notice. */
+    void forward(Frame frame) {
+        if (!outbox.hasRoomForOthers()) {
+            links.counters().framesDropped.increment();
+        } else if (send(frame)) {
+            links.counters().framesForwarded.increment();
+            links.counters().bytesForwarded.add(frame.wireBytes());
+        }
+    }
+
     void call(Service service, byte[] body, CompletableFuture<byte[]> answer) {
-        long call = lastCall.incrementAndGet();
-        calls.put(call, answer);
-        answer.whenComplete((_, _) -> calls.remove(call));
-        if (!send(Frame.ofCall(Frame.Kind.REQUEST, service, call, body)) || failure != null) {
+        if (!send(calls.open(service, body, answer)) || failure != null) {
             answer.completeExceptionally(Objects.requireNonNullElseGet(
                     failure, () -> new IOException(route + ": too much is waiting to be sent")));
         }
@@ -166,8 +176,8 @@ final class Connection extends ChannelInboundHandlerAdapter {
         if (channel != null) {
             channel.close();
         }
-        links.lost(this, cause);
-        calls.values().forEach(answer -> answer.completeExceptionally(located));
+        links.lost(this, cause, located);
+        calls.fail(located);
     }
 
     private void failUnlessGreeted() {
@@ -202,34 +212,28 @@ final class Connection extends ChannelInboundHandlerAdapter {
         if (source != null && links.faults().cutFrom().contains(source.address())) {
             return;
         }
-        switch (frame.kind()) {
-            case MESSAGE -> links.handlers().deliver(from, frame.service(), frame.label(), frame.body());
-            case REQUEST -> answer(from, frame.service(), frame.call(), frame.body());
-            case REPLY, FAILURE -> complete(frame);
-            case HELLO, TURNED_AWAY -> throw new ProtocolException("a greeting came twice");
+        if (frame.kind() == Frame.Kind.HELLO || frame.kind() == Frame.Kind.TURNED_AWAY) {
+            throw new ProtocolException("a greeting came twice");
+        }
+        Envelope envelope = frame.envelope();
+        Router router = links.router();
+        if (envelope == null) {
+            links.handlers().take(from, frame, calls, this::send);
+        } else if (source != null && router != null) {
+            router.receive(source.address(), frame, envelope);
+        } else {
+            throw new ProtocolException("a routed frame came to or from a client");
         }
     }
 
-    private void answer(Peer from, Service service, long call, byte[] body) {
-        links.handlers()
-                .answer(from, service, body)
-                .whenComplete((reply, error) -> send(
-                        error == null
-                                ? Frame.ofCall(Frame.Kind.REPLY, service, call, reply)
-                                : Frame.ofCall(
-                                        Frame.Kind.FAILURE,
-                                        service,
-                                        call,
-                                        String.valueOf(error.getMessage()).getBytes(StandardCharsets.UTF_8))));
+    private boolean isPaced() {
+        Route to = route;
+        return to != null && to.lane() == Lane.BULK && links.grid().isLarge();
     }
 
-    private void complete(Frame frame) {
-        CompletableFuture<byte[]> answer = calls.get(frame.call());
-        if (answer != null && frame.kind() == Frame.Kind.REPLY) {
-            answer.complete(frame.body());
-        } else if (answer != null) {
-            answer.completeExceptionally(new RequestFailedException(frame.text()));
-        }
+    private void drainReceipts() {
+        receiptsPending.set(false);
+        drain();
     }
 
     /** Writes what is due with one flush, however many sends there have been since the last. */
@@ -262,11 +266,20 @@ final class Connection extends ChannelInboundHandlerAdapter {
                 open.flush();
                 return outbox.nanosUntilDue(nowNs);
             }
-            links.counters().bytesSent.add(bytes.readableBytes());
+            count(bytes, nowNs);
             open.write(bytes, open.voidPromise());
         }
         open.flush();
         return 0;
+    }
+
+    private void count(ByteBuf write, long nowNs) {
+        links.counters().bytesSent.add(write.readableBytes());
+        links.counters().writes.increment();
+        if (isPaced()) {
+            links.pace().wrote(writtenNs, nowNs);
+            writtenNs = nowNs;
+        }
     }
 
     private static void writeNow(ChannelHandlerContext context, Frame frame) {
@@ -276,8 +289,16 @@ final class Connection extends ChannelInboundHandlerAdapter {
     }
 
     private void onLoop(Runnable task) {
+        onLoop(task, 0);
+    }
+
+    private void onLoop(Runnable task, long afterNs) {
         try {
-            loop.execute(task);
+            if (afterNs > 0) {
+                loop.schedule(task, afterNs, TimeUnit.NANOSECONDS);
+            } else {
+                loop.execute(task);
+            }
         } catch (RejectedExecutionException closed) {
             outbox.close();
         }

@@ -9,15 +9,28 @@ final class Counters {
     final LongAdder bytesSent = new LongAdder();
     final LongAdder bytesReceived = new LongAdder();
     final LongAdder framesDropped = new LongAdder();
+    final LongAdder writes = new LongAdder();
+    final LongAdder framesForwarded = new LongAdder();
+    final LongAdder bytesForwarded = new LongAdder();
+    final LongAdder scouts = new LongAdder();
+    final LongAdder reroutes = new LongAdder();
+    final LongAdder losses = new LongAdder();
     final LongAdder resets = new LongAdder();
     final LongAdder turnedAway = new LongAdder();
 
-    Map<String, Long> read() {
-        return new TreeMap<>(Map.of(
-                "net.bytesSent", bytesSent.sum(),
-                "net.bytesReceived", bytesReceived.sum(),
-                "net.framesDropped", framesDropped.sum(),
-                "net.resets", resets.sum(),
-                "net.turnedAway", turnedAway.sum()));
+    Map<String, Long> read(long connections) {
+        return new TreeMap<>(Map.ofEntries(
+                Map.entry("net.bytesSent", bytesSent.sum()),
+                Map.entry("net.bytesReceived", bytesReceived.sum()),
+                Map.entry("net.framesDropped", framesDropped.sum()),
+                Map.entry("net.writes", writes.sum()),
+                Map.entry("net.framesForwarded", framesForwarded.sum()),
+                Map.entry("net.bytesForwarded", bytesForwarded.sum()),
+                Map.entry("net.scouts", scouts.sum()),
+                Map.entry("net.reroutes", reroutes.sum()),
+                Map.entry("net.losses", losses.sum()),
+                Map.entry("net.resets", resets.sum()),
+                Map.entry("net.turnedAway", turnedAway.sum()),
+                Map.entry("net.connections", connections)));
     }
 }

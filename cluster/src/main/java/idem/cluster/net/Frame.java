@@ -2,21 +2,31 @@ package idem.cluster.net;
 
 import io.netty.buffer.ByteBuf;
 import java.nio.charset.StandardCharsets;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One unit on a connection. Numbers are big-endian.
  *
  * <pre>
- * 0        4      5         6          14         18       22
- * +--------+------+---------+----------+----------+--------+------------------+
- * | length | kind | service | tag      | fromNode | toNode | length bytes ... |
- * +--------+------+---------+----------+----------+--------+------------------+
+ * 0        4      5         6       7     15         19       23
+ * +--------+------+---------+-------+-----+----------+--------+----------+------------------+
+ * | length | kind | service | stops | tag | fromNode | toNode | envelope | length bytes ... |
+ * +--------+------+---------+-------+-----+----------+--------+----------+------------------+
  * </pre>
  *
  * The last three numbers are a message's {@link Label}. In a request and in its answer, the tag is the call's number.
+ * Only a routed frame has stops, and an {@link Envelope}.
  */
-record Frame(Kind kind, Service service, Label label, byte[] body) {
-    static final int HEADER_BYTES = 22;
+record Frame(
+        Kind kind,
+        Service service,
+        Label label,
+        byte[] body,
+        @Nullable Envelope envelope) {
+    static final int HEADER_BYTES = 23;
+    static final int LONGEST_HEADER_BYTES = HEADER_BYTES + Envelope.bytesFor(Path.MOST_STOPS);
+
+    private static final byte[] NOTHING = {};
 
     enum Kind {
         HELLO,
@@ -24,7 +34,20 @@ record Frame(Kind kind, Service service, Label label, byte[] body) {
         MESSAGE,
         REQUEST,
         REPLY,
-        FAILURE
+        FAILURE,
+        /** Carries only its envelope, and is in no hurry. */
+        RECEIPT,
+        /** Tries a path, and is answered at once along the same one. */
+        SCOUT,
+        SCOUT_BACK
+    }
+
+    Frame(Kind kind, Service service, Label label, byte[] body) {
+        this(kind, service, label, body, null);
+    }
+
+    static Frame ofSignal(Kind kind) {
+        return new Frame(kind, Service.HOST, Label.NONE, NOTHING);
     }
 
     static Frame ofCall(Kind kind, Service service, long call, byte[] body) {
@@ -33,6 +56,10 @@ record Frame(Kind kind, Service service, Label label, byte[] body) {
 
     static Frame ofHandshake(Kind kind, String text) {
         return new Frame(kind, Service.MEMBERSHIP, Label.NONE, text.getBytes(StandardCharsets.UTF_8));
+    }
+
+    Frame in(Envelope wrapping) {
+        return new Frame(kind, service, label, body, wrapping);
     }
 
     long call() {
@@ -44,12 +71,26 @@ record Frame(Kind kind, Service service, Label label, byte[] body) {
     }
 
     long wireBytes() {
-        return (long) HEADER_BYTES + body.length;
+        return (long) headerBytes() + body.length;
+    }
+
+    int headerBytes() {
+        return HEADER_BYTES + Envelope.bytesFor(stops());
     }
 
     @SuppressWarnings("EnumOrdinal") // The handshake has shown that both ends are the same build.
     void writeHeader(ByteBuf out) {
-        out.writeInt(body.length).writeByte(kind.ordinal()).writeByte(service.ordinal());
+        out.writeInt(body.length)
+                .writeByte(kind.ordinal())
+                .writeByte(service.ordinal())
+                .writeByte(stops());
         out.writeLong(label.run()).writeInt(label.fromNode()).writeInt(label.toNode());
+        if (envelope != null) {
+            envelope.write(out);
+        }
+    }
+
+    private int stops() {
+        return envelope == null ? 0 : envelope.stops().length;
     }
 }

@@ -10,7 +10,9 @@ final class FrameReader {
     private static final Frame.Kind[] KINDS = Frame.Kind.values();
     private static final Service[] SERVICES = Service.values();
 
-    private final ByteBuffer header = ByteBuffer.allocate(Frame.HEADER_BYTES);
+    private static final int STOPS_OFFSET = 6;
+
+    private final ByteBuffer header = ByteBuffer.allocate(Frame.LONGEST_HEADER_BYTES);
     private @Nullable Frame partial;
     private int filled;
 
@@ -19,10 +21,8 @@ final class FrameReader {
     Frame next(ByteBuf in, int maxBodyBytes) throws ProtocolException {
         Frame frame = partial;
         if (frame == null) {
-            int taken = Math.min(header.remaining(), in.readableBytes());
-            in.readBytes(header.slice(header.position(), taken));
-            header.position(header.position() + taken);
-            if (header.hasRemaining()) {
+            if (!fillHeader(in, Frame.HEADER_BYTES)
+                    || !fillHeader(in, Frame.HEADER_BYTES + Envelope.bytesFor(stops()))) {
                 return null;
             }
             frame = begin(maxBodyBytes);
@@ -34,12 +34,31 @@ final class FrameReader {
         return partial == null ? frame : null;
     }
 
+    private boolean fillHeader(ByteBuf in, int wanted) {
+        int taken = Math.min(wanted - header.position(), in.readableBytes());
+        if (taken > 0) {
+            in.readBytes(header.array(), header.position(), taken);
+            header.position(header.position() + taken);
+        }
+        return header.position() >= wanted;
+    }
+
+    private int stops() throws ProtocolException {
+        int stops = header.get(STOPS_OFFSET);
+        if (stops < 0 || stops == 1 || stops > Path.MOST_STOPS) {
+            throw new ProtocolException("a frame is malformed");
+        }
+        return stops;
+    }
+
     private Frame begin(int maxBodyBytes) throws ProtocolException {
         header.flip();
         int length = header.getInt();
         int kind = Byte.toUnsignedInt(header.get());
         int service = Byte.toUnsignedInt(header.get());
+        int stops = header.get();
         Label label = new Label(header.getLong(), header.getInt(), header.getInt());
+        Envelope envelope = stops == 0 ? null : Envelope.read(header, stops);
         header.clear();
         if (kind >= KINDS.length || service >= SERVICES.length) {
             throw new ProtocolException("a frame is malformed");
@@ -48,6 +67,6 @@ final class FrameReader {
             throw new ProtocolException("a frame is over the limit of " + maxBodyBytes + " bytes");
         }
         filled = 0;
-        return new Frame(KINDS[kind], SERVICES[service], label, new byte[length]);
+        return new Frame(KINDS[kind], SERVICES[service], label, new byte[length], envelope);
     }
 }

@@ -1,5 +1,6 @@
 package idem.cluster.net;
 
+import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -26,6 +27,16 @@ final class Handlers {
 
     void addListener(LinkListener listener) {
         listeners.add(listener);
+    }
+
+    /** Acts on a message, a request or an answer that has reached its receiver. */
+    void take(Peer from, Frame frame, PendingCalls calls, Consumer<Frame> back) {
+        switch (frame.kind()) {
+            case MESSAGE -> deliver(from, frame.service(), frame.label(), frame.body());
+            case REQUEST -> reply(from, frame.service(), frame.call(), frame.body(), back);
+            case REPLY, FAILURE -> calls.complete(frame);
+            case HELLO, TURNED_AWAY, RECEIPT, SCOUT, SCOUT_BACK -> {}
+        }
     }
 
     void deliver(Peer from, Service service, Label label, byte[] body) {
@@ -66,6 +77,14 @@ final class Handlers {
 
     void refused(Address peer) {
         tell(listener -> listener.refused(peer));
+    }
+
+    private void reply(Peer from, Service service, long call, byte[] request, Consumer<Frame> back) {
+        var _ = answer(from, service, request).whenComplete((reply, error) -> {
+            byte[] body =
+                    error == null ? reply : String.valueOf(error.getMessage()).getBytes(StandardCharsets.UTF_8);
+            back.accept(Frame.ofCall(error == null ? Frame.Kind.REPLY : Frame.Kind.FAILURE, service, call, body));
+        });
     }
 
     private void tell(Consumer<LinkListener> news) {

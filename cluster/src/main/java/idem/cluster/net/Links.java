@@ -31,6 +31,9 @@ final class Links {
     private final Map<Route, Connection> routes = new ConcurrentHashMap<>();
     private final Map<Route, Long> failedDialsNs = new ConcurrentHashMap<>();
     private final Set<Connection> open = ConcurrentHashMap.newKeySet();
+    private final Pace pace = new Pace();
+    private final @Nullable Router router;
+    private volatile Grid grid = Grid.UNKNOWN;
     private volatile Faults faults = Faults.NONE;
     private volatile boolean closed;
 
@@ -38,6 +41,30 @@ final class Links {
         this.config = config;
         this.self = self;
         this.sockets = sockets;
+        Address address = self.address();
+        this.router = address == null ? null : new Router(address, self.life(), this);
+    }
+
+    /** Returns null at a client, which reaches every node directly. */
+    @Nullable
+    Router router() {
+        return router;
+    }
+
+    Grid grid() {
+        return grid;
+    }
+
+    void follow(Grid latest) {
+        grid = latest;
+    }
+
+    Pace pace() {
+        return pace;
+    }
+
+    int openConnections() {
+        return open.size();
     }
 
     Handlers handlers() {
@@ -61,6 +88,10 @@ final class Links {
         return known != null ? known : routes.computeIfAbsent(route, this::dial);
     }
 
+    Connection bulkTo(Address neighbour) {
+        return to(new Route(neighbour, Lane.BULK));
+    }
+
     Connection accept(EventLoop loop) {
         return create(loop, null);
     }
@@ -80,7 +111,7 @@ final class Links {
         }
     }
 
-    void lost(Connection connection, IOException cause) {
+    void lost(Connection connection, IOException cause, IOException located) {
         open.remove(connection);
         Route route = connection.route();
         boolean wasEstablished = connection.peer() != null;
@@ -102,6 +133,9 @@ final class Links {
         routes.remove(route, connection);
         if (closed) {
             return;
+        }
+        if (router != null && route.lane() == Lane.BULK) {
+            router.connectionBroke(route.address(), located);
         }
         handlers.reset(route.address());
         if (Sockets.isRefusal(cause) && !faults.cuts(route.address())) {
@@ -135,6 +169,9 @@ final class Links {
     void close() {
         closed = true;
         open.forEach(connection -> connection.reset("this end is shutting down"));
+        if (router != null) {
+            router.close();
+        }
     }
 
     private Connection create(EventLoop loop, @Nullable Route route) {

@@ -42,7 +42,7 @@ final class Outbox {
         }
         // Answers get more room: one that is dropped leaves its caller waiting for a timeout.
         boolean isAnswer = frame.kind() == Frame.Kind.REPLY || frame.kind() == Frame.Kind.FAILURE;
-        boolean full = bytes > LINK_LIMIT_BYTES || (bytes > GUARANTEED_BYTES && nodeBytes.get() > NODE_LIMIT_BYTES);
+        boolean full = isOver(LINK_LIMIT_BYTES, NODE_LIMIT_BYTES);
         if (full && !(isAnswer && bytes < 2 * LINK_LIMIT_BYTES)) {
             overflowed = true;
             return false;
@@ -50,6 +50,11 @@ final class Outbox {
         frames.add(new Waiting(frame, dueNs));
         account(frame.wireBytes());
         return true;
+    }
+
+    /** Other nodes' frames may take only half the room, so that they never crowd out this node's own. */
+    synchronized boolean hasRoomForOthers() {
+        return !isOver(LINK_LIMIT_BYTES / 2, NODE_LIMIT_BYTES / 2);
     }
 
     /** Returns the next bytes to write, or null if none are due. */
@@ -63,7 +68,7 @@ final class Outbox {
         while (out.isWritable()) {
             Frame frame = current;
             if (frame == null) {
-                frame = out.writableBytes() < Frame.HEADER_BYTES ? null : poll(nowNs);
+                frame = poll(nowNs, out.writableBytes());
                 if (frame == null) {
                     break;
                 }
@@ -98,13 +103,17 @@ final class Outbox {
         account(-bytes);
     }
 
+    private boolean isOver(long linkLimitBytes, long nodeLimitBytes) {
+        return bytes > linkLimitBytes || (bytes > GUARANTEED_BYTES && nodeBytes.get() > nodeLimitBytes);
+    }
+
     private synchronized int sizeHint() {
         long unfinished = current == null ? 0 : current.body().length - written;
         return (int) Math.min(BUFFER_BYTES, bytes + unfinished);
     }
 
-    private synchronized @Nullable Frame poll(long nowNs) {
-        if (nanosUntilDue(nowNs) > 0) {
+    private synchronized @Nullable Frame poll(long nowNs, int roomBytes) {
+        if (nanosUntilDue(nowNs) > 0 || frames.element().frame.headerBytes() > roomBytes) {
             return null;
         }
         Frame frame = frames.remove().frame;

@@ -8,6 +8,8 @@ public enum Service {
     MEMBERSHIP(Lane.CONTROL),
     CLIENT(Lane.CONTROL),
     COORDINATOR(Lane.CONTROL),
+    /** From a coordinator to a host. */
+    DIRECTIONS(Lane.CONTROL),
     FAULTS(Lane.CONTROL),
     CONTROL_GREETING(Lane.CONTROL),
     BULK_GREETING(Lane.BULK),
@@ -18,6 +20,11 @@ public enum Service {
 
     Service(Lane lane) {
         this.lane = lane;
+    }
+
+    /** Says whether any node may need any other for this, so that its frames follow the {@link Grid}. */
+    boolean isRouted() {
+        return this == HOST || this == BLOBS;
     }
 
     Lane lane() {

@@ -4,6 +4,7 @@ import io.netty.channel.EventLoop;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.ThreadLocalRandom;
@@ -13,9 +14,9 @@ import org.jspecify.annotations.Nullable;
 /**
  * One process's end of the network. It is thread-safe, and sending never blocks.
  *
- * <p>Frames of one service to one peer arrive in order while a connection lasts. They are lost when it breaks, or when
- * the peer falls so far behind that its queue is full; either way {@link LinkListener#reset} follows. Nobody may change
- * an array once it has been sent.
+ * <p>Frames of one service to one peer arrive in order while their path lasts. They may be lost or overtaken when it
+ * breaks or changes, or when a queue on the way is full; {@link LinkListener#reset} follows. Nobody may change an array
+ * once it has been sent.
  */
 public final class Transport implements AutoCloseable {
     private final Peer self;
@@ -37,6 +38,9 @@ public final class Transport implements AutoCloseable {
         config.checkAllowed(address);
         Transport transport = new Transport(config, address, threads);
         transport.onRequest(Service.PING, (_, body) -> CompletableFuture.completedFuture(body));
+        Router router = Objects.requireNonNull(transport.links.router());
+        var _ = transport.ownLoop.scheduleWithFixedDelay(
+                router::tick, Temper.TICK_MS, Temper.TICK_MS, TimeUnit.MILLISECONDS);
         if (allowFaults) {
             FaultInjection.serve(transport.links, transport.ownLoop);
         }
@@ -58,6 +62,15 @@ public final class Transport implements AutoCloseable {
         return self;
     }
 
+    public Grid grid() {
+        return links.grid();
+    }
+
+    /** Routes by a new view of the cluster. Until the first, every peer is reached directly. */
+    public void follow(Grid grid) {
+        links.follow(grid);
+    }
+
     public void onMessage(Service service, MessageHandler handler) {
         links.handlers().onMessage(service, handler);
     }
@@ -71,8 +84,11 @@ public final class Transport implements AutoCloseable {
     }
 
     public void send(Address to, Service service, Label label, byte[] body) {
+        Router router = links.router();
         if (to.equals(self.address())) {
             locally(() -> links.handlers().deliver(self, service, label, body));
+        } else if (router != null && service.isRouted()) {
+            router.send(to, new Frame(Frame.Kind.MESSAGE, service, label, body));
         } else {
             links.to(new Route(to, service.lane())).send(new Frame(Frame.Kind.MESSAGE, service, label, body));
         }
@@ -85,12 +101,15 @@ public final class Transport implements AutoCloseable {
      */
     public CompletableFuture<byte[]> request(Address to, Service service, byte[] body, Duration timeout) {
         CompletableFuture<byte[]> answer = new CompletableFuture<>();
+        Router router = links.router();
         if (to.equals(self.address())) {
             locally(() -> {
                 var _ = links.handlers().answer(self, service, body).whenComplete((reply, error) -> {
                     var _ = error == null ? answer.complete(reply) : answer.completeExceptionally(error);
                 });
             });
+        } else if (router != null && service.isRouted()) {
+            router.call(to, service, body, answer);
         } else {
             links.to(new Route(to, service.lane())).call(service, body, answer);
         }
@@ -98,7 +117,7 @@ public final class Transport implements AutoCloseable {
     }
 
     public Map<String, Long> counters() {
-        return links.counters().read();
+        return links.counters().read(links.openConnections());
     }
 
     private void locally(Runnable delivery) {

@@ -5,6 +5,7 @@ import idem.cluster.ledger.NodeRecord;
 import idem.cluster.membership.Attendance;
 import idem.cluster.net.Address;
 import idem.cluster.net.Label;
+import idem.cluster.net.Service;
 import idem.cluster.net.Transport;
 import idem.cluster.protocol.Leader;
 import idem.cluster.protocol.Reply;
@@ -54,8 +55,8 @@ final class Hosts implements AutoCloseable {
         return node;
     }
 
-    RunPorts.Ports ports(long run) {
-        return new RunPorts.Ports(new RunNetwork(run, node, transport, attendance), store.forRun(run));
+    RunPorts.Ports ports(long run, Service toHosts) {
+        return new RunPorts.Ports(new RunNetwork(run, node, toHosts, transport, attendance), store.forRun(run));
     }
 
     /** Starts and stops hosts to match the leader's view. */
@@ -136,7 +137,7 @@ final class Hosts implements AutoCloseable {
 
     private Hosted start(long run, BlobRef plan) {
         store.spread(plan);
-        RunPorts.Ports ports = ports(run);
+        RunPorts.Ports ports = ports(run, Service.HOST);
         RunWorkers share = workers.share();
         HostSettings settings =
                 HostSettings.of(workers.cores(), Runtime.getRuntime().maxMemory());

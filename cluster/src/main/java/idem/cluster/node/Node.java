@@ -86,10 +86,11 @@ public final class Node implements AutoCloseable {
         Applicant who = new Applicant(
                 transport.self().life(), identity.folder(), settings.address(), settings.machine(), settings.cores());
         this.attendance = new Attendance(settings.config(), who, identity.history(), calls, control.seats(), events);
-        this.acquaintance = new Acquaintance(transport, attendance, settings.address());
+        this.acquaintance = new Acquaintance(transport, settings.address());
         this.workers = new Workers(settings.cores());
         calls.serve(this::answer);
         transport.onMessage(Service.HOST, (_, label, packet) -> toHost(label, packet));
+        transport.onMessage(Service.DIRECTIONS, (_, label, packet) -> toHost(label, packet));
         transport.onMessage(Service.COORDINATOR, (_, label, packet) -> toCoordinator(label, packet));
         transport.addListener(events);
         control.start();
@@ -204,6 +205,10 @@ public final class Node implements AutoCloseable {
 
         @Override
         public void viewed(Reply.View view) {
+            if (!view.changed().isEmpty()
+                    || !view.voters().equals(transport.grid().voters())) {
+                transport.follow(attendance.directory().grid(settings.config(), view.voters()));
+            }
             Objects.requireNonNull(hosts).follow(view);
         }
 
@@ -229,7 +234,7 @@ public final class Node implements AutoCloseable {
 
         @Override
         public Optional<Ports> forRun(long run) {
-            return Optional.ofNullable(hosts).map(joined -> joined.ports(run));
+            return Optional.ofNullable(hosts).map(joined -> joined.ports(run, Service.DIRECTIONS));
         }
     }
 }

@@ -12,12 +12,15 @@ import idem.engine.ports.Network;
 final class RunNetwork implements Network {
     private final long run;
     private final int self;
+    private final Service toHosts;
     private final Transport transport;
     private final Attendance attendance;
 
-    RunNetwork(long run, int self, Transport transport, Attendance attendance) {
+    /** Takes the service for packets to hosts: a host's follow the grid, and a coordinator's go directly. */
+    RunNetwork(long run, int self, Service toHosts, Transport transport, Attendance attendance) {
         this.run = run;
         this.self = self;
+        this.toHosts = toHosts;
         this.transport = transport;
         this.attendance = attendance;
     }
@@ -26,7 +29,7 @@ final class RunNetwork implements Network {
     public void toHost(int node, byte[] packet) {
         Address address = attendance.directory().addressOf(node);
         if (address != null) {
-            transport.send(address, Service.HOST, new Label(run, self, node), packet);
+            transport.send(address, toHosts, new Label(run, self, node), packet);
         }
     }
 

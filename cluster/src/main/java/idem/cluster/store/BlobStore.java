@@ -71,8 +71,7 @@ public final class BlobStore implements AutoCloseable {
 
     /** The same few disks every time, which keeps connections few, and on other machines, which outlive this one. */
     private List<Disk> neighbours() {
-        Disk own = disks.find(id);
-        return disks.ring(id, own == null ? "" : own.machine());
+        return disks.around(id);
     }
 
     private final class RunBlobs implements Blobs {

@@ -1,5 +1,7 @@
 package idem.cluster.store;
 
+import idem.cluster.net.Address;
+import idem.cluster.net.Grid;
 import idem.cluster.net.Service;
 import idem.cluster.net.Transport;
 import idem.engine.wire.RecordCodec;
@@ -118,13 +120,26 @@ final class Disks {
                 .count();
     }
 
-    /** Returns the live disks in a ring that starts after {@code origin}; the shunned, the draining and one machine's come last. */
-    List<Disk> ring(int origin, String avoidedMachine) {
+    /** Returns the live disks in a ring that starts after {@code own}, with its neighbours in the grid first. */
+    List<Disk> around(int own) {
+        Disk disk = find(own);
+        if (disk == null) {
+            return ring(own, "", List.of());
+        }
+        Grid grid = transport.grid();
+        return ring(own, disk.machine(), grid.isLarge() ? grid.neighboursOf(disk.address()) : List.of());
+    }
+
+    /** The shunned, the draining and one machine's come last. Among the rest the favoured come first, in their order. */
+    private List<Disk> ring(int origin, String avoidedMachine, List<Address> favoured) {
+        Map<Address, Integer> ranks = new HashMap<>();
+        favoured.forEach(address -> ranks.put(address, ranks.size()));
         Set<Disk> shunned = view().liveList.stream().filter(this::isShunned).collect(Collectors.toSet());
         return view().liveList.stream()
                 .sorted(Comparator.<Disk, Boolean>comparing(shunned::contains)
                         .thenComparing(disk -> directory.isDraining(disk.id()))
                         .thenComparing(disk -> disk.machine().equals(avoidedMachine))
+                        .thenComparingInt(disk -> ranks.getOrDefault(disk.address(), ranks.size()))
                         .thenComparing(disk -> disk.id() <= origin)
                         .thenComparingInt(Disk::id))
                 .toList();
@@ -135,7 +150,7 @@ final class Disks {
         List<Disk> live = view().liveList;
         return live.isEmpty()
                 ? live
-                : ring(live.get(Math.floorMod(sha256.hashCode(), live.size())).id(), "");
+                : ring(live.get(Math.floorMod(sha256.hashCode(), live.size())).id(), "", List.of());
     }
 
     private static int copiesOn(Collection<Disk> disks) {

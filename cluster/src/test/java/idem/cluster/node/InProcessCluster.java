@@ -52,11 +52,15 @@ final class InProcessCluster implements AutoCloseable {
     private final Map<Address, Node> running = new HashMap<>();
 
     InProcessCluster(Path root, int founders) throws IOException {
+        this(root, founders, ClusterConfig.USUAL_DIRECT_UP_TO);
+    }
+
+    InProcessCluster(Path root, int founders, int directUpTo) throws IOException {
         this.root = root;
         for (int i = 0; i < founders; i++) {
             newAddress();
         }
-        config = ClusterConfig.onLoopback(addresses);
+        config = new ClusterConfig(UUID.randomUUID().toString(), addresses, null, directUpTo);
         transport = Transport.client(config);
         calls = new Calls(transport);
         client = ClusterClient.connect(config, PATIENCE);

@@ -7,10 +7,13 @@ import idem.api.Idem;
 import idem.api.Program;
 import idem.api.Publisher;
 import idem.api.Wiring;
+import idem.cluster.ledger.NodeRecord;
 import idem.cluster.ledger.Origin;
 import idem.cluster.net.Address;
 import idem.cluster.net.Build;
 import idem.cluster.net.Faults;
+import idem.cluster.net.Grid;
+import idem.cluster.protocol.ClusterStatus;
 import idem.cluster.protocol.Request;
 import idem.cluster.protocol.RunStatus;
 import idem.engine.ports.BlobRef;
@@ -24,6 +27,7 @@ import idem.verifier.program.CheckedProgram;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -114,12 +118,51 @@ class RunsTest {
             Set<Address> other = Set.of(followers.get(1));
             cluster.setFaults(followers.get(0), Faults.NONE.withCuts(other, other));
 
-            List<SavedResult> results = new ArrayList<>();
-            RunStatus end = cluster.client.await(submit(cluster, Leaves.class), results::add, _ -> {});
-            assertThat(end.phase()).as(end.error()).isEqualTo(Phase.FINISHED);
-            assertThat(cluster.client.fetch(results.getFirst().blob()))
-                    .asString()
-                    .isEqualTo("128");
+            assertCountsItsLeaves(cluster, submit(cluster, Leaves.class));
+        }
+    }
+
+    @Test
+    @Timeout(120)
+    void aRunCrossesAGridWithADeadNodeAndABrokenLink() throws IOException {
+        try (var cluster = new InProcessCluster(root, 9, 0)) {
+            ClusterStatus settled = cluster.awaitSettled(9);
+            List<Address> places =
+                    settled.nodes().stream().map(NodeRecord::address).toList();
+            List<Address> lastRow = new ArrayList<>(places.subList(6, 9));
+            lastRow.remove(settled.leader().address());
+            cluster.setFaults(lastRow.get(0), Faults.NONE.withCuts(Set.of(lastRow.get(1)), Set.of()));
+            long run = submit(cluster, Leaves.class);
+            cluster.kill(
+                    List.of(places.get(places.get(5).equals(settled.leader().address()) ? 4 : 5)));
+
+            assertCountsItsLeaves(cluster, run);
+            assertThat(cluster.client.counters(run).values())
+                    .anyMatch(counters -> counters.get("net.framesForwarded") > 0)
+                    .anyMatch(counters -> counters.get("net.reroutes") > 0);
+        }
+    }
+
+    /** No path within the grid leads to that node, so only moving its shards away lets the run end. */
+    @Test
+    @Timeout(120)
+    void aRunFinishesThoughANodeReachesNothingButTheLeader() throws IOException {
+        try (var cluster = new InProcessCluster(root, 9, 0)) {
+            ClusterStatus settled = cluster.awaitSettled(9);
+            Address leader = settled.leader().address();
+            List<Address> places =
+                    settled.nodes().stream().map(NodeRecord::address).toList();
+            Grid grid = new Grid(places, places, List.of(), true);
+            Address lonely = places.reversed().stream()
+                    .filter(node ->
+                            !node.equals(leader) && !grid.neighboursOf(leader).contains(node))
+                    .findFirst()
+                    .orElseThrow();
+            Set<Address> others = new HashSet<>(places);
+            others.remove(leader);
+            cluster.setFaults(lonely, Faults.NONE.withCuts(others, others));
+
+            assertCountsItsLeaves(cluster, submit(cluster, Leaves.class));
         }
     }
 
@@ -183,6 +226,13 @@ class RunsTest {
             assertThat(end.phase()).isEqualTo(Phase.CANCELLED);
             assertThat(end.results()).isEqualTo(1);
         }
+    }
+
+    private static void assertCountsItsLeaves(InProcessCluster cluster, long run) {
+        List<SavedResult> results = new ArrayList<>();
+        RunStatus end = cluster.client.await(run, results::add, _ -> {});
+        assertThat(end.phase()).as(end.error()).isEqualTo(Phase.FINISHED);
+        assertThat(cluster.client.fetch(results.getFirst().blob())).asString().isEqualTo("128");
     }
 
     private static long submit(InProcessCluster cluster, Class<? extends Program> program) {

@@ -1,0 +1,46 @@
+package idem.cluster.net;
+
+import io.netty.buffer.ByteBuf;
+import java.nio.ByteBuffer;
+import java.util.Arrays;
+
+/**
+ * What a routed frame carries after its header. A node on the way reads only the stops, and changes nothing.
+ *
+ * <pre>
+ * 0      8        16         24      32
+ * +------+--------+----------+-------+-----------------------+
+ * | life | number | received | gapAt | 8 bytes for each stop |
+ * +------+--------+----------+-------+-----------------------+
+ * </pre>
+ *
+ * @param life the sender's
+ * @param number counts the frames from this sender to this receiver, unless it is {@link #UNNUMBERED}
+ * @param received the highest number that has come the other way
+ * @param gapAt the last number that came the other way without the one before it
+ */
+record Envelope(long life, long number, long received, long gapAt, long[] stops) {
+    static final long UNNUMBERED = 0;
+
+    static int bytesFor(int stops) {
+        return stops == 0 ? 0 : (4 + stops) * Long.BYTES;
+    }
+
+    /** Each life counts on from a number of its own, so that a word meant for an earlier one confirms nothing. */
+    static long numberBeforeFirst(long life) {
+        return life >>> 2;
+    }
+
+    static Envelope read(ByteBuffer in, int stops) {
+        Envelope envelope = new Envelope(in.getLong(), in.getLong(), in.getLong(), in.getLong(), new long[stops]);
+        Arrays.setAll(envelope.stops, _ -> in.getLong());
+        return envelope;
+    }
+
+    void write(ByteBuf out) {
+        out.writeLong(life).writeLong(number).writeLong(received).writeLong(gapAt);
+        for (long stop : stops) {
+            out.writeLong(stop);
+        }
+    }
+}

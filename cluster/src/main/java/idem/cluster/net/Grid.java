@@ -1,0 +1,204 @@
+package idem.cluster.net;
+
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.SplittableRandom;
+import java.util.random.RandomGenerator;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Who may talk to whom, as one node sees it at one moment. In a small cluster all nodes are neighbours. In a large one
+ * only those of a row or a column are, and any two others have two corners in common.
+ *
+ * <p>Places are numbered in shells, so the square grows without anybody moving:
+ *
+ * <pre>
+ *  0  1  4  9      3 reaches 6 through 2 or 7
+ *  2  3  5 10
+ *  6  7  8 11
+ * 12 13
+ * </pre>
+ */
+public final class Grid {
+    static final Grid UNKNOWN = new Grid(List.of(), Set.of(), List.of(), false);
+
+    private static final int DRAWS_PER_DETOUR = 16;
+
+    private final List<Address> places;
+    private final Map<Long, Integer> placeByKey = new HashMap<>();
+    private final boolean[] live;
+    private final List<Address> voters;
+    private final boolean large;
+
+    /**
+     * @param places every node, alive or not, in an order that lasts
+     * @param voters are spared other nodes' frames where there is a choice
+     */
+    public Grid(List<Address> places, Collection<Address> live, List<Address> voters, boolean large) {
+        this.places = List.copyOf(places);
+        this.live = new boolean[places.size()];
+        this.voters = List.copyOf(voters);
+        this.large = large;
+        for (int place = 0; place < places.size(); place++) {
+            placeByKey.put(places.get(place).key(), place);
+        }
+        live.stream().mapToInt(this::placeOf).filter(place -> place >= 0).forEach(place -> this.live[place] = true);
+    }
+
+    public boolean isLarge() {
+        return large;
+    }
+
+    public List<Address> voters() {
+        return voters;
+    }
+
+    /** Lists a node's live neighbours: its row and then its column, each as a ring that starts after the node. */
+    public List<Address> neighboursOf(Address node) {
+        int place = placeOf(node);
+        return place < 0
+                ? List.of()
+                : IntStream.of(neighbours(place)).mapToObj(places::get).toList();
+    }
+
+    @Nullable
+    Address addressOf(long key) {
+        Integer place = placeByKey.get(key);
+        return place == null ? null : places.get(place);
+    }
+
+    boolean isLive(long key) {
+        return isLiveAt(placeOf(key));
+    }
+
+    /** Says whether every node between a path's ends is live. */
+    boolean isOpen(Path path) {
+        return IntStream.range(1, path.hops()).allMatch(stop -> isLive(path.stops()[stop]));
+    }
+
+    /** Ranks a path, the best lowest. One that leaves the grid is worse than any that doesn't. */
+    int cost(Path path) {
+        int[] stops = LongStream.of(path.stops()).mapToInt(this::placeOf).toArray();
+        boolean keepsToGrid = IntStream.range(0, path.hops()).allMatch(i -> areNeighbours(stops[i], stops[i + 1]));
+        return keepsToGrid ? path.hops() : Path.MOST_STOPS + path.hops();
+    }
+
+    /** Returns the path to take while nothing is known against it. Half of all pairs take each corner. */
+    Path usual(Address from, Address to) {
+        RandomGenerator ofPair = new SplittableRandom(from.key() + to.key());
+        List<Path> shortest = shortest(from, to);
+        List<Path> sparing = shortest.stream()
+                .filter(path -> !voters.contains(path.firstHop()))
+                .toList();
+        return oneOf(sparing, ofPair)
+                .or(() -> oneOf(shortest, ofPair))
+                .or(() -> detour(from, to, 1, ofPair))
+                .orElseGet(() -> Path.of(List.of(from, to)));
+    }
+
+    /** Lists the direct path between neighbours, and otherwise those through a live corner. */
+    List<Path> shortest(Address from, Address to) {
+        return endings(placeOf(from), to).stream()
+                .map(ending ->
+                        Path.of(Stream.concat(Stream.of(from), ending.stream()).toList()))
+                .toList();
+    }
+
+    /** Draws a path that strays through {@code strays} live neighbours, and then makes straight for its end. */
+    Optional<Path> detour(Address from, Address to, int strays, RandomGenerator random) {
+        return Stream.generate(() -> wander(from, to, strays, random))
+                .limit(DRAWS_PER_DETOUR)
+                .filter(stops -> stops.size() >= strays + 2 && stops.getLast().equals(to))
+                .filter(stops -> Set.copyOf(stops).size() == stops.size())
+                .findFirst()
+                .map(Path::of);
+    }
+
+    /** Draws a path that ignores the grid, and so costs new connections: the direct one, or one through a voter. */
+    Path lastResort(Address from, Address to, RandomGenerator random) {
+        return Path.of(oneOf(voters, random)
+                .filter(voter -> random.nextBoolean() && !voter.equals(from) && !voter.equals(to))
+                .map(voter -> List.of(from, voter, to))
+                .orElse(List.of(from, to)));
+    }
+
+    private List<Address> wander(Address from, Address to, int strays, RandomGenerator random) {
+        List<Address> stops = new ArrayList<>(List.of(from));
+        for (int i = 0; i < strays; i++) {
+            oneOf(neighboursOf(stops.getLast()), random).ifPresent(stops::add);
+        }
+        oneOf(endings(placeOf(stops.getLast()), to), random).ifPresent(stops::addAll);
+        return stops;
+    }
+
+    private List<List<Address>> endings(int from, Address end) {
+        int to = placeOf(end);
+        if (areNeighbours(from, to)) {
+            return List.of(List.of(end));
+        }
+        return Stream.of(at(row(from), column(to)), at(row(to), column(from)))
+                .filter(this::isLiveAt)
+                .sorted(Comparator.naturalOrder())
+                .map(corner -> List.of(places.get(corner), end))
+                .toList();
+    }
+
+    /** A node that has no place yet can only be reached directly. */
+    private boolean areNeighbours(int one, int other) {
+        return !large || one < 0 || other < 0 || row(one) == row(other) || column(one) == column(other);
+    }
+
+    private int[] neighbours(int place) {
+        int side = shell(places.size() - 1) + 1;
+        IntStream others = large
+                ? IntStream.concat(
+                        IntStream.range(1, side).map(step -> at(row(place), (column(place) + step) % side)),
+                        IntStream.range(1, side).map(step -> at((row(place) + step) % side, column(place))))
+                : IntStream.range(1, places.size()).map(step -> (place + step) % places.size());
+        return others.filter(this::isLiveAt).toArray();
+    }
+
+    private boolean isLiveAt(int place) {
+        return place >= 0 && place < live.length && live[place];
+    }
+
+    private int placeOf(Address node) {
+        return placeOf(node.key());
+    }
+
+    private int placeOf(long key) {
+        return placeByKey.getOrDefault(key, -1);
+    }
+
+    private static <T> Optional<T> oneOf(List<T> choices, RandomGenerator random) {
+        return choices.isEmpty() ? Optional.empty() : Optional.of(choices.get(random.nextInt(choices.size())));
+    }
+
+    private static int at(int row, int column) {
+        return row < column ? column * column + row : row * row + row + column;
+    }
+
+    private static int row(int place) {
+        int shell = shell(place);
+        return Math.min(place - shell * shell, shell);
+    }
+
+    private static int column(int place) {
+        int shell = shell(place);
+        int along = place - shell * shell;
+        return along < shell ? shell : along - shell;
+    }
+
+    private static int shell(int place) {
+        return (int) Math.sqrt(place);
+    }
+}

@@ -1,0 +1,35 @@
+package idem.cluster.net;
+
+import java.util.concurrent.TimeUnit;
+
+/**
+ * Spaces out the writes to each neighbour when many are being written to, so that small frames leave together. A write
+ * costs far more than the bytes in it. A node that talks to only a few neighbours is never held up.
+ */
+final class Pace {
+    private static final long WINDOW_NS = TimeUnit.MILLISECONDS.toNanos(50);
+    private static final int UNPACED_CONNECTIONS = 4;
+    /** Comes to some 4,000 writes a second from a node, however many neighbours it has. */
+    private static final long GAP_PER_CONNECTION_NS = TimeUnit.MICROSECONDS.toNanos(250);
+
+    private long windowStartNs = System.nanoTime();
+    private int writtenInWindow;
+    private volatile long gapNs;
+
+    /** Notes a write to a connection whose last one was at {@code previousNs}. */
+    synchronized void wrote(long previousNs, long nowNs) {
+        if (nowNs - windowStartNs >= WINDOW_NS) {
+            gapNs = Math.max(0, writtenInWindow - UNPACED_CONNECTIONS) * GAP_PER_CONNECTION_NS;
+            windowStartNs = nowNs;
+            writtenInWindow = 0;
+        }
+        if (previousNs - windowStartNs < 0) {
+            writtenInWindow++;
+        }
+    }
+
+    /** Returns the least time between two writes to one connection. */
+    long gapNs() {
+        return gapNs;
+    }
+}

@@ -1,0 +1,93 @@
+package idem.cluster.net;
+
+import java.io.IOException;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+
+/** Sends a node's routed frames along the {@link Grid}, and passes on those of others. It is thread-safe. */
+final class Router {
+    private final Address self;
+    private final long ownKey;
+    private final long life;
+    private final Links links;
+    private final Temper temper = new Temper();
+    private final Map<Address, Pair> pairs = new ConcurrentHashMap<>();
+
+    Router(Address self, long life, Links links) {
+        this.self = self;
+        this.ownKey = self.key();
+        this.life = life;
+        this.links = links;
+    }
+
+    void send(Address to, Frame message) {
+        pairWith(to).send(message, links.grid());
+    }
+
+    void call(Address to, Service service, byte[] body, CompletableFuture<byte[]> answer) {
+        Pair pair = pairWith(to);
+        if (!pair.send(pair.calls().open(service, body, answer), links.grid())) {
+            answer.completeExceptionally(new IOException(to + ": the connection is broken, or too much waits for it"));
+        }
+    }
+
+    /** Takes a frame that {@code hop} has handed over. One that names a node not yet heard of here is dropped. */
+    void receive(Address hop, Frame frame, Envelope envelope) {
+        long[] stops = envelope.stops();
+        for (int i = 1; i < stops.length - 1; i++) {
+            if (stops[i] == ownKey) {
+                forward(frame, stops[i + 1]);
+                return;
+            }
+        }
+        Address source = stops.length == 2 ? hop : links.grid().addressOf(stops[0]);
+        if (source == null || stops[stops.length - 1] != ownKey) {
+            links.counters().framesDropped.increment();
+            return;
+        }
+        Pair pair = pairWith(source);
+        pair.receive(frame.kind(), envelope, hop);
+        links.handlers()
+                .take(new Peer(source, envelope.life()), frame, pair.calls(), reply -> pair.send(reply, links.grid()));
+    }
+
+    void connectionBroke(Address hop, IOException why) {
+        for (Pair pair : pairs.values()) {
+            if (pair.connectionBroke(hop)) {
+                pair.calls().fail(why);
+            }
+        }
+    }
+
+    /** Must be called every {@link Temper#TICK_MS}, by one thread. */
+    void tick() {
+        temper.tick();
+        pairs.forEach((peer, pair) -> {
+            if (pair.tick(links.grid())) {
+                links.counters().losses.increment();
+                links.handlers().reset(peer);
+            }
+        });
+    }
+
+    void close() {
+        pairs.values().forEach(pair -> pair.calls().fail(new IOException("this end is shutting down")));
+    }
+
+    private void forward(Frame frame, long nextKey) {
+        Address next = links.grid().addressOf(nextKey);
+        if (next == null) {
+            links.counters().framesDropped.increment();
+        } else {
+            links.bulkTo(next).forward(frame);
+        }
+    }
+
+    private Pair pairWith(Address peer) {
+        Pair known = pairs.get(peer);
+        return known != null
+                ? known
+                : pairs.computeIfAbsent(peer, _ -> new Pair(self, life, peer, links.grid(), links, temper));
+    }
+}
