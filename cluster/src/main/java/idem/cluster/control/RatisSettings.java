@@ -17,26 +17,29 @@ final class RatisSettings {
 
     private static final int ENTRIES_PER_SNAPSHOT = 1024;
 
+    /** A leader's calls to other seats can queue behind a packet to or from every node, so each node adds a millisecond. */
+    private static final int MOST_EXTRA_MS = 700;
+
     private RatisSettings() {}
 
-    static RaftProperties forSeatIn(Path folder) {
+    static RaftProperties forSeatIn(Path folder, int nodes) {
         RaftProperties properties = new RaftProperties();
         RaftConfigKeys.Rpc.setType(properties, new CarriedRpc.Type());
         RaftServerConfigKeys.setStorageDir(properties, List.of(folder.toFile()));
-        elections(properties);
+        elections(properties, Math.min(nodes, MOST_EXTRA_MS));
         RaftServerConfigKeys.RetryCache.setExpiryTime(properties, millis(5000));
         log(properties);
         return properties;
     }
 
     /** The timeouts are patient, since they only matter for a leader that is silent. A dead one is replaced at once. */
-    private static void elections(RaftProperties properties) {
-        RaftServerConfigKeys.Rpc.setTimeoutMin(properties, millis(800));
-        RaftServerConfigKeys.Rpc.setTimeoutMax(properties, millis(1300));
+    private static void elections(RaftProperties properties, int extraMs) {
+        RaftServerConfigKeys.Rpc.setTimeoutMin(properties, millis(800 + extraMs));
+        RaftServerConfigKeys.Rpc.setTimeoutMax(properties, millis(1300 + extraMs));
         RaftServerConfigKeys.Rpc.setFirstElectionTimeoutMin(properties, millis(100));
         RaftServerConfigKeys.Rpc.setFirstElectionTimeoutMax(properties, millis(400));
         RaftServerConfigKeys.Rpc.setSleepTime(properties, millis(100));
-        RaftServerConfigKeys.LeaderElection.setLeaderStepDownWaitTime(properties, millis(2000));
+        RaftServerConfigKeys.LeaderElection.setLeaderStepDownWaitTime(properties, millis(2000 + extraMs));
         RaftServerConfigKeys.LeaderElection.setMemberMajorityAdd(properties, true);
         RaftServerConfigKeys.setStagingTimeout(properties, millis(3000));
         // By default a server shuts itself down after a pause of a minute.

@@ -1,5 +1,6 @@
 package idem.cluster.control;
 
+import idem.cluster.net.ClusterConfig;
 import idem.cluster.protocol.Calls;
 import idem.cluster.protocol.Seat;
 import java.io.File;
@@ -24,7 +25,7 @@ final class SeatFolder {
 
     private final Seat seat;
     private final Path folder;
-    private final List<Seat> founders;
+    private final ClusterConfig config;
     private final Calls calls;
     private final Runnable onChange;
     private volatile @Nullable Voter voter;
@@ -34,10 +35,10 @@ final class SeatFolder {
     private long failedAtNs;
     private boolean closed;
 
-    SeatFolder(Seat seat, Path folder, List<Seat> founders, Calls calls, Runnable onChange) {
+    SeatFolder(Seat seat, Path folder, ClusterConfig config, Calls calls, Runnable onChange) {
         this.seat = seat;
         this.folder = folder;
-        this.founders = founders;
+        this.config = config;
         this.calls = calls;
         this.onChange = onChange;
     }
@@ -130,8 +131,9 @@ final class SeatFolder {
         // Once the log has been trimmed, the first configuration must not stand in for a later one that was lost.
         boolean trimmed =
                 contents().stream().anyMatch(path -> path.toFile().getName().startsWith("snapshot."));
+        List<Seat> founders = Seat.founding(config);
         List<Seat> first = founders.contains(seat) && !trimmed ? founders : List.of();
-        Voter started = new Voter(seat, folder, first, fence, calls, onChange);
+        Voter started = new Voter(seat, folder, first, config.founders().size(), fence, calls, onChange);
         voter = started;
         // Ratis syncs its files, but not the folders that name them.
         for (Path path : contents()) {

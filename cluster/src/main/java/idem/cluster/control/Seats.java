@@ -40,7 +40,7 @@ public final class Seats implements AutoCloseable {
 
     private final Path folder;
     private final Address address;
-    private final List<Seat> founders;
+    private final ClusterConfig config;
     private final Calls calls;
     private final Runnable onChange;
     private final Map<String, SeatFolder> held = new ConcurrentHashMap<>();
@@ -57,7 +57,7 @@ public final class Seats implements AutoCloseable {
             throws IOException {
         this.folder = Files.createDirectories(folder);
         this.address = address;
-        this.founders = Seat.founding(config);
+        this.config = config;
         this.calls = calls;
         this.onChange = onChange;
         try (Stream<Path> paths = Files.list(folder)) {
@@ -199,7 +199,7 @@ public final class Seats implements AutoCloseable {
     }
 
     private SeatFolder seatFolder(String id) {
-        return new SeatFolder(new Seat(id, address), folder.resolve(id), founders, calls, onChange);
+        return new SeatFolder(new Seat(id, address), folder.resolve(id), config, calls, onChange);
     }
 
     private CompletableFuture<Reply> later(Callable<Reply> work) {

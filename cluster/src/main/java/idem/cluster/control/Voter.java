@@ -70,8 +70,12 @@ public final class Voter implements AutoCloseable {
     private final ExecutorService requests = Executors.newSingleThreadExecutor(
             Thread.ofPlatform().name("raft-requests").daemon().factory());
 
-    /** @param founders the first configuration, if the seat is in it and has all of its log; otherwise empty */
-    Voter(Seat seat, Path folder, List<Seat> founders, Fence fence, Calls calls, Runnable onChange) throws IOException {
+    /**
+     * @param founders the first configuration, if the seat is in it and has all of its log; otherwise empty
+     * @param nodes how many the cluster began with
+     */
+    Voter(Seat seat, Path folder, List<Seat> founders, int nodes, Fence fence, Calls calls, Runnable onChange)
+            throws IOException {
         this.seat = seat;
         this.fence = fence;
         this.calls = calls;
@@ -81,7 +85,7 @@ public final class Voter implements AutoCloseable {
                 .setServerId(RaftPeerId.valueOf(seat.id()))
                 .setGroup(RaftGroup.valueOf(GROUP, peers(founders)))
                 .setOption(RaftStorage.StartupOption.RECOVER)
-                .setProperties(RatisSettings.forSeatIn(folder))
+                .setProperties(RatisSettings.forSeatIn(folder, nodes))
                 .setParameters(rpc.asParameters())
                 .setStateMachine(machine)
                 .setThreadGroup(threads)

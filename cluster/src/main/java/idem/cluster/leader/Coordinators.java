@@ -10,23 +10,48 @@ import idem.engine.ports.Member;
 import idem.engine.run.Coordinator;
 import idem.engine.run.Progress;
 import idem.engine.run.RunCommand;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.ThreadPoolExecutor;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicReference;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Keeps a coordinator for each running run. */
+/**
+ * Keeps a coordinator for each running run, on a thread of their own. Placing thousands of shards can take a cold leader
+ * seconds, during which it must go on answering heartbeats and the other voters.
+ */
 final class Coordinators {
     private static final Logger LOG = LoggerFactory.getLogger(Coordinators.class);
 
+    private record Facts(Ledger ledger, List<Address> voters) {}
+
     private final Term term;
     private final RunPorts ports;
-    private final Map<Long, Coordinator> byRun = new ConcurrentHashMap<>();
+    private final ExecutorService thread = new ThreadPoolExecutor(
+            1,
+            1,
+            0,
+            TimeUnit.SECONDS,
+            new LinkedBlockingQueue<>(),
+            Thread.ofPlatform().name("coordinator").daemon().factory(),
+            new ThreadPoolExecutor.DiscardPolicy());
+
+    /** What the thread has yet to look at. Only the latest matters. */
+    private final AtomicReference<@Nullable Facts> pending = new AtomicReference<>();
+
+    private final Map<Long, Progress> progress = new ConcurrentHashMap<>();
+    private final Map<Long, Coordinator> byRun = new HashMap<>();
     private final Set<Long> stopping = new HashSet<>();
 
     Coordinators(Term term, RunPorts ports) {
@@ -35,8 +60,34 @@ final class Coordinators {
     }
 
     void tick(Ledger ledger, List<Address> voters) {
+        if (pending.getAndSet(new Facts(ledger, voters)) == null) {
+            thread.execute(() -> update(Objects.requireNonNull(pending.getAndSet(null))));
+        }
+    }
+
+    /** May be called from any thread. */
+    void receive(long run, int fromNode, byte[] packet) {
+        thread.execute(() -> {
+            Coordinator coordinator = byRun.get(run);
+            if (coordinator != null) {
+                guarded(run, () -> coordinator.receive(fromNode, packet));
+            }
+        });
+    }
+
+    Progress progress(long run) {
+        return progress.getOrDefault(run, new Progress(0, 0));
+    }
+
+    void close() {
+        thread.shutdownNow();
+    }
+
+    private void update(Facts facts) {
+        Ledger ledger = facts.ledger();
         byRun.keySet()
                 .removeIf(id -> ledger.run(id).filter(RunRecord::isRunning).isEmpty());
+        progress.keySet().retainAll(byRun.keySet());
         List<RunRecord> running = ledger.running();
         if (running.isEmpty()) {
             return;
@@ -44,36 +95,38 @@ final class Coordinators {
         List<Member> live = ledger.roster().disks().stream()
                 .filter(NodeRecord::isLive)
                 .map(node -> new Member(
-                        node.node(), node.disk(), node.who().cores(), voters.contains(node.address()), node.draining()))
+                        node.node(),
+                        node.disk(),
+                        node.who().cores(),
+                        facts.voters().contains(node.address()),
+                        node.draining()))
                 .toList();
         for (RunRecord run : running) {
             if (!run.origin().build().equals(Build.describe())) {
                 stopForeign(run);
                 continue;
             }
-            try {
+            guarded(run.id(), () -> {
                 Coordinator coordinator = byRun.computeIfAbsent(run.id(), this::create);
                 if (coordinator != null) {
                     coordinator.update(run.state(), live);
+                    progress.put(run.id(), coordinator.progress());
                 }
-            } catch (RuntimeException e) {
-                LOG.error("the coordinator of run {} broke", run.id(), e);
-                var _ = advance(run.id(), new RunCommand.Fail("its coordinator broke, which is a bug in Idem: " + e));
-            }
+            });
         }
     }
 
-    /** May be called from any thread. */
-    void receive(long run, int fromNode, byte[] packet) {
-        Coordinator coordinator = byRun.get(run);
-        if (coordinator != null) {
-            coordinator.receive(fromNode, packet);
+    private void guarded(long run, Runnable step) {
+        try {
+            step.run();
+        } catch (OutOfMemoryError e) {
+            // What it held may be half updated. The next is built from the ledger and the hosts' reports.
+            byRun.remove(run);
+            LOG.warn("the coordinator of run {} ran out of memory, and starts afresh", run);
+        } catch (RuntimeException e) {
+            LOG.error("the coordinator of run {} broke", run, e);
+            var _ = advance(run, new RunCommand.Fail("its coordinator broke, which is a bug in Idem: " + e));
         }
-    }
-
-    Progress progress(long run) {
-        Coordinator coordinator = byRun.get(run);
-        return coordinator == null ? new Progress(0, 0) : coordinator.progress();
     }
 
     /** Builds that differ never connect, so this takes a restart of the whole cluster. */
@@ -92,7 +145,8 @@ final class Coordinators {
                 .orElse(null);
     }
 
+    /** The tick for an entry comes before its commit completes, so a coordinator has seen the effect by then. */
     private CompletableFuture<?> advance(long run, RunCommand command) {
-        return term.commit(new Entry.Advance(run, command));
+        return term.commit(new Entry.Advance(run, command)).whenCompleteAsync((_, _) -> {}, thread);
     }
 }

@@ -11,13 +11,18 @@ import java.util.Map;
 
 /** Judges who is alive from heartbeats and refused connections. A wrong verdict costs time, and is soon reversed. */
 final class FailureDetector {
-    /** Counted from the last heartbeat, which may have come up to {@link Heartbeats#HOLD_MS} before the silence began. */
-    static final long SILENCE_MS = 2200;
+    /** In a small, healthy cluster. It counts from the last heartbeat, which the leader may have held for a while. */
+    static final long SILENCE_MS = Heartbeats.LEAST_HOLD_MS + Patience.USUAL_MS;
 
     private static final long UNSEATED_GRACE_MS = 600;
 
+    /** If more than this many nodes, and most of all, fall silent together, the leader doubts its own hearing. */
+    private static final int CHORUS = 4;
+
     private static final class Watch {
         long heardAtMs;
+        long gapMs;
+        long deadlineMs = Long.MAX_VALUE;
         boolean alive;
 
         Watch(long heardAtMs, boolean alive) {
@@ -27,6 +32,7 @@ final class FailureDetector {
     }
 
     private final AwakeClock clock;
+    private final Patience patience = new Patience();
     private final Map<Integer, Watch> byNode = new HashMap<>();
 
     FailureDetector(AwakeClock clock) {
@@ -35,13 +41,16 @@ final class FailureDetector {
 
     void heard(NodeRecord node) {
         Watch watch = watch(node);
+        // A node that returns from a pause or a cut says nothing about the load.
+        watch.gapMs = watch.alive ? clock.millis() - watch.heardAtMs : 0;
         watch.heardAtMs = clock.millis();
+        watch.deadlineMs = Long.MAX_VALUE;
         watch.alive = true;
     }
 
     /** The election that unseated the last leader has already waited for it, so it gets little more time. */
     void unseated(NodeRecord node) {
-        watch(node).heardAtMs = clock.millis() - SILENCE_MS + UNSEATED_GRACE_MS;
+        watch(node).deadlineMs = clock.millis() + UNSEATED_GRACE_MS;
     }
 
     void refused(NodeRecord node) {
@@ -50,17 +59,48 @@ final class FailureDetector {
 
     /** Lists the entries that would bring the roster into line with what has been heard. */
     List<Entry> verdicts(Roster roster) {
-        List<Entry> verdicts = new ArrayList<>();
+        judge(roster.disks().stream()
+                .filter(node -> !node.standing().isRetired())
+                .map(this::watch)
+                .filter(watch -> watch.alive)
+                .toList());
+        List<Integer> silent = new ArrayList<>();
+        List<Integer> returned = new ArrayList<>();
         for (NodeRecord node : roster.disks()) {
-            Watch watch = watch(node);
-            watch.alive &= clock.millis() - watch.heardAtMs < SILENCE_MS;
-            if (node.isLive() && !watch.alive) {
-                verdicts.add(new Entry.Suspect(node.node()));
-            } else if (node.standing() == Standing.SUSPECTED && watch.alive) {
-                verdicts.add(new Entry.Revive(node.node()));
+            if (node.isLive() && !watch(node).alive) {
+                silent.add(node.node());
+            } else if (node.standing() == Standing.SUSPECTED && watch(node).alive) {
+                returned.add(node.node());
             }
         }
+        List<Entry> verdicts = new ArrayList<>();
+        if (!silent.isEmpty()) {
+            verdicts.add(new Entry.Suspect(silent));
+        }
+        if (!returned.isEmpty()) {
+            verdicts.add(new Entry.Revive(returned));
+        }
         return verdicts;
+    }
+
+    private void judge(List<Watch> alive) {
+        long nowMs = clock.millis();
+        long holdMs = Heartbeats.holdMs(alive.size());
+        long allowedMs = patience.review(
+                alive.stream().mapToLong(watch -> watch.gapMs - holdMs).toArray(), nowMs);
+        if (silentFor(allowedMs, alive).size() > Math.max(CHORUS, alive.size() / 2)) {
+            allowedMs *= 2;
+        }
+        // Nodes that were cut off together were last heard up to a hold apart, and one recovery should serve for all.
+        if (!silentFor(holdMs + allowedMs, alive).isEmpty()) {
+            silentFor(allowedMs, alive).forEach(watch -> watch.alive = false);
+        }
+        alive.forEach(watch -> watch.alive &= nowMs < watch.deadlineMs);
+    }
+
+    private List<Watch> silentFor(long millis, List<Watch> watches) {
+        long beforeMs = clock.millis() - millis;
+        return watches.stream().filter(watch -> watch.heardAtMs <= beforeMs).toList();
     }
 
     /** A node that this leader has not met keeps its recorded standing, and has the usual time to speak. */

@@ -6,31 +6,39 @@ import idem.cluster.protocol.Leader;
 import idem.cluster.protocol.Reply;
 import idem.cluster.protocol.Request;
 import idem.engine.ports.BlobRef;
-import java.util.ArrayDeque;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.PriorityQueue;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ThreadLocalRandom;
 
 /** Holds each node's heartbeat until there is news for it, or until it is time to hear from it again. */
 final class Heartbeats {
-    static final long HOLD_MS = 400;
+    static final long LEAST_HOLD_MS = 400;
+
+    private static final long MOST_HOLD_MS = 1000;
+
+    /** Between those bounds, the leader takes about this many heartbeats a second. */
+    private static final int RATE = 600;
 
     /** News of nodes goes to every node, so a large cluster gets it in batches. News of runs never waits. */
     private static final int NODES_PER_MS = 5;
 
-    private record Held(Request.Heartbeat heartbeat, CompletableFuture<Reply> reply, long sinceMs) {}
+    private record Held(Request.Heartbeat heartbeat, CompletableFuture<Reply> reply, long dueMs) {}
 
     private final Leader leader;
     private final AwakeClock clock;
     private final SeatKeeper seats;
-    private final Queue<Held> held = new ArrayDeque<>();
+    private final Queue<Held> held = new PriorityQueue<>(Comparator.comparingLong(Held::dueMs));
     /** Most nodes ask from the same version, so the search of the roster is shared. */
     private final Map<Long, List<NodeRecord>> changedSince = new HashMap<>();
 
     private Ledger ledger = Ledger.EMPTY;
     private Map<Long, BlobRef> plans = Map.of();
+    private int liveNodes;
     private long runsChangedAt;
     private long rosterChangedAt;
     private long pushedAt;
@@ -42,11 +50,19 @@ final class Heartbeats {
         this.seats = seats;
     }
 
+    static long holdMs(int nodes) {
+        return Math.clamp(1000L * nodes / RATE, LEAST_HOLD_MS, MOST_HOLD_MS);
+    }
+
     CompletableFuture<Reply> hold(Request.Heartbeat heartbeat) {
         if (!heartbeat.answered() || heartbeat.version() < pushedAt) {
             return CompletableFuture.completedFuture(view(heartbeat));
         }
-        Held waiting = new Held(heartbeat, new CompletableFuture<>(), clock.millis());
+        // A voter that hears nothing for long takes the leader for lost.
+        long holdMs = heartbeat.heldSeats().isEmpty() ? holdMs(liveNodes) : LEAST_HOLD_MS;
+        // News releases every heartbeat at once, and they should not go on arriving together.
+        long jitterMs = ThreadLocalRandom.current().nextLong(1 + (holdMs - LEAST_HOLD_MS) / 3);
+        Held waiting = new Held(heartbeat, new CompletableFuture<>(), clock.millis() + holdMs - jitterMs);
         held.add(waiting);
         return waiting.reply();
     }
@@ -62,7 +78,7 @@ final class Heartbeats {
             pushedAt = ledger.version();
             pushedAtMs = nowMs;
         }
-        while (!held.isEmpty() && (push || nowMs - held.element().sinceMs() >= HOLD_MS)) {
+        while (!held.isEmpty() && (push || nowMs >= held.element().dueMs())) {
             Held due = held.remove();
             due.reply().complete(view(due.heartbeat()));
         }
@@ -79,7 +95,11 @@ final class Heartbeats {
         if (!running.keySet().equals(plans.keySet())) {
             runsChangedAt = latest.version();
         }
-        if (!latest.roster().changedSince(ledger.version()).isEmpty()) {
+        liveNodes = (int)
+                latest.roster().disks().stream().filter(NodeRecord::isLive).count();
+        // While hundreds of nodes arrive, each can wait for the next heartbeat to be known.
+        int known = holdMs(liveNodes) > LEAST_HOLD_MS ? ledger.roster().disks().size() : Integer.MAX_VALUE;
+        if (latest.roster().changedSince(ledger.version()).stream().anyMatch(node -> node.disk() < known)) {
             rosterChangedAt = latest.version();
         }
         plans = running;

@@ -112,6 +112,7 @@ public final class Leadership implements Catalogue {
     public void close() {
         LOG.info("{} no longer leads", term.leader().address());
         membership.close();
+        coordinators.close();
         runs.close();
     }
 

@@ -9,10 +9,8 @@ import idem.cluster.protocol.Calls;
 import idem.cluster.protocol.Reply;
 import idem.cluster.protocol.Request;
 import java.time.Duration;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
@@ -33,7 +31,7 @@ final class Membership {
     private final FailureDetector detector;
     private final SeatKeeper seats;
     private final Heartbeats heartbeats;
-    private final Set<Entry> proposed = new HashSet<>();
+    private int pendingVerdicts;
     private long loggedVersion;
     private long calledAtMs;
 
@@ -51,9 +49,11 @@ final class Membership {
     }
 
     void tick(Ledger ledger) {
-        for (Entry verdict : detector.verdicts(ledger.roster())) {
-            if (proposed.add(verdict)) {
-                var _ = term.commit(verdict).whenComplete((_, _) -> proposed.remove(verdict));
+        List<Entry> verdicts = detector.verdicts(ledger.roster());
+        if (pendingVerdicts == 0) {
+            pendingVerdicts = verdicts.size();
+            for (Entry verdict : verdicts) {
+                var _ = term.commit(verdict).whenComplete((_, _) -> pendingVerdicts--);
             }
         }
         heartbeats.tick(ledger);

@@ -8,6 +8,7 @@ import idem.cluster.protocol.Reply;
 import idem.cluster.protocol.Request;
 import idem.cluster.protocol.RunStatus;
 import idem.engine.ports.BlobRef;
+import idem.engine.run.Progress;
 import idem.engine.run.RunCommand;
 import idem.engine.run.RunState;
 import idem.engine.run.SavedResult;
@@ -78,7 +79,7 @@ final class RunDesk {
                 state.recoveries(),
                 state.course().rollbacks(),
                 state.committedEpoch(),
-                coordinators.progress(run.id()),
+                run.isRunning() ? coordinators.progress(run.id()) : new Progress(0, 0),
                 outcome == null ? null : ledger.locate(outcome),
                 state.error(),
                 IntStream.range(0, state.course().shards().size())

@@ -8,9 +8,9 @@ import java.util.List;
 public sealed interface Entry {
     record Join(Applicant who) implements Entry {}
 
-    record Suspect(int node) implements Entry {}
+    record Suspect(List<Integer> nodes) implements Entry {}
 
-    record Revive(int node) implements Entry {}
+    record Revive(List<Integer> nodes) implements Entry {}
 
     record Drain(int disk, boolean draining) implements Entry {}
 

@@ -24,8 +24,8 @@ public record Ledger(long version, Roster roster, List<RunRecord> runs, Map<Stri
         long next = version + 1;
         return switch (entry) {
             case Entry.Join join -> with(roster.join(join.who(), next));
-            case Entry.Suspect suspect -> with(roster.move(suspect.node(), Standing.LIVE, Standing.SUSPECTED, next));
-            case Entry.Revive revive -> with(roster.move(revive.node(), Standing.SUSPECTED, Standing.LIVE, next));
+            case Entry.Suspect suspect -> with(roster.move(suspect.nodes(), Standing.LIVE, Standing.SUSPECTED, next));
+            case Entry.Revive revive -> with(roster.move(revive.nodes(), Standing.SUSPECTED, Standing.LIVE, next));
             case Entry.Drain drain -> with(roster.drain(drain.disk(), drain.draining(), next));
             case Entry.Remove remove -> with(roster.remove(remove.disk(), next));
             case Entry.Forfeit forfeit -> with(roster.forfeit(forfeit.disk(), forfeit.inARow(), next));

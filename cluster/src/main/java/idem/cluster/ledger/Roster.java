@@ -4,6 +4,7 @@ import idem.cluster.net.Address;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 
@@ -53,9 +54,10 @@ public record Roster(long history, int lives, List<NodeRecord> disks) {
         return new Roster(lives == 0 ? who.life() : history, lives + 1, next);
     }
 
-    Roster move(int node, Standing from, Standing to, long version) {
+    Roster move(List<Integer> nodes, Standing from, Standing to, long version) {
+        Set<Integer> moving = Set.copyOf(nodes);
         return change(
-                disk -> disk.node() == node && disk.standing() == from,
+                disk -> moving.contains(disk.node()) && disk.standing() == from,
                 disk -> disk.with(to, disk.draining(), version));
     }
 

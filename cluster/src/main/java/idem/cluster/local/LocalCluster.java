@@ -232,6 +232,8 @@ public final class LocalCluster implements AutoCloseable {
         try (ClusterClient client = ClusterClient.connect(config, Duration.ofSeconds(1))) {
             while (!haveJoined(awaited, ready, client)) {
                 pauseUnlessLate(startNs, "the " + awaited.size() + " nodes did not all join");
+                // Each answer lists every node.
+                Thread.sleep(nodes.size() / 2);
             }
         }
     }

@@ -16,6 +16,7 @@ import java.util.Optional;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicReference;
 import org.jspecify.annotations.Nullable;
@@ -38,13 +39,22 @@ public final class Attendance implements AutoCloseable {
         void refused(String why);
     }
 
-    private static final Duration TIMEOUT = Duration.ofMillis(1500);
+    private static final Duration TIMEOUT = Duration.ofSeconds(2);
+
+    /** A leader that has answered before is more often slow than gone, and its successor would make itself known. */
+    private static final Duration HEARTBEAT_TIMEOUT = Duration.ofSeconds(8);
+
     private static final Duration FIRST_PAUSE = Duration.ofMillis(25);
     private static final Duration LONGEST_PAUSE = Duration.ofMillis(500);
+
+    /** The voters are asked who leads about this often, at most, by a whole cluster that has lost its leader. */
+    private static final int SEARCHES_PER_SECOND = 400;
+
     private static final Logger LOG = LoggerFactory.getLogger(Attendance.class);
 
     private final Applicant who;
     private final Calls calls;
+    private final int founders;
     private final Seats seats;
     private final Listener listener;
     private final Directory directory = new Directory(this::askLeader);
@@ -60,6 +70,7 @@ public final class Attendance implements AutoCloseable {
     private volatile boolean answered;
     private volatile boolean closed;
     private @Nullable NodeRecord self;
+    private boolean retrying;
     private long history;
     private long version;
     private Duration pause = FIRST_PAUSE;
@@ -68,6 +79,7 @@ public final class Attendance implements AutoCloseable {
         this.who = who;
         this.history = history;
         this.calls = calls;
+        this.founders = config.founders().size();
         this.seats = seats;
         this.listener = listener;
         this.search = new LeaderSearch(config, calls, directory);
@@ -127,18 +139,28 @@ public final class Attendance implements AutoCloseable {
     private void attend() throws IOException {
         Leader target = announced.getAndSet(null);
         if (target == null) {
-            target = answered
+            target = answered || retrying
                     ? leader
                     : await(search.find()).flatMap(found -> found).orElse(null);
         }
+        boolean wasAnswered = answered;
         answered = target != null && exchange(target);
+        // A connection may merely have been reset, so the same leader is tried once more before any search.
+        retrying = wasAnswered && !answered;
         if (answered) {
             search.succeeded();
             pause = FIRST_PAUSE;
-        } else {
-            sleep(pause);
+        } else if (!retrying) {
+            sleep(pause.plus(turnInCrowd()));
             pause = Collections.min(List.of(pause.plus(pause.dividedBy(2)), LONGEST_PAUSE));
         }
+    }
+
+    /** The voters have an election to hold, and would be kept from it if every node asked them at once. */
+    private Duration turnInCrowd() {
+        int nodes = seats.held().isEmpty() ? Math.max(founders, directory.live().size()) : 0;
+        long meanMs = 1000L * nodes / SEARCHES_PER_SECOND;
+        return Duration.ofMillis(meanMs / 2 + ThreadLocalRandom.current().nextLong(meanMs + 1));
     }
 
     /** Joins or sends a heartbeat, and says whether a leader answered. */
@@ -147,7 +169,8 @@ public final class Attendance implements AutoCloseable {
                 ? new Request.Join(who, history)
                 : new Request.Heartbeat(
                         self.disk(), who.life(), version, answered, seats.held(), seats.serving(target.term()));
-        switch (await(calls.send(target.address(), request, TIMEOUT)).orElse(null)) {
+        switch (await(calls.send(target.address(), request, answered ? HEARTBEAT_TIMEOUT : TIMEOUT))
+                .orElse(null)) {
             case Reply.Joined joined -> {
                 leader = target;
                 listener.joined(joined.self(), joined.history());

@@ -21,10 +21,14 @@ import org.jspecify.annotations.Nullable;
 /** The nodes that a node or a client has heard of. It may be out of date. Reading it never blocks. */
 public final class Directory implements DiskDirectory {
     private record Index(
-            Map<Integer, NodeRecord> byDisk, Map<Integer, Address> byNode, List<Disk> live, List<Disk> known) {}
+            Map<Integer, NodeRecord> byDisk,
+            Map<Integer, Address> byNode,
+            Map<Address, List<Integer>> byAddress,
+            List<Disk> live,
+            List<Disk> known) {}
 
     private final Function<Request.ForLeader, CompletableFuture<Reply>> askLeader;
-    private volatile Index index = new Index(Map.of(), Map.of(), List.of(), List.of());
+    private volatile Index index = new Index(Map.of(), Map.of(), Map.of(), List.of(), List.of());
 
     public Directory(Function<Request.ForLeader, CompletableFuture<Reply>> askLeader) {
         this.askLeader = askLeader;
@@ -43,6 +47,9 @@ public final class Directory implements DiskDirectory {
         index = new Index(
                 byDisk,
                 known.stream().collect(Collectors.toMap(NodeRecord::node, NodeRecord::address)),
+                known.stream()
+                        .collect(Collectors.groupingBy(
+                                NodeRecord::address, Collectors.mapping(NodeRecord::node, Collectors.toList()))),
                 known.stream()
                         .filter(NodeRecord::isLive)
                         .map(NodeRecord::asDisk)
@@ -67,10 +74,7 @@ public final class Directory implements DiskDirectory {
     }
 
     public List<Integer> nodesAt(Address address) {
-        return index.byNode().entrySet().stream()
-                .filter(node -> node.getValue().equals(address))
-                .map(Map.Entry::getKey)
-                .toList();
+        return index.byAddress().getOrDefault(address, List.of());
     }
 
     @Override

@@ -35,13 +35,13 @@ class VoterTest {
             }
         };
         try (Transport transport = Transport.client(config)) {
-            var voter = new Voter(seats.getFirst(), folder, seats, Fence.open(), new Calls(transport), onChange);
+            var voter = new Voter(seats.getFirst(), folder, seats, 1, Fence.open(), new Calls(transport), onChange);
             while (voter.leadingTerm() < 0) {
                 Thread.sleep(10);
             }
-            voter.propose(voter.leadingTerm(), new Entry.Suspect(0)).join();
+            voter.propose(voter.leadingTerm(), new Entry.Suspect(List.of(0))).join();
             broken.set(true);
-            var _ = voter.propose(voter.leadingTerm(), new Entry.Suspect(0));
+            var _ = voter.propose(voter.leadingTerm(), new Entry.Suspect(List.of(0)));
             while (voter.isAlive()) {
                 Thread.yield();
             }

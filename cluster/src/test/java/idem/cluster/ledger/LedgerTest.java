@@ -21,7 +21,7 @@ class LedgerTest {
     void eachLifeHasANewNumberAndARepeatedJoinDoesNot() {
         Ledger first = join(join(Ledger.EMPTY, 1, "a"), 1, "a");
         assertThat(first.roster().disks()).map(NodeRecord::node).containsExactly(0);
-        Ledger second = join(first, 2, "a").apply(new Entry.Suspect(0));
+        Ledger second = join(first, 2, "a").apply(new Entry.Suspect(List.of(0)));
         assertThat(second.roster().disks()).map(NodeRecord::node).containsExactly(1);
         assertThat(second.roster().disks()).allMatch(NodeRecord::isLive);
     }
