@@ -26,6 +26,10 @@ public final class NodeJvm {
             "--enable-native-access=ALL-UNNAMED",
             // Making a method suspendable can take it over the size at which the JIT gives up.
             "-XX:-DontCompileHugeMethods",
+            // Only optimized callers use the processor's SHA instructions, and these two are quick to compile.
+            "-XX:CompileCommand=quiet",
+            "-XX:CompileCommand=CompileThresholdScaling,sun.security.provider.SHA2::implCompress,0.01",
+            "-XX:CompileCommand=CompileThresholdScaling,sun.security.provider.DigestBase::implCompressMultiBlock0,0.01",
             // Loading classes would otherwise cause a full collection early in the first run.
             "-XX:MetaspaceSize=128m",
             // Ten times the usual. What is hot still gets there at once, and no longer queues behind what is lukewarm.
