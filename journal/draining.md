@@ -13,7 +13,7 @@ three node processes during a run.
 **A recorded holder need not have its copy.** An independent review found that the wait could end with one real copy on
 the nodes that stay. It now goes by what repair's surveys have seen on the disks, which takes a few seconds more.
 
-**Checkpoints are not waited for.** They can be recomputed, and their layers are rewritten within twenty epochs anyway.
+**Checkpoints are not waited for.** They can be recomputed, and the next one stores a draining disk's layers elsewhere.
 Stopping several nodes the moment that they are drained can therefore cost a restart from the beginning, but no result.
 
 **Keeping a run alive for the test.** A workload long enough for a slow machine would make the reference slow too. The

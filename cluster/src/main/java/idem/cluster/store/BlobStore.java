@@ -112,7 +112,8 @@ public final class BlobStore implements AutoCloseable {
         @Override
         public boolean isFullyHeld(BlobRef checkpoint) {
             return !shortOfCopies.contains(checkpoint)
-                    && disks.liveMachines(checkpoint.holders()) >= disks.reachableCopies();
+                    && disks.liveMachines(checkpoint.holders()) >= disks.reachableCopies()
+                    && !disks.canMoveOffDraining(checkpoint.holders());
         }
 
         @Override

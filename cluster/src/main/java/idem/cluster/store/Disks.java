@@ -108,6 +108,15 @@ final class Disks {
         return view().reachableCopies;
     }
 
+    /** Says whether some holder is draining, and enough machines stay that a new blob would be on none that is. */
+    boolean canMoveOffDraining(Collection<Integer> holders) {
+        return holders.stream().anyMatch(directory::isDraining)
+                && liveMachines(view().live.stream()
+                                .filter(id -> !directory.isDraining(id))
+                                .toList())
+                        >= copies();
+    }
+
     /** Counts the machines on which a blob's holders are alive. */
     int liveMachines(Collection<Integer> holders) {
         View now = view();

@@ -131,6 +131,17 @@ class BlobStoreTest {
     }
 
     @Test
+    void aCheckpointIsMovedOffADrainingHolderOnlyIfEnoughOthersStay() throws Exception {
+        Blobs blobs = start(Shelves.machines(4));
+        BlobRef blob = blobs.putCheckpoint(1, bytes(9)).get();
+        shelves.draining.add(blob.holders().getFirst());
+        assertThat(blobs.isFullyHeld(blob)).isFalse();
+        assertThat(blobs.isFullyHeld(blobs.putCheckpoint(2, bytes(9)).get())).isTrue();
+        shelves.draining.add(blob.holders().getLast());
+        assertThat(blobs.isFullyHeld(blob)).isTrue();
+    }
+
+    @Test
     void unwritableDisksArePassedOverUntilTooFewAreLeft() throws Exception {
         Blobs blobs = start(Shelves.machines(4));
         Files.delete(shelves.folderOf(1).resolve("uploads"));

@@ -19,7 +19,7 @@ public interface Blobs {
     /** Fetches and verifies a blob, or fails with {@link BlobGoneException}. */
     CompletableFuture<byte[]> get(BlobRef blob);
 
-    /** Says whether all of a checkpoint's copies are believed to be on live nodes. If not, the engine writes it anew. */
+    /** Says whether all of a checkpoint's copies are believed to be on live nodes that stay. If not, the engine writes it anew. */
     boolean isFullyHeld(BlobRef checkpoint);
 
     /** Lets this node's disk delete all other checkpoints. */
