@@ -250,6 +250,7 @@ public final class Inbox extends WordReader {
     /** Queues the first {@code count} words of an array that nobody else holds. */
     private void add(int[] array, int count) {
         received += count;
+        post.receivedWords += count;
         if (words.length == 0) {
             words = array;
             end = count;
@@ -307,7 +308,7 @@ public final class Inbox extends WordReader {
         }
         long consumed = received - (end - at) - (overflow == null ? 0 : overflow.words());
         if (consumed >= creditAt) {
-            creditAt = consumed + post.credit(this, consumed) / 2;
+            creditAt = consumed + post.credit(this, consumed);
         }
         tidyAt = at + (int) Math.min(Math.min(end - at, WARM_WORDS), creditAt - consumed);
         warmUp();

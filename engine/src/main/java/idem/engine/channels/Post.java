@@ -17,6 +17,9 @@ public final class Post {
 
     private static final int MOST_WINDOW_WORDS = 256 << 10;
 
+    /** What is left of a window must last two slices: one for the credit to leave, and one for the words to be taken in. */
+    private static final int TOP_UPS_PER_WINDOW = 8;
+
     private final int shard;
     private final LongToIntFunction shardOf;
     private final FutureTable futures;
@@ -28,6 +31,9 @@ public final class Post {
     private final List<Outbox> writtenLocally = new ArrayList<>();
     private Buffers buffers = Buffers.ofThisThread();
     private long slackWords;
+
+    /** How many words have come, on all channels together. */
+    long receivedWords;
 
     /** The share of {@link #imbalance} that belongs to channels which have been forgotten. */
     long forgottenImbalance;
@@ -164,9 +170,11 @@ public final class Post {
         }
     }
 
-    /** Invites a window of words past {@code consumed}, and returns its size. */
+    /** Invites a window of words past {@code consumed}, and returns after how many more that is due again. */
     long credit(Inbox inbox, long consumed) {
-        long window = Math.clamp(queueBudgetWords / (inboxes.size() + 1), LEAST_WINDOW_WORDS, MOST_WINDOW_WORDS);
+        // Half of the budget is shared evenly and half by traffic, since a busy channel uses its window up soonest.
+        double share = (1.0 / (inboxes.size() + 1) + (double) inbox.received / (receivedWords + 1)) / 2;
+        long window = Math.clamp((long) (share * queueBudgetWords), LEAST_WINDOW_WORDS, MOST_WINDOW_WORDS);
         if (!inbox.channel.replies()) {
             int senderShard = shardOf.applyAsInt(inbox.sender());
             if (senderShard == shard) {
@@ -175,7 +183,7 @@ public final class Post {
                 dispatch.credit(senderShard, inbox.channel, consumed + window);
             }
         }
-        return window;
+        return Math.max(window / TOP_UPS_PER_WINDOW, LEAST_WINDOW_WORDS / 2);
     }
 
     void written(Outbox outbox) {

@@ -61,6 +61,7 @@ public final class PostImage {
         for (int left = in.readInt(); left > 0; left--) {
             Inbox inbox = post.inbox(readChannel(in));
             inbox.received = in.readLong();
+            post.receivedWords += inbox.received;
             inbox.hash = in.readLong();
             inbox.creditAt = in.readLong();
             inbox.lastKey = in.readLong();
