@@ -5,6 +5,7 @@ import idem.engine.run.Report;
 import idem.engine.run.SavedResult;
 import idem.engine.snapshot.ImageReader;
 import idem.engine.snapshot.ImageWriter;
+import java.lang.System.Logger.Level;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
@@ -19,6 +20,7 @@ import org.jspecify.annotations.Nullable;
 final class Results {
     private static final int MOST_IN_FLIGHT = 64;
     private static final long RETRY_NS = 300_000_000;
+    private static final System.Logger LOG = System.getLogger(Results.class.getName());
 
     private final int shard;
     private final int incarnation;
@@ -53,6 +55,7 @@ final class Results {
     }
 
     void add(String name, byte[] content) {
+        LOG.log(Level.DEBUG, () -> "shard " + shard + " has the result " + name);
         unsaved.addLast(new Result(name, content));
         bytes += content.length;
     }
