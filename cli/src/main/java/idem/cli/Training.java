@@ -43,7 +43,7 @@ public final class Training {
 
     static void make(StartCache cache, boolean tls) throws IOException, InterruptedException {
         Path draft = Files.createTempFile(cache.file().getParent(), "draft-", ".aot");
-        NodeOptions recorded = SMALL.withHeapMiB(120).withJvmOptions(cache.optionsToRecord(draft));
+        NodeOptions recorded = SMALL.withJvmOptions(cache.optionsToRecord(draft));
         try (LocalCluster cluster = LocalCluster.start(Seat.MOST + 1, SMALL, tls)) {
             cluster.node(Seat.MOST).wipe();
             try (LocalCluster again = LocalCluster.start(cluster.folder(), recorded, Lifetime.TIED)) {

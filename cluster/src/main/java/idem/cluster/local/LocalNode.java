@@ -1,6 +1,8 @@
 package idem.cluster.local;
 
 import idem.cluster.net.Address;
+import idem.cluster.node.Crowding;
+import idem.cluster.protocol.Seat;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
@@ -13,6 +15,7 @@ import org.jspecify.annotations.Nullable;
 
 /** One node of a {@link LocalCluster}, through all its lives. Its process is only ever addressed by its id. */
 public final class LocalNode {
+    private static final Path NICE = Path.of("/usr/bin/nice");
     private static final Path SETSID = Path.of("/usr/bin/setsid");
 
     private final int index;
@@ -88,6 +91,11 @@ public final class LocalNode {
             // In a session of its own, it is deaf to the terminal's Ctrl-C and hang-up.
             command.add(SETSID.toString());
         }
+        boolean crowded = Crowding.isCrowded(options.heapMiB());
+        if (crowded && index >= Seat.MOST && Files.isExecutable(NICE)) {
+            // The first voters serve all the others, and need more than an equal share of the cores.
+            command.add(NICE.toString());
+        }
         command.addAll(options.javaCommand());
         command.addAll(List.of(NodeMain.class.getName(), cluster.toString(), Integer.toString(index)));
         command.addAll(List.of(
@@ -103,7 +111,7 @@ public final class LocalNode {
                         StartCache.ofThisBuild()
                                 .map(StartCache::classPath)
                                 .orElse(System.getProperty("java.class.path")));
-        builder.environment().putIfAbsent("MALLOC_ARENA_MAX", options.heapMiB() < NodeJvm.TINY_HEAP_MIB ? "1" : "2");
+        builder.environment().putIfAbsent("MALLOC_ARENA_MAX", crowded ? "1" : "2");
         child = builder.start();
         process = child.toHandle();
         Files.writeString(files.process(), process.pid() + " " + startedMs(process));

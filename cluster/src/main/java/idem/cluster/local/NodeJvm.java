@@ -1,5 +1,6 @@
 package idem.cluster.local;
 
+import idem.cluster.node.Crowding;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -8,9 +9,6 @@ import java.util.List;
 
 /** The options that suit a node's JVM, whether a local cluster or the launcher starts it. */
 public final class NodeJvm {
-    /** Below this, a node is one of hundreds on its machine, and has too little work to repay the optimizing compiler. */
-    static final int TINY_HEAP_MIB = 128;
-
     /** Below this, a collection is too short to be worth sharing among threads. */
     private static final int PARALLEL_HEAP_MIB = 256;
 
@@ -40,9 +38,12 @@ public final class NodeJvm {
             // calls.
             "-XX:Tier4MinInvocationThreshold=200");
 
-    private static final List<String> TINY = List.of(
+    private static final List<String> CROWDED = List.of(
+            // There is too little work to repay the optimizing compiler.
             "-XX:TieredStopAtLevel=1",
             // The heap grows only for what stays alive.
+            "-Xms16m",
+            "-Xmn6m",
             "-XX:MinHeapFreeRatio=15",
             "-XX:+UnlockDiagnosticVMOptions",
             // Classes that are mapped at a random address can't share their pages with other processes.
@@ -73,8 +74,8 @@ public final class NodeJvm {
                 heapMiB < ROOMY_HEAP_MIB || ownCollector
                         ? List.of("-Xms" + Math.min(heapMiB / 4, 256 * cores) + "m")
                         : roomy(heapMiB, cores));
-        if (heapMiB < TINY_HEAP_MIB) {
-            options.addAll(TINY);
+        if (Crowding.isCrowded(heapMiB)) {
+            options.addAll(CROWDED);
         }
         // A cache holds compressed references, and the JVM refuses to be given two archives.
         if (heapMiB < COMPRESSED_HEAP_MIB

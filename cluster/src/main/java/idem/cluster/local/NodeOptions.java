@@ -17,6 +17,12 @@ import org.jspecify.annotations.Nullable;
 public record NodeOptions(int heapMiB, int cores, @Nullable Faults faults, List<String> jvmOptions) {
     private static final int LEAST_HEAP_MIB = 32;
 
+    /** With a smaller share than this, the rest of an ordinary JVM would not fit into the other half of the memory. */
+    private static final int LEAST_SHARE_MIB = 160;
+
+    /** Most nodes use a third of it. The few with the busiest objects need the rest. */
+    private static final int CROWDED_HEAP_MIB = 112;
+
     public NodeOptions {
         if (heapMiB < LEAST_HEAP_MIB || cores < 1) {
             throw new IllegalArgumentException("a node needs at least " + LEAST_HEAP_MIB + " MiB of heap and one core");
@@ -29,7 +35,9 @@ public record NodeOptions(int heapMiB, int cores, @Nullable Faults faults, List<
         long memoryMiB =
                 ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize() >> 20;
         int cores = Math.max(1, Runtime.getRuntime().availableProcessors() / nodes);
-        return new NodeOptions(Math.clamp(memoryMiB / 2 / nodes, 64, 8192), cores, null, List.of());
+        long shareMiB = memoryMiB / 2 / nodes;
+        return new NodeOptions(
+                shareMiB < LEAST_SHARE_MIB ? CROWDED_HEAP_MIB : (int) Math.min(shareMiB, 8192), cores, null, List.of());
     }
 
     public NodeOptions withHeapMiB(int mebibytes) {

@@ -21,6 +21,9 @@ final class Heap {
     private static final double NEARLY_FULL = 0.75;
 
     private static final double OLD_NEARLY_FULL = 0.9;
+    /** Twice a crowded node's young generation. */
+    private static final long LEAST_GARBAGE_BYTES = 12 << 20;
+
     private static final int RESERVE_CHUNK_BYTES = 256 << 10;
     private static final long MOST_RESERVE_BYTES = 32 << 20;
 
@@ -32,6 +35,7 @@ final class Heap {
 
     private final ReferenceQueue<byte[][]> spent = new ReferenceQueue<>();
     private @Nullable SoftReference<byte[][]> reserve;
+    private long tidiedBytes;
 
     long maxBytes() {
         return maxBytes;
@@ -45,6 +49,13 @@ final class Heap {
             reserve = new SoftReference<>(new byte[chunks][RESERVE_CHUNK_BYTES], spent);
         }
         spent.remove(millis);
+    }
+
+    /** The JVM would let old garbage grow until it filled the heap, and memory is what a crowded machine is short of. */
+    void tidyIfCrowded() {
+        if (Crowding.isCrowded() && usedBytes() > tidiedBytes + Math.max(tidiedBytes / 2, LEAST_GARBAGE_BYTES)) {
+            tidiedBytes = liveBytes();
+        }
     }
 
     /** Says whether one large task could fill what is left. */

@@ -18,7 +18,7 @@ import org.slf4j.LoggerFactory;
 
 /** The threads that run programs, which all runs share; one that ticks their hosts; and one that guards the heap. */
 final class Workers implements AutoCloseable {
-    private static final long TICK_MS = 20;
+    private static final long TICK_MS = Crowding.isCrowded() ? 60 : 20;
     private static final Logger LOG = LoggerFactory.getLogger(Workers.class);
 
     private final ThreadPoolExecutor pool;
