@@ -11,7 +11,7 @@ record EventCatalogue(Settings settings, Events events, Peril[] perils, Region[]
      * How many periods are sent beyond the last one whose index is known. Their assessments are then already queued at
      * the policies when the index arrives, and yet the queues stay bounded.
      */
-    private static final int LEAD_PERIODS = 2;
+    private static final int LEAD_PERIODS = 1;
 
     @Override
     public void run() {
