@@ -332,8 +332,11 @@ public final class RunHost implements AutoCloseable {
         }
     }
 
+    /** Just after a commit the backlog is about to shrink, and asking for another would double the checkpoints. */
     private boolean isCrowded() {
-        return backlogBytes.get() > settings.backlogBytes() / 2;
+        int epoch = outlook.standing().epoch();
+        return backlogBytes.get() > settings.backlogBytes() / 2
+                && runners.values().stream().noneMatch(runner -> runner.isYetToTrim(epoch));
     }
 
     private final class Oversight implements ShardRunner.Overseer {
@@ -383,6 +386,13 @@ public final class RunHost implements AutoCloseable {
             }
             if (to != node || !route(node, packet)) {
                 network.toHost(to, packet);
+            }
+        }
+
+        @Override
+        public void toHostUnhurried(int to, byte[] packet) {
+            if (to != node || !route(node, packet)) {
+                network.toHostUnhurried(to, packet);
             }
         }
 

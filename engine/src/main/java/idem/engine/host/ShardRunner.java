@@ -46,6 +46,7 @@ final class ShardRunner implements Driver {
     private volatile boolean wantsTick;
     private volatile boolean paused;
     private volatile boolean idle;
+    private volatile int accountedEpoch;
     private volatile long activity;
     private volatile long polls;
     private volatile Progress progress = new Progress(0, 0);
@@ -108,6 +109,11 @@ final class ShardRunner implements Driver {
         dismissed = true;
         events.clear();
         schedule();
+    }
+
+    /** Says whether its part of the backlog is still that of an epoch before {@code epoch}. */
+    boolean isYetToTrim(int epoch) {
+        return shard != null && accountedEpoch < epoch;
     }
 
     boolean isIdle() {
@@ -206,6 +212,7 @@ final class ShardRunner implements Driver {
             event.accept(running);
         }
         account(running.backlogBytes());
+        accountedEpoch = running.epoch();
         paused = overseer.isBacklogFull();
         running.advance(!paused);
         account(running.backlogBytes());

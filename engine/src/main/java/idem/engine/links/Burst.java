@@ -1,5 +1,6 @@
 package idem.engine.links;
 
+import idem.engine.wire.PacketKind;
 import idem.engine.ports.Network;
 import java.util.ArrayList;
 import java.util.List;
@@ -24,6 +25,18 @@ final class Burst {
 
     void flush() {
         packets.forEach(each -> network.toHost(each.node, each.packet));
+        packets.clear();
+    }
+
+    /** Flushes, but hurries only the packets that their receivers have asked for, or must answer. */
+    void flushUnhurried() {
+        for (Addressed each : packets) {
+            if (PacketKind.of(each.packet) == PacketKind.BATCH) {
+                network.toHostUnhurried(each.node, each.packet);
+            } else {
+                network.toHost(each.node, each.packet);
+            }
+        }
         packets.clear();
     }
 }

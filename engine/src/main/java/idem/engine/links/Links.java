@@ -78,6 +78,11 @@ public final class Links {
         burst.flush();
     }
 
+    /** As {@link #flush}, for batches that may wait a little. */
+    public void flushUnhurried() {
+        burst.flushUnhurried();
+    }
+
     /** Returns the number that the next batch to {@code receiver} will get. */
     public long nextBatch(int receiver) {
         return to(receiver).end();

@@ -67,7 +67,8 @@ final class OutLink {
     }
 
     void send(Batch batch, long nowNs) {
-        if (isAcked()) {
+        // A batch shows the receiver any gap before it, just as a probe would.
+        if (!isUrgent()) {
             probedNs = nowNs;
         }
         byte[] packet = batch.packet();
@@ -107,8 +108,7 @@ final class OutLink {
     }
 
     void tick(long nowNs) {
-        boolean urgent = acked < endAtCheckpoint || sent < end();
-        if (nowNs - probedNs >= (urgent ? URGENT_PROBE_NS : QUIET_PROBE_NS)) {
+        if (nowNs - probedNs >= (isUrgent() ? URGENT_PROBE_NS : QUIET_PROBE_NS)) {
             probe(nowNs);
         }
     }
@@ -172,6 +172,11 @@ final class OutLink {
     /** What a receiver took before it heard the call will be in its checkpoint, or the epoch will not commit. */
     private long covered(int epoch) {
         return Math.max(logStart, ackedCheckpointEpoch < epoch ? acked : ackedAtCheckpoint);
+    }
+
+    /** Says whether a checkpoint, or batches beyond the window, are waiting for an ack. */
+    private boolean isUrgent() {
+        return acked < endAtCheckpoint || sent < end();
     }
 
     private void goBack() {

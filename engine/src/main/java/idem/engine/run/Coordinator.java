@@ -36,6 +36,7 @@ public final class Coordinator {
     private final Map<Integer, Integer> coresByNode = new HashMap<>();
     private final Map<Integer, Long> remindedNs = new HashMap<>();
     private final Quarantine quarantine = new Quarantine();
+    private final Cadence cadence;
     private final Ending ending = new Ending();
     private List<Member> live = List.of();
     private @Nullable Known known;
@@ -43,7 +44,6 @@ public final class Coordinator {
     private boolean checkpointWanted;
     private boolean placementReviewed = true;
     private boolean deciding;
-    private long checkpointDueNs;
 
     /** The latest state, and what is derived from it for as long as its epoch is open. */
     private record Known(RunState state, OpenEpoch epoch, Views views, Loads loads) {}
@@ -55,7 +55,7 @@ public final class Coordinator {
         this.blobs = blobs;
         this.propose = propose;
         this.nanoClock = nanoClock;
-        checkpointDueNs = nanoClock.getAsLong() + OpenEpoch.LEAST_REST_NS;
+        cadence = new Cadence(nanoClock.getAsLong());
     }
 
     /** Takes the latest state and the live nodes. Call it after every change to either, and every 20 ms. */
@@ -163,7 +163,7 @@ public final class Coordinator {
             if (!moves.isEmpty()) {
                 move(course, RunCommand.Cause.PLACEMENT, moves);
             }
-        } else if (!checkpointWanted && (now.epoch.isUrgent() || nanoClock.getAsLong() - checkpointDueNs >= 0)) {
+        } else if (!checkpointWanted && (now.epoch.isUrgent() || cadence.isDue(nanoClock.getAsLong()))) {
             callForCheckpoints(now);
         }
     }
@@ -185,6 +185,7 @@ public final class Coordinator {
     private void callForCheckpoints(Known now) {
         LOG.log(Level.DEBUG, () -> "epoch " + now.epoch.number() + " calls for checkpoints");
         checkpointWanted = true;
+        cadence.called(nanoClock.getAsLong());
         announce(now, now.epoch.number());
     }
 
@@ -196,7 +197,7 @@ public final class Coordinator {
             now.loads.measure(checkpoints, now.state.course());
             placementReviewed = false;
             LOG.log(Level.DEBUG, () -> now.epoch.describe(coresByNode));
-            checkpointDueNs = nanoClock.getAsLong() + now.epoch.restNs(coresByNode);
+            cadence.completed(nanoClock.getAsLong(), now.epoch.busiest());
         }
         RunCommand.Verdict verdict = stillness.verdict();
         RunCommand command = verdict == RunCommand.Verdict.ENDED

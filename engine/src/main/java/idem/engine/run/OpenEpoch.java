@@ -12,14 +12,6 @@ import java.util.TreeMap;
 
 /** What the coordinator has heard in the open epoch. Losing it costs one round of reports. */
 final class OpenEpoch {
-    static final long LEAST_REST_NS = 1_500_000_000;
-
-    /** About what it costs to hash, encrypt, send and sync three copies of a byte. */
-    private static final long STORING_NS_PER_BYTE = 25;
-
-    private static final long RESTS_PER_COST = 20;
-    private static final long MOST_REPLAY_NS = 1_500_000_000;
-
     private final Course course;
     private final Set<Integer> owners = new HashSet<>();
     private final Set<Integer> idle = new HashSet<>();
@@ -82,40 +74,16 @@ final class OpenEpoch {
                 shares.values().stream().mapToDouble(each -> each).summaryStatistics();
         return String.format(
                 Locale.ROOT,
-                "epoch %d stored %d KiB, at a cost of %d ms; nodes were busy %.2f to %.2f of the time, %.2f on average",
+                "epoch %d stored %d KiB; nodes were busy %.2f to %.2f of the time, %.2f on average",
                 number(),
                 bytes >> 10,
-                costNs(coresByNode) / 1_000_000,
                 share.getMin(),
                 share.getMax(),
                 share.getAverage());
     }
 
-    /**
-     * Says how long to wait before the next checkpoints: long enough to make them cheap, unless the busiest shard would
-     * then have too much to replay.
-     */
-    long restNs(Map<Integer, Integer> coresByNode) {
-        double busiest = checkpoints.values().stream()
-                .mapToDouble(checkpoint -> checkpoint.usage().load())
-                .max()
-                .orElse(0);
-        long costNs = costNs(coresByNode);
-        long affordableNs = Math.min(RESTS_PER_COST * costNs, (long) (MOST_REPLAY_NS / busiest));
-        return Math.max(Math.max(LEAST_REST_NS, costNs), affordableNs);
-    }
-
-    /** Estimates how much of its time the checkpoints cost the worst-hit node or shard. */
-    private long costNs(Map<Integer, Integer> coresByNode) {
-        Map<Integer, Long> byNode = new HashMap<>();
-        long worstNs = 0;
-        for (Report.Checkpoint checkpoint : checkpoints.values()) {
-            int node = course.shards().get(checkpoint.shard()).owner().node();
-            long ns = checkpoint.usage().snapshotNs();
-            long storingNs = STORING_NS_PER_BYTE * checkpoint.layer().bytes();
-            long nodeNs = byNode.merge(node, (ns + storingNs) / coresByNode.getOrDefault(node, 1), Long::sum);
-            worstNs = Math.max(worstNs, Math.max(ns, nodeNs));
-        }
-        return worstNs;
+    /** Returns the share of a core that the busiest shard used. */
+    double busiest() {
+        return checkpoints.values().stream().mapToDouble(checkpoint -> checkpoint.usage().load()).max().orElse(0);
     }
 }

@@ -29,7 +29,7 @@ final class Checkpoints {
     private List<CompletableFuture<Layer>> storing = List.of();
     private @Nullable Stored stored;
 
-    record Taken(int epoch, Image image, Census census, Report.Usage usage) {}
+    record Taken(int epoch, Image image, Census census, Report.Usage usage, long snapshotNs) {}
 
     private record Stored(int epoch, RunCommand.NewLayer layer, ImageChain chain) {}
 

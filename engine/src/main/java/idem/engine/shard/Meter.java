@@ -26,7 +26,7 @@ final class Meter {
     }
 
     /** Returns the usage since an earlier reading, given the shard's totals of {@code steps} and {@code packets}. */
-    Report.Usage read(long nowNs, long steps, long packets, long snapshotNs) {
+    Report.Usage read(long nowNs, long steps, long packets) {
         var now = new Reading(nowNs, busyNs + PACKET_NS * packets, steps);
         if (nowNs - newer.atNs >= LEAST_WINDOW_NS) {
             older = newer;
@@ -35,7 +35,6 @@ final class Meter {
         double elapsedNs = (double) Math.max(1, nowNs - older.atNs);
         return new Report.Usage(
                 (double) (now.costNs - older.costNs) / elapsedNs,
-                (double) (now.steps - older.steps) * 1e9 / elapsedNs,
-                snapshotNs);
+                (double) (now.steps - older.steps) * 1e9 / elapsedNs);
     }
 }

@@ -194,7 +194,12 @@ public final class Shard {
         }
         stage = Occupation.Stage.MESSAGES;
         dispatch.flush();
-        links.flush();
+        if (mayRun && isRunnable()) {
+            // More will follow, and whoever needs this is likely to need that too.
+            links.flushUnhurried();
+        } else {
+            links.flush();
+        }
         subscriptions.flush(links.checkpointed());
         results.advance();
         checkpoints.sealIfReady();
@@ -205,6 +210,10 @@ public final class Shard {
     public void dismiss() {
         results.cancel();
         var _ = checkpoints.close(-1);
+    }
+
+    public int epoch() {
+        return standing.epoch();
     }
 
     public boolean isRunnable() {
@@ -281,9 +290,9 @@ public final class Shard {
                 new Census(activity(), population.awake() + results.unsaved(), population.held(), post.imbalance());
         long endNs = world.nanoClock().getAsLong();
         Report.Usage usage =
-                meter.read(endNs, server.steps(), packetsReceived + links.remoteBatches(), endNs - startNs);
+                meter.read(endNs, server.steps(), packetsReceived + links.remoteBatches());
         enteredNs = endNs;
-        checkpoints.taken(new Checkpoints.Taken(epoch, image, census, usage));
+        checkpoints.taken(new Checkpoints.Taken(epoch, image, census, usage, endNs - startNs));
     }
 
     private void pin(int epoch) {
