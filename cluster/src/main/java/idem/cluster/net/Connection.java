@@ -25,8 +25,6 @@ final class Connection extends ChannelInboundHandlerAdapter {
             (int) Math.min(Integer.MAX_VALUE - 64, Runtime.getRuntime().maxMemory() / 2);
     /** How many buffers one connection may write before others get their turn. */
     private static final int BUFFERS_PER_TURN = 8;
-    /** How long a receipt waits for another frame to share a write with. */
-    private static final long RECEIPT_LINGER_NS = TimeUnit.MILLISECONDS.toNanos(100);
 
     private final Links links;
     private final EventLoop loop;
@@ -35,7 +33,6 @@ final class Connection extends ChannelInboundHandlerAdapter {
     private final FrameReader reader = new FrameReader();
     private final PendingCalls calls = new PendingCalls();
     private final AtomicBoolean drainPending = new AtomicBoolean();
-    private final AtomicBoolean receiptsPending = new AtomicBoolean();
 
     private volatile @Nullable Route route;
     private volatile @Nullable Peer peer;
@@ -75,14 +72,17 @@ final class Connection extends ChannelInboundHandlerAdapter {
             links.counters().framesDropped.increment();
             return false;
         }
-        if (frame.kind() == Frame.Kind.RECEIPT) {
-            if (receiptsPending.compareAndSet(false, true)) {
-                onLoop(this::drainReceipts, RECEIPT_LINGER_NS);
-            }
-        } else if (drainPending.compareAndSet(false, true)) {
-            onLoop(this::drain, isPaced() ? writtenNs + links.pace().gapNs() - System.nanoTime() : 0);
+        if (outbox.fillsBuffer() || !links.pace().holdsBack(this, loop, frame, links.grid())) {
+            writeSoon();
         }
         return true;
+    }
+
+    /** Has whatever is waiting written, from any thread. */
+    void writeSoon() {
+        if (drainPending.compareAndSet(false, true)) {
+            onLoop(this::drain, isPaced() ? writtenNs + links.pace().gapNs() - System.nanoTime() : 0);
+        }
     }
 
     /** Passes on another node's frame if there is room. If not, its two ends will notice. */
@@ -229,11 +229,6 @@ final class Connection extends ChannelInboundHandlerAdapter {
     private boolean isPaced() {
         Route to = route;
         return to != null && to.lane() == Lane.BULK && links.grid().isLarge();
-    }
-
-    private void drainReceipts() {
-        receiptsPending.set(false);
-        drain();
     }
 
     /** Writes what is due with one flush, however many sends there have been since the last. */

@@ -70,6 +70,11 @@ public final class Grid {
                 : IntStream.of(neighbours(place)).mapToObj(places::get).toList();
     }
 
+    /** Returns about how many neighbours a node has. */
+    int degree() {
+        return large ? 2 * shell(places.size() - 1) : places.size() - 1;
+    }
+
     @Nullable
     Address addressOf(long key) {
         Integer place = placeByKey.get(key);

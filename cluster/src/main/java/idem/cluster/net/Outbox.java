@@ -52,6 +52,11 @@ final class Outbox {
         return true;
     }
 
+    /** Says whether so much is waiting that nothing is gained by waiting for more. */
+    synchronized boolean fillsBuffer() {
+        return bytes >= BUFFER_BYTES / 2;
+    }
+
     /** Other nodes' frames may take only half the room, so that they never crowd out this node's own. */
     synchronized boolean hasRoomForOthers() {
         return !isOver(LINK_LIMIT_BYTES / 2, NODE_LIMIT_BYTES / 2);

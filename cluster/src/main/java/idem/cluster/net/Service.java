@@ -14,6 +14,8 @@ public enum Service {
     CONTROL_GREETING(Lane.CONTROL),
     BULK_GREETING(Lane.BULK),
     HOST(Lane.BULK),
+    /** As {@link #HOST}, and in order with it, but each hop may hold a frame back for others to share a write with. */
+    UNHURRIED_HOST(Lane.BULK),
     BLOBS(Lane.BULK);
 
     private final Lane lane;
@@ -24,7 +26,7 @@ public enum Service {
 
     /** Says whether any node may need any other for this, so that its frames follow the {@link Grid}. */
     boolean isRouted() {
-        return this == HOST || this == BLOBS;
+        return this == HOST || this == UNHURRIED_HOST || this == BLOBS;
     }
 
     Lane lane() {

@@ -90,6 +90,7 @@ public final class Node implements AutoCloseable {
         this.workers = new Workers(settings.cores());
         calls.serve(this::answer);
         transport.onMessage(Service.HOST, (_, label, packet) -> toHost(label, packet));
+        transport.onMessage(Service.UNHURRIED_HOST, (_, label, packet) -> toHost(label, packet));
         transport.onMessage(Service.DIRECTIONS, (_, label, packet) -> toHost(label, packet));
         transport.onMessage(Service.COORDINATOR, (_, label, packet) -> toCoordinator(label, packet));
         transport.addListener(events);

@@ -27,10 +27,12 @@ final class RunNetwork implements Network {
 
     @Override
     public void toHost(int node, byte[] packet) {
-        Address address = attendance.directory().addressOf(node);
-        if (address != null) {
-            transport.send(address, toHosts, new Label(run, self, node), packet);
-        }
+        send(node, toHosts, packet);
+    }
+
+    @Override
+    public void toHostUnhurried(int node, byte[] packet) {
+        send(node, Service.UNHURRIED_HOST, packet);
     }
 
     @Override
@@ -38,6 +40,13 @@ final class RunNetwork implements Network {
         Leader leader = attendance.lastLeader();
         if (leader != null) {
             transport.send(leader.address(), Service.COORDINATOR, new Label(run, self, 0), packet);
+        }
+    }
+
+    private void send(int node, Service service, byte[] packet) {
+        Address address = attendance.directory().addressOf(node);
+        if (address != null) {
+            transport.send(address, service, new Label(run, self, node), packet);
         }
     }
 }

@@ -77,7 +77,7 @@ final class Checkpoints {
         driver.wrote(
                 (long) image.length + (survivors == null ? 0 : survivors.length),
                 top.length - image.length,
-                usage.snapshotNs());
+                unsealed.snapshotNs());
         storing = world.bundler()
                 .store(epoch, links.shardsHere(), survivors == null ? List.of(top) : List.of(survivors, top));
         unsealed = null;
