@@ -18,6 +18,9 @@ public final class Inbox extends WordReader {
     private static final int CACHE_LINE_WORDS = 16;
     private static final int WARM_WORDS = 16 * CACHE_LINE_WORDS;
 
+    /** This many requests in a row that carry one future are taken for a phase of the program. */
+    private static final int LEAST_PHASE_MENTIONS = 8;
+
     final Channel channel;
     private final Post post;
 
@@ -41,6 +44,11 @@ public final class Inbox extends WordReader {
     final ArrayDeque<Cell> attached = new ArrayDeque<>(0);
 
     private @Nullable Cell firstAttached;
+
+    /** The number of the future that was read last, and how often in a row it has been. */
+    private long phaseNumber;
+
+    private int phaseMentions;
     private int end;
     private @Nullable Overflow overflow;
 
@@ -170,7 +178,16 @@ public final class Inbox extends WordReader {
     @Override
     protected Future<?> future(long caller, long number) {
         Cell cell = firstAttached;
-        return cell != null && cell.number() == number && cell.caller() == caller ? cell : advanceTo(caller, number);
+        if (cell != null && cell.number() == number && cell.caller() == caller) {
+            phaseMentions++;
+            return cell;
+        }
+        if (number != phaseNumber) {
+            post.phaseEnded |= phaseMentions >= LEAST_PHASE_MENTIONS;
+            phaseNumber = number;
+            phaseMentions = 0;
+        }
+        return advanceTo(caller, number);
     }
 
     /** Takes what an outbox of the same shard has gathered. */

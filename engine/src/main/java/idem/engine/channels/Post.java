@@ -38,6 +38,8 @@ public final class Post {
     /** The share of {@link #imbalance} that belongs to channels which have been forgotten. */
     long forgottenImbalance;
 
+    boolean phaseEnded;
+
     private @Nullable Nursery nursery;
 
     /** Hears when a parent starts and stops using a child of this shard. */
@@ -85,6 +87,15 @@ public final class Post {
 
     public @Nullable Inbox existingInbox(Channel channel) {
         return inboxes.get(channel);
+    }
+
+    /** Says, once, that a request has been read which follows a long run of requests that carried another future. */
+    public boolean takePhaseEnd() {
+        if (!phaseEnded) {
+            return false;
+        }
+        phaseEnded = false;
+        return true;
     }
 
     /** Moves what was written to receivers of this shard. No entry may be open, at either end. */

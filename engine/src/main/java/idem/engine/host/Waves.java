@@ -16,7 +16,7 @@ import java.util.function.LongSupplier;
  * back only while every core has older work, and not for long, so this costs next to nothing where it doesn't help.
  */
 final class Waves {
-    private static final long MOST_HOLD_NS = 300_000_000;
+    private static final long MOST_HOLD_NS = 3_000_000_000L;
 
     private final int cores;
     private final LongSupplier nanoClock;

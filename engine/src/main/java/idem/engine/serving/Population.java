@@ -157,6 +157,15 @@ public final class Population implements Post.Nursery {
         }
     }
 
+    /** Queues an object whose slice has ended. One that had only part of the slice carries on in the next. */
+    void interrupt(ActiveObject object, boolean shortChanged) {
+        if (shortChanged && !object.queued) {
+            object.queued = true;
+            turns.addFirst(object);
+        }
+        wake(object);
+    }
+
     @Nullable
     ActiveObject nextTurn() {
         ActiveObject object = turns.pollFirst();

@@ -23,6 +23,9 @@ import org.jspecify.annotations.Nullable;
 /**
  * Gives a shard's objects their turns. In a turn an object serves all that it can, so that its state and its channels
  * stay in the cache, and what it sends leaves in a few long segments.
+ *
+ * <p>But programs pipeline their phases with futures, and whoever collects a phase needs it from every object. So a turn
+ * also ends where the requests start to carry another future, and all objects finish one phase before they go on.
  */
 public final class Server {
     private static final long REPLY = -2;
@@ -42,6 +45,7 @@ public final class Server {
 
     private Strand strand = Strand.current();
     private long steps;
+    private long firstStepOfSlice;
     private long polls;
     private boolean outOfTime;
 
@@ -76,6 +80,7 @@ public final class Server {
         strand.setQuantum(pollQuantum);
         Activity.enter(services);
         outOfTime = false;
+        firstStepOfSlice = steps;
         try {
             while (!outOfTime) {
                 ActiveObject object = population.nextTurn();
@@ -102,9 +107,14 @@ public final class Server {
         if (object.protocol == null && object.failure == null) {
             bear(object);
         }
+        long firstStep = steps;
         while (object.state != null && (object.heldBy == null || mayGoOn(object))) {
-            if (outOfTime) {
+            if (post.takePhaseEnd() && steps - firstStep > 1) {
                 population.wake(object);
+                return;
+            }
+            if (outOfTime) {
+                population.interrupt(object, firstStep > firstStepOfSlice);
                 return;
             }
             if (!(object.suspended == null ? serveNext(object) : carryOn(object, object.suspended))) {
