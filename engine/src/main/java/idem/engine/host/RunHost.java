@@ -4,7 +4,6 @@ import idem.engine.futures.FutureName;
 import idem.engine.futures.Parcel;
 import idem.engine.futures.Relay;
 import idem.engine.insight.HostView;
-import idem.engine.links.Header;
 import idem.engine.links.Slabs;
 import idem.engine.plan.LoadedProgram;
 import idem.engine.ports.BlobRef;
@@ -33,15 +32,14 @@ import org.jspecify.annotations.Nullable;
 
 /** One node's part in one run. It is thread-safe and never blocks. */
 public final class RunHost implements AutoCloseable {
-    private static final int MOST_EARLY_PACKETS = 16_384;
     private static final System.Logger LOG = System.getLogger(RunHost.class.getName());
 
-    private final int node;
     private final Network network;
     private final Blobs blobs;
     private final Rota rota;
     private final Waves waves;
     private final Silences silences;
+    private final Switchboard switchboard;
     private final HostSettings settings;
     private final CompletableFuture<byte[]> planFetch;
     private final CompletableFuture<Surroundings> world;
@@ -57,15 +55,10 @@ public final class RunHost implements AutoCloseable {
     private final AtomicLong backlogBytes = new AtomicLong();
     private volatile Outlook outlook = Outlook.UNKNOWN;
 
-    /** Packets from nodes that heard of a change of owners before this one did. */
-    private final List<Early> early = new ArrayList<>();
-
     private @Nullable String failure;
     private boolean closed;
     private long shardsStarted;
     private long shardsRestored;
-
-    private record Early(int fromNode, byte[] packet) {}
 
     public RunHost(
             int node,
@@ -88,12 +81,12 @@ public final class RunHost implements AutoCloseable {
             LongSupplier nanoClock,
             HostSettings settings,
             Function<byte[], LoadedProgram> loader) {
-        this.node = node;
         this.network = network;
         this.blobs = blobs;
         rota = new Rota(workers, nanoClock);
         waves = new Waves(settings.cores(), nanoClock);
         silences = new Silences(network, nanoClock);
+        switchboard = new Switchboard(node, network, silences, runners);
         this.settings = settings;
         relay = new Relay(network, new RelaySurroundings());
         reporter = new Reporter(network, nanoClock);
@@ -102,7 +95,7 @@ public final class RunHost implements AutoCloseable {
         world = planFetch.thenApplyAsync(
                 bytes -> new Surroundings(
                         loader.apply(bytes),
-                        new Shortcut(),
+                        switchboard,
                         blobs,
                         new Bundler(blobs),
                         relay,
@@ -120,11 +113,7 @@ public final class RunHost implements AutoCloseable {
             case ECHO -> {}
             case DIRECTION -> obey(Direction.CODEC.decode(PacketKind.body(packet)));
             case VALUES -> relay.receive(packet);
-            case SUBSCRIPTION, BATCH, PROBE, ACK -> {
-                if (!route(fromNode, packet)) {
-                    keep(fromNode, packet);
-                }
-            }
+            case SUBSCRIPTION, BATCH, PROBE, ACK -> switchboard.receive(fromNode, packet);
         }
     }
 
@@ -194,35 +183,6 @@ public final class RunHost implements AutoCloseable {
                 relay.valuesReceived()));
     }
 
-    /** Hands a packet to its shard, or drops it if it is stale. Returns false if this node's outlook is too old to tell. */
-    private boolean route(int fromNode, byte[] packet) {
-        List<Owner> owners = outlook.owners();
-        if (owners.isEmpty()) {
-            return false;
-        }
-        int to = Header.toShard(packet);
-        if (PacketKind.of(packet) == PacketKind.SUBSCRIPTION) {
-            if (owners.get(to).node() != node) {
-                return false;
-            }
-        } else if (Header.toIncarnation(packet) > owners.get(to).incarnation()
-                || Header.fromIncarnation(packet)
-                        > owners.get(Header.fromShard(packet)).incarnation()) {
-            return false;
-        }
-        ShardRunner runner = runners.get(to);
-        if (runner != null) {
-            runner.send(shard -> shard.receive(fromNode, packet));
-        }
-        return true;
-    }
-
-    private synchronized void keep(int fromNode, byte[] packet) {
-        if (!route(fromNode, packet) && early.size() < MOST_EARLY_PACKETS && !closed) {
-            early.add(new Early(fromNode, packet));
-        }
-    }
-
     private synchronized void obey(Direction direction) {
         if (closed || failure != null) {
             return;
@@ -259,13 +219,13 @@ public final class RunHost implements AutoCloseable {
             runners.put(start.shard(), new ShardRunner(incarnation, rota.newSeat(), oversight));
         }
         outlook = next;
+        if (!changes.isEmpty()) {
+            switchboard.follow(next.owners());
+        }
         reporter.see(view.standing());
         mine.forEach(start -> launch(start, next, view.packs()));
         if (!changes.isEmpty()) {
             relay.resubscribe(_ -> true);
-            List<Early> waiting = List.copyOf(early);
-            early.clear();
-            waiting.forEach(packet -> route(packet.fromNode(), packet.packet()));
         }
         if (view.standing().epoch() > known) {
             blobs.retainCheckpoints(view.retention());
@@ -314,7 +274,6 @@ public final class RunHost implements AutoCloseable {
     private void dismissAll() {
         List.copyOf(runners.keySet()).forEach(this::dismiss);
         launcher.cancelAll();
-        early.clear();
     }
 
     private void report() {
@@ -374,31 +333,6 @@ public final class RunHost implements AutoCloseable {
         @Override
         public void fail(String why) {
             RunHost.this.fail(why);
-        }
-    }
-
-    /** Hands what a shard sends to another of this node straight over. Shards hold no locks, and routing takes none. */
-    private final class Shortcut implements Network {
-        @Override
-        public void toHost(int to, byte[] packet) {
-            if (to != node && PacketKind.of(packet) == PacketKind.PROBE) {
-                silences.asked(to);
-            }
-            if (to != node || !route(node, packet)) {
-                network.toHost(to, packet);
-            }
-        }
-
-        @Override
-        public void toHostUnhurried(int to, byte[] packet) {
-            if (to != node || !route(node, packet)) {
-                network.toHostUnhurried(to, packet);
-            }
-        }
-
-        @Override
-        public void toCoordinator(byte[] packet) {
-            network.toCoordinator(packet);
         }
     }
 

@@ -1,7 +1,7 @@
 package idem.engine.links;
 
-import idem.engine.wire.PacketKind;
 import idem.engine.ports.Network;
+import idem.engine.wire.PacketKind;
 import java.util.ArrayList;
 import java.util.List;
 

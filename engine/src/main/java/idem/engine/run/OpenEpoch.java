@@ -84,6 +84,9 @@ final class OpenEpoch {
 
     /** Returns the share of a core that the busiest shard used. */
     double busiest() {
-        return checkpoints.values().stream().mapToDouble(checkpoint -> checkpoint.usage().load()).max().orElse(0);
+        return checkpoints.values().stream()
+                .mapToDouble(checkpoint -> checkpoint.usage().load())
+                .max()
+                .orElse(0);
     }
 }

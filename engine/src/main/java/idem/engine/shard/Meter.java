@@ -34,7 +34,6 @@ final class Meter {
         }
         double elapsedNs = (double) Math.max(1, nowNs - older.atNs);
         return new Report.Usage(
-                (double) (now.costNs - older.costNs) / elapsedNs,
-                (double) (now.steps - older.steps) * 1e9 / elapsedNs);
+                (double) (now.costNs - older.costNs) / elapsedNs, (double) (now.steps - older.steps) * 1e9 / elapsedNs);
     }
 }

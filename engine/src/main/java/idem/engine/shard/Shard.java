@@ -289,8 +289,7 @@ public final class Shard {
         var census =
                 new Census(activity(), population.awake() + results.unsaved(), population.held(), post.imbalance());
         long endNs = world.nanoClock().getAsLong();
-        Report.Usage usage =
-                meter.read(endNs, server.steps(), packetsReceived + links.remoteBatches());
+        Report.Usage usage = meter.read(endNs, server.steps(), packetsReceived + links.remoteBatches());
         enteredNs = endNs;
         checkpoints.taken(new Checkpoints.Taken(epoch, image, census, usage, endNs - startNs));
     }

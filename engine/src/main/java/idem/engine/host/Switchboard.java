@@ -1,0 +1,100 @@
+package idem.engine.host;
+
+import idem.engine.links.Header;
+import idem.engine.ports.Network;
+import idem.engine.run.Owner;
+import idem.engine.wire.PacketKind;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * Hands packets to a node's shards, and is those shards' network. What one sends to another of this node goes straight
+ * over. It is thread-safe, and takes no lock unless a packet comes early.
+ */
+final class Switchboard implements Network {
+    private static final int MOST_EARLY_PACKETS = 16_384;
+
+    private final int node;
+    private final Network network;
+    private final Silences silences;
+    private final Map<Integer, ShardRunner> runners;
+    private volatile List<Owner> owners = List.of();
+
+    /** Packets from nodes that heard of a change of owners before this one did. */
+    private final List<Early> early = new ArrayList<>();
+
+    private record Early(int fromNode, byte[] packet) {}
+
+    /** Takes the host's own map of {@code runners}, by shard, which must be safe to read from any thread. */
+    Switchboard(int node, Network network, Silences silences, Map<Integer, ShardRunner> runners) {
+        this.node = node;
+        this.network = network;
+        this.silences = silences;
+        this.runners = runners;
+    }
+
+    void receive(int fromNode, byte[] packet) {
+        if (!route(fromNode, packet)) {
+            keep(fromNode, packet);
+        }
+    }
+
+    /** Goes by new owners. The runners must have been told first, and any new ones must be in the map. */
+    synchronized void follow(List<Owner> next) {
+        owners = next;
+        early.forEach(packet -> route(packet.fromNode(), packet.packet()));
+        early.clear();
+    }
+
+    @Override
+    public void toHost(int to, byte[] packet) {
+        if (to != node && PacketKind.of(packet) == PacketKind.PROBE) {
+            silences.asked(to);
+        }
+        if (to != node || !route(node, packet)) {
+            network.toHost(to, packet);
+        }
+    }
+
+    @Override
+    public void toHostUnhurried(int to, byte[] packet) {
+        if (to != node || !route(node, packet)) {
+            network.toHostUnhurried(to, packet);
+        }
+    }
+
+    @Override
+    public void toCoordinator(byte[] packet) {
+        network.toCoordinator(packet);
+    }
+
+    /** Hands a packet to its shard, or drops it if it is stale. Returns false if the owners known here are too old to tell. */
+    private boolean route(int fromNode, byte[] packet) {
+        List<Owner> known = owners;
+        if (known.isEmpty()) {
+            return false;
+        }
+        int to = Header.toShard(packet);
+        if (PacketKind.of(packet) == PacketKind.SUBSCRIPTION) {
+            if (known.get(to).node() != node) {
+                return false;
+            }
+        } else if (Header.toIncarnation(packet) > known.get(to).incarnation()
+                || Header.fromIncarnation(packet)
+                        > known.get(Header.fromShard(packet)).incarnation()) {
+            return false;
+        }
+        ShardRunner runner = runners.get(to);
+        if (runner != null) {
+            runner.send(shard -> shard.receive(fromNode, packet));
+        }
+        return true;
+    }
+
+    private synchronized void keep(int fromNode, byte[] packet) {
+        if (!route(fromNode, packet) && early.size() < MOST_EARLY_PACKETS) {
+            early.add(new Early(fromNode, packet));
+        }
+    }
+}
