@@ -17,6 +17,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -136,7 +137,20 @@ final class Disks {
             return ring(own, "", List.of());
         }
         Grid grid = transport.grid();
-        return ring(own, disk.machine(), grid.isLarge() ? grid.neighboursOf(disk.address()) : List.of());
+        return ring(own, disk.machine(), grid.isLarge() ? farthestFirst(grid.neighboursOf(disk.address())) : List.of());
+    }
+
+    /**
+     * Puts the far side of a node's row, and of its column, first. Nodes that joined one after another are close together
+     * in the grid, and are the likeliest to be in one rack.
+     */
+    private static List<Address> farthestFirst(List<Address> rowThenColumn) {
+        int half = Math.max(1, rowThenColumn.size() / 2);
+        return IntStream.range(0, rowThenColumn.size())
+                .boxed()
+                .sorted(Comparator.comparingInt(i -> Math.abs(i % half - half / 2)))
+                .map(rowThenColumn::get)
+                .toList();
     }
 
     /** The shunned, the draining and one machine's come last. Among the rest the favoured come first, in their order. */
