@@ -39,6 +39,10 @@ final class Arrivals {
         return lost;
     }
 
+    boolean owesReceipt() {
+        return owed;
+    }
+
     boolean isReceiptDue(long nowMs) {
         return owed && nowMs - owedSinceMs >= RECEIPT_AFTER_MS;
     }

@@ -128,10 +128,13 @@ public final class Grid {
                 .map(Path::of);
     }
 
-    /** Draws a path that ignores the grid, and so costs new connections: the direct one, or one through a voter. */
+    /**
+     * Draws a path that ignores the grid, and so costs new connections: the direct one, or one through a voter. Voters
+     * are not troubled for a node that the leader can't reach either.
+     */
     Path lastResort(Address from, Address to, RandomGenerator random) {
         return Path.of(oneOf(voters, random)
-                .filter(voter -> random.nextBoolean() && !voter.equals(from) && !voter.equals(to))
+                .filter(voter -> random.nextBoolean() && isLive(to.key()) && !voter.equals(from) && !voter.equals(to))
                 .map(voter -> List.of(from, voter, to))
                 .orElse(List.of(from, to)));
     }

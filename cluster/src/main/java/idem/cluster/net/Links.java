@@ -42,7 +42,7 @@ final class Links {
         this.self = self;
         this.sockets = sockets;
         Address address = self.address();
-        this.router = address == null ? null : new Router(address, self.life(), this);
+        this.router = address == null ? null : new Router(address, self.life(), this, sockets.nextLoop());
     }
 
     /** Returns null at a client, which reaches every node directly. */
@@ -57,6 +57,9 @@ final class Links {
 
     void follow(Grid latest) {
         grid = latest;
+        if (router != null) {
+            router.wake();
+        }
     }
 
     Pace pace() {

@@ -115,6 +115,14 @@ final class Pair {
         return true;
     }
 
+    synchronized boolean needsTicks() {
+        return lossUnreported || arrivals.owesReceipt() || (confirmed < sent && isWorthSeeking());
+    }
+
+    private boolean isWorthSeeking() {
+        return grid.isLive(peer.key()) || !calls.isEmpty();
+    }
+
     /** With nothing on its way, the path can change without harm to order. */
     private void follow(Grid latest) {
         if (latest.equals(grid)) {
@@ -145,7 +153,7 @@ final class Pair {
         if (found != null) {
             penaltyMs = Math.clamp(2 * recentPenaltyMs(), FIRST_PENALTY_MS, MOST_PENALTY_MS);
             change(found);
-        } else if (current.isRoundDue() && (grid.isLive(peer.key()) || !calls.isEmpty())) {
+        } else if (current.isRoundDue() && isWorthSeeking()) {
             sendInOrder(Frame.ofSignal(Frame.Kind.SCOUT));
             Set<Path> paths = current.nextRound(grid, !calls.isEmpty());
             arrivals.wayBack().ifPresent(paths::add);

@@ -1,9 +1,13 @@
 package idem.cluster.net;
 
+import io.netty.channel.EventLoop;
 import java.io.IOException;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
 
 /** Sends a node's routed frames along the {@link Grid}, and passes on those of others. It is thread-safe. */
 final class Router {
@@ -11,23 +15,26 @@ final class Router {
     private final long ownKey;
     private final long life;
     private final Links links;
+    private final EventLoop loop;
+    private final AtomicBoolean tickPending = new AtomicBoolean();
     private final Temper temper = new Temper();
     private final Map<Address, Pair> pairs = new ConcurrentHashMap<>();
 
-    Router(Address self, long life, Links links) {
+    Router(Address self, long life, Links links, EventLoop loop) {
         this.self = self;
         this.ownKey = self.key();
         this.life = life;
         this.links = links;
+        this.loop = loop;
     }
 
     void send(Address to, Frame message) {
-        pairWith(to).send(message, links.grid());
+        send(pairWith(to), message);
     }
 
     void call(Address to, Service service, byte[] body, CompletableFuture<byte[]> answer) {
         Pair pair = pairWith(to);
-        if (!pair.send(pair.calls().open(service, body, answer), links.grid())) {
+        if (!send(pair, pair.calls().open(service, body, answer))) {
             answer.completeExceptionally(new IOException(to + ": the connection is broken, or too much waits for it"));
         }
     }
@@ -48,8 +55,8 @@ final class Router {
         }
         Pair pair = pairWith(source);
         pair.receive(frame.kind(), envelope, hop);
-        links.handlers()
-                .take(new Peer(source, envelope.life()), frame, pair.calls(), reply -> pair.send(reply, links.grid()));
+        wake();
+        links.handlers().take(new Peer(source, envelope.life()), frame, pair.calls(), reply -> send(pair, reply));
     }
 
     void connectionBroke(Address hop, IOException why) {
@@ -60,19 +67,42 @@ final class Router {
         }
     }
 
-    /** Must be called every {@link Temper#TICK_MS}, by one thread. */
-    void tick() {
-        temper.tick();
-        pairs.forEach((peer, pair) -> {
-            if (pair.tick(links.grid())) {
-                links.counters().losses.increment();
-                links.handlers().reset(peer);
+    /** Starts the timers, which stop whenever no pair needs them: a thousand idle nodes on one machine must cost little. */
+    void wake() {
+        if (!tickPending.get() && tickPending.compareAndSet(false, true)) {
+            try {
+                var _ = loop.schedule(this::tick, Temper.TICK_MS, TimeUnit.MILLISECONDS);
+            } catch (RejectedExecutionException shutDown) {
+                close();
             }
-        });
+        }
     }
 
     void close() {
         pairs.values().forEach(pair -> pair.calls().fail(new IOException("this end is shutting down")));
+    }
+
+    private boolean send(Pair pair, Frame frame) {
+        boolean queued = pair.send(frame, links.grid());
+        wake();
+        return queued;
+    }
+
+    private void tick() {
+        temper.tick();
+        try {
+            pairs.forEach((peer, pair) -> {
+                if (pair.tick(links.grid())) {
+                    links.counters().losses.increment();
+                    links.handlers().reset(peer);
+                }
+            });
+        } finally {
+            tickPending.set(false);
+            if (pairs.values().stream().anyMatch(Pair::needsTicks)) {
+                wake();
+            }
+        }
     }
 
     private void forward(Frame frame, long nextKey) {

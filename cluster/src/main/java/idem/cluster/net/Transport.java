@@ -4,7 +4,6 @@ import io.netty.channel.EventLoop;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.Map;
-import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.ThreadLocalRandom;
@@ -38,9 +37,6 @@ public final class Transport implements AutoCloseable {
         config.checkAllowed(address);
         Transport transport = new Transport(config, address, threads);
         transport.onRequest(Service.PING, (_, body) -> CompletableFuture.completedFuture(body));
-        Router router = Objects.requireNonNull(transport.links.router());
-        var _ = transport.ownLoop.scheduleWithFixedDelay(
-                router::tick, Temper.TICK_MS, Temper.TICK_MS, TimeUnit.MILLISECONDS);
         if (allowFaults) {
             FaultInjection.serve(transport.links, transport.ownLoop);
         }

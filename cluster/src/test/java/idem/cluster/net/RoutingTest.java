@@ -62,6 +62,16 @@ class RoutingTest {
     }
 
     @Test
+    void aCornerThatIsMerelyVerySlowIsLeftToo() throws Exception {
+        try (Mesh mesh = new Mesh(9, true)) {
+            mesh.setFaults(mesh.cornerOf(3, 6), Faults.NONE.withDelay(Duration.ofMinutes(1), Duration.ZERO));
+            mesh.node(3).send(mesh.node(6), 1, PING);
+            assertThat(Ends.await(mesh.node(3).resets())).isEqualTo(mesh.node(6).address());
+            assertThat(ask(mesh, 3, 6).join() || ask(mesh, 3, 6).join()).isTrue();
+        }
+    }
+
+    @Test
     void aLastFrameThatIsLostOnTheWayIsReportedThoughThePathHasHealed() throws Exception {
         try (Mesh mesh = new Mesh(9, true)) {
             int corner = mesh.cornerOf(3, 6);
