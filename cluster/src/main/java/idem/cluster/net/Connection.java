@@ -241,7 +241,9 @@ final class Connection extends ChannelInboundHandlerAdapter {
         try {
             long waitNs = write(open);
             if (waitNs != Long.MAX_VALUE && open.isWritable() && drainPending.compareAndSet(false, true)) {
-                loop.schedule(this::drain, waitNs, TimeUnit.NANOSECONDS);
+                // What an injected delay holds back is paced too. What is due already is a backlog, and is not.
+                long leastNs = waitNs > 0 && isPaced() ? links.pace().gapNs() : 0;
+                loop.schedule(this::drain, Math.max(waitNs, leastNs), TimeUnit.NANOSECONDS);
             }
         } catch (OutOfMemoryError e) {
             fail(new IOException("there was no memory for a send buffer", e));
