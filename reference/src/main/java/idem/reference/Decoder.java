@@ -37,6 +37,9 @@ final class Decoder {
     @Nullable
     Object value() {
         int tag = word();
+        if (tag < 0) {
+            return named(1);
+        }
         return switch (tag) {
             case Tags.NULL -> null;
             case Tags.STRING -> string();

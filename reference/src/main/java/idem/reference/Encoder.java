@@ -75,7 +75,11 @@ final class Encoder {
             case null -> word(Tags.NULL);
             case NamedFuture<?> future -> {
                 named.add(future);
-                word(Tags.NAMED_FUTURE).twoWords(future.caller()).twoWords(future.number());
+                if (isSmall(future.caller()) && isSmall(future.number())) {
+                    word(-1 - (int) future.caller()).word((int) future.number());
+                } else {
+                    word(Tags.NAMED_FUTURE).twoWords(future.caller()).twoWords(future.number());
+                }
             }
             case Ready<?> ready -> word(Tags.READY_FUTURE).tagged(ready.value(), depth + 1);
             case Object other when !ValueTypes.admits(other) -> throw Misuse.notAValue();
@@ -185,5 +189,9 @@ final class Encoder {
     @SuppressWarnings("EnumOrdinal") // Both ends have the same class.
     private static int ordinalOf(Enum<?> constant) {
         return constant.ordinal();
+    }
+
+    private static boolean isSmall(long number) {
+        return number >= 0 && number <= Integer.MAX_VALUE;
     }
 }

@@ -52,7 +52,10 @@ public final class Values {
     public static final int FAILURE = 21;
 
     /** The length of a named future, with its tag. */
-    public static final int NAMED_FUTURE_WORDS = 5;
+    static final int NAMED_FUTURE_WORDS = 5;
+
+    /** The length of one whose caller and number each fit in 31 bits. The caller's complement stands for the tag. */
+    static final int BRIEF_FUTURE_WORDS = 2;
 
     /** What an array of primitives adds to the tag of their box. */
     private static final int ARRAY_OF = 21;
@@ -102,15 +105,20 @@ public final class Values {
         return new RequestFailedException(in.getString(), in.getString());
     }
 
+    /** {@return whether the value that starts with {@code tag} is the future of a request, in either form} */
+    public static boolean isNamedFuture(int tag) {
+        return tag < 0 || tag == NAMED_FUTURE;
+    }
+
     /** The counterpart of {@link #writeFuture}. */
     public @Nullable Future<?> readFuture(WordReader in) {
-        return in.peek() == NAMED_FUTURE ? in.getFuture() : (Future<?>) read(in);
+        return isNamedFuture(in.peek()) ? in.getFuture() : (Future<?>) read(in);
     }
 
     /** {@return a new copy of the value that starts at the reader's place} */
     @SuppressWarnings("NullAway") // A ready future may hold null, whatever its type.
     public @Nullable Object read(WordReader in) {
-        if (in.peek() == NAMED_FUTURE) {
+        if (isNamedFuture(in.peek())) {
             return in.getFuture();
         }
         int tag = in.getInt();

@@ -56,6 +56,10 @@ public abstract class WordReader {
 
     /** Reads a future's tag and name. */
     public final Future<?> getFuture() {
+        if (peek() < 0) {
+            int start = take(Values.BRIEF_FUTURE_WORDS);
+            return future(~words[start], words[start + 1]);
+        }
         int start = take(Values.NAMED_FUTURE_WORDS);
         return future(Words.getLong(words, start + 1), Words.getLong(words, start + 3));
     }

@@ -58,6 +58,20 @@ public abstract class WordWriter {
 
     /** Puts a future's tag and name. */
     public final void putFuture(NamedFuture<?> future) {
+        if ((future.caller() | future.number()) >>> (Integer.SIZE - 1) != 0) {
+            putInFull(future);
+            return;
+        }
+        reserve(Values.BRIEF_FUTURE_WORDS);
+        attach(future);
+        int[] array = words;
+        int at = end;
+        array[at] = ~(int) future.caller();
+        array[at + 1] = (int) future.number();
+        end = at + Values.BRIEF_FUTURE_WORDS;
+    }
+
+    private void putInFull(NamedFuture<?> future) {
         reserve(Values.NAMED_FUTURE_WORDS);
         attach(future);
         int[] array = words;

@@ -61,7 +61,7 @@ public final class FutureTable {
     public void reply(FutureName name, int[] words, Cell[] nested) {
         Cell cell = named(name);
         cell.unanswered--;
-        if (words[0] == Values.NAMED_FUTURE) {
+        if (Values.isNamedFuture(words[0])) {
             settle(cell, null, Cell.NONE, nested[0]);
         } else {
             settle(cell, words, nested, null);
