@@ -13,7 +13,6 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.function.LongSupplier;
@@ -66,18 +65,23 @@ final class Launcher {
 
     void start(int index, ShardRunner runner, Outlook outlook, List<BlobRef> packs) {
         var _ = world.thenAccept(surroundings -> {
-            var _ = pack(packs.get(surroundings.program().packOf(index))).whenComplete((pack, failure) -> {
-                if (pack == null) {
-                    runner.fail(lost("the state that the wiring made from its input", failure));
-                    return;
-                }
-                runner.launch(() -> {
-                    var shard = new Shard(index, outlook, surroundings, runner);
-                    shard.start(Objects.requireNonNull(
-                            Pack.CODEC.decode(pack).images().get(index)));
-                    return shard;
-                });
-            });
+            List<CompletableFuture<byte[]>> parts = surroundings.program().packsOf(index, packs).stream()
+                    .map(this::pack)
+                    .toList();
+            var _ = CompletableFuture.allOf(parts.toArray(CompletableFuture<?>[]::new))
+                    .whenComplete((_, failure) -> {
+                        if (failure != null) {
+                            runner.fail(lost("the state that the wiring made from its input", failure));
+                            return;
+                        }
+                        runner.launch(() -> {
+                            var shard = new Shard(index, outlook, surroundings, runner);
+                            shard.start(Pack.imageOf(
+                                    index,
+                                    parts.stream().map(CompletableFuture::join).toList()));
+                            return shard;
+                        });
+                    });
         });
     }
 

@@ -15,7 +15,8 @@ public final class LoadedProgram {
     private final Names names;
     private final int[] shardOf;
     private final int childShards;
-    private final int[] packOf;
+    private final int[] firstPack;
+    private final int[] lastPack;
     private final ClassLoader loader;
     private final StaticObjects statics;
     private final Protocols protocols;
@@ -26,7 +27,8 @@ public final class LoadedProgram {
         names = plan.names();
         shardOf = plan.shardOf();
         childShards = plan.childShards();
-        packOf = plan.packOf();
+        firstPack = plan.firstPack();
+        lastPack = plan.lastPack();
         loader =
                 new ProgramLoader(new TreeMap<>(plan.runnable()), List.of("idem.engine.frames.", "idem.engine.calls."));
         statics = StaticObjects.of(new TreeMap<>(plan.checked()), loader);
@@ -42,8 +44,9 @@ public final class LoadedProgram {
         return id == ObjectIds.WIRING ? 0 : shardOf[(int) id];
     }
 
-    public int packOf(int shard) {
-        return packOf[shard];
+    /** Picks, from all of a run's packs, those that hold a shard's initial state. */
+    public <T> List<T> packsOf(int shard, List<T> packs) {
+        return packs.subList(firstPack[shard], lastPack[shard] + 1);
     }
 
     public boolean isWired(long id) {

@@ -10,7 +10,8 @@ import java.util.Map;
  * @param runnable the same classes made suspendable, and the stubs
  * @param shardOf by id
  * @param childShards children are spread over the shards below this
- * @param packOf by shard: which pack holds its initial state
+ * @param firstPack by shard: the first of the packs that hold its initial state
+ * @param lastPack by shard: the last of them
  */
 public record Plan(
         Map<String, byte[]> checked,
@@ -18,6 +19,7 @@ public record Plan(
         Names names,
         int[] shardOf,
         int childShards,
-        int[] packOf) {
+        int[] firstPack,
+        int[] lastPack) {
     static final RecordCodec<Plan> CODEC = RecordCodec.of(Plan.class);
 }
