@@ -22,7 +22,7 @@ unreachable holders on the record, since theirs may yet be the last copies.
 **Collection.** A blob is stored before the control state names it, so "unnamed" does not mean "unwanted". The leader lists a
 disk first and reads the catalogue linearizably afterwards, deletes only copies that are 30 minutes old while no run is
 running, and the disk refuses if the copy has been written again since the listing. The price is that a cluster that is
-never idle keeps its ended runs' inputs. Checkpoints are deleted by epoch, and as soon as their run ends.
+never idle keeps its ended runs' inputs. Checkpoints are deleted [once no shard needs them](what-checkpoints-cost.md), and as soon as their run ends.
 
 **Threads.** Puts and gets are plain blocking loops on virtual threads. File operations run on platform threads, because an
 `fsync` would hold a one-core node's only carrier.

@@ -5,8 +5,8 @@ take 15% of its time.
 
 **Choice.** Large arrays are cut at fixed offsets, and the stream of small objects where its content says. A chunk is
 named by its XXH3-128 hash and stored only if no blob of the chain has it; zeros are not stored. New chunks of arrays
-are copied once, straight into the blob. The writer keeps the longest run of recent blobs that is at least half live,
-64 at most. Tracking writes instead of hashing would need a barrier on every array store, the JDK's too; it was not tried.
+are copied once, straight into the blob. The writer first kept the longest run of recent blobs that was at least half
+live, and now [chooses among them](what-checkpoints-cost.md). Tracking writes instead of hashing would need a barrier on every array store, the JDK's too; it was not tried.
 
 **Measured** on a shared 32-core VM under a load of about 10, one thread, SerialGC, single runs. There are 800 arrays of
 100,000 doubles, and between checkpoints the next 8,000 bytes of each change:
