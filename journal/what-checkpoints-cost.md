@@ -55,7 +55,6 @@ the processor's instructions took it from 2.9 core-seconds to too few to list, o
 0.09 after that. Reading through `Unsafe`, or Murmur3, was no better when cold and worse when hot.
 
 ## Weak
-- A disk that comes back from an old backup, between two checkpoints, has lost layers without anybody noticing. Such a
-  copy used to be replaced within 20 epochs, and now within 256. If all three are lost, the run starts again from its
-  beginning.
+- A layer is stored anew once a holder is lost, drained or restarted, but no disk scrubs its layers. A copy that rots under
+  a running node used to be replaced within 20 epochs, and now within 256. If all three do, the run starts from its beginning.
 - Every byte of state is still read and hashed in every epoch, and every queue is stored whole.

@@ -94,6 +94,12 @@ public final class Directory implements DiskDirectory {
     }
 
     @Override
+    public int nodeOf(int disk) {
+        NodeRecord node = index.byDisk().get(disk);
+        return node == null ? -1 : node.node();
+    }
+
+    @Override
     public boolean isDraining(int disk) {
         NodeRecord node = index.byDisk().get(disk);
         return node != null && node.draining();

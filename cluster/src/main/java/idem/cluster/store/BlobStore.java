@@ -77,6 +77,7 @@ public final class BlobStore implements AutoCloseable {
     private final class RunBlobs implements Blobs {
         private final long run;
         private final Operations underWay = new Operations();
+        private final Restarts restarts = new Restarts(disks.directory());
         /** Checkpoints whose trailing copy was never confirmed. */
         private final Set<BlobRef> shortOfCopies = ConcurrentHashMap.newKeySet();
 
@@ -110,14 +111,18 @@ public final class BlobStore implements AutoCloseable {
         }
 
         @Override
-        public boolean isFullyHeld(BlobRef checkpoint) {
+        public boolean isFullyHeld(int epoch, BlobRef checkpoint) {
             return !shortOfCopies.contains(checkpoint)
+                    && restarts.noneSince(epoch, checkpoint.holders())
                     && disks.liveMachines(checkpoint.holders()) >= disks.reachableCopies()
                     && !disks.canMoveOffDraining(checkpoint.holders());
         }
 
         @Override
         public void retainCheckpoints(Retention retention) {
+            if (retention.openEpoch() > Retention.EVERYTHING.openEpoch()) {
+                restarts.epochOpened(retention.openEpoch());
+            }
             service.retainCheckpoints(run, retention);
         }
     }

@@ -17,6 +17,9 @@ public interface DiskDirectory {
     /** Says whether an operator means to stop a disk's node. Its copies can be read, but no longer count. */
     boolean isDraining(int disk);
 
+    /** Returns the number of the latest process to have served a disk, or -1. */
+    int nodeOf(int disk);
+
     /**
      * Asks the control group where a lasting blob is now. The answer is empty if it is not a lasting blob. The
      * future fails if no leader answers.

@@ -35,7 +35,9 @@ class BlobStoreTest {
 
     private Blobs start(List<String> machines) throws IOException {
         shelves = new Shelves(folder, machines);
-        return shelves.store(0).forRun(1);
+        Blobs blobs = shelves.store(0).forRun(1);
+        blobs.retainCheckpoints(new Retention(1, new long[0]));
+        return blobs;
     }
 
     private static void assertStillTrying(CompletableFuture<?> operation) {
@@ -125,9 +127,9 @@ class BlobStoreTest {
     void aCheckpointIsNotFullyHeldOnceAHolderIsSuspected() throws Exception {
         Blobs blobs = start(Shelves.machines(5));
         BlobRef blob = blobs.putCheckpoint(1, bytes(9)).get();
-        assertThat(blobs.isFullyHeld(blob)).isTrue();
+        assertThat(blobs.isFullyHeld(1, blob)).isTrue();
         shelves.suspected.add(blob.holders().getFirst());
-        assertThat(blobs.isFullyHeld(blob)).isFalse();
+        assertThat(blobs.isFullyHeld(1, blob)).isFalse();
     }
 
     @Test
@@ -135,10 +137,23 @@ class BlobStoreTest {
         Blobs blobs = start(Shelves.machines(4));
         BlobRef blob = blobs.putCheckpoint(1, bytes(9)).get();
         shelves.draining.add(blob.holders().getFirst());
-        assertThat(blobs.isFullyHeld(blob)).isFalse();
-        assertThat(blobs.isFullyHeld(blobs.putCheckpoint(2, bytes(9)).get())).isTrue();
+        assertThat(blobs.isFullyHeld(1, blob)).isFalse();
+        assertThat(blobs.isFullyHeld(2, blobs.putCheckpoint(2, bytes(9)).get())).isTrue();
         shelves.draining.add(blob.holders().getLast());
-        assertThat(blobs.isFullyHeld(blob)).isTrue();
+        assertThat(blobs.isFullyHeld(1, blob)).isTrue();
+    }
+
+    @Test
+    void aCheckpointIsNotFullyHeldOnceAHolderHasRestartedHoweverQuickly() throws Exception {
+        Blobs blobs = start(Shelves.machines(3));
+        BlobRef blob = blobs.putCheckpoint(1, bytes(9)).get();
+        shelves.stop(2);
+        shelves.start(2);
+        assertThat(blobs.isFullyHeld(1, blob)).isFalse();
+        blobs.retainCheckpoints(new Retention(2, new long[] {Retention.key(1, blob.sha256())}));
+        assertThat(blobs.isFullyHeld(1, blob)).isFalse();
+        assertThat(blobs.isFullyHeld(2, new BlobRef(Sha256.of(bytes(5)), 5, blob.holders())))
+                .isTrue();
     }
 
     @Test

@@ -31,6 +31,7 @@ final class Shelves implements DiskDirectory, Catalogue, AutoCloseable {
     final Map<String, BlobRef> named = new ConcurrentHashMap<>();
     final Transport client;
 
+    private final Map<Integer, Integer> starts = new ConcurrentHashMap<>();
     private final Path folder;
     private final ClusterConfig config;
     private final List<Disk> disks = new ArrayList<>();
@@ -66,6 +67,7 @@ final class Shelves implements DiskDirectory, Catalogue, AutoCloseable {
     }
 
     void start(int id) throws IOException {
+        starts.merge(id, 1, Integer::sum);
         transports.put(id, Transport.listen(config, disks.get(id).address(), 1, false));
         stores.put(id, BlobStore.open(folderOf(id), id, transports.get(id), this));
     }
@@ -114,6 +116,11 @@ final class Shelves implements DiskDirectory, Catalogue, AutoCloseable {
     @Override
     public List<Disk> known() {
         return disks.stream().filter(disk -> !isRetired(disk.id())).toList();
+    }
+
+    @Override
+    public int nodeOf(int disk) {
+        return starts.getOrDefault(disk, -1);
     }
 
     @Override

@@ -20,7 +20,7 @@ public interface Blobs {
     CompletableFuture<byte[]> get(BlobRef blob);
 
     /** Says whether all of a checkpoint's copies are believed to be on live nodes that stay. If not, the engine writes it anew. */
-    boolean isFullyHeld(BlobRef checkpoint);
+    boolean isFullyHeld(int epoch, BlobRef checkpoint);
 
     /** Lets this node's disk delete all other checkpoints. */
     void retainCheckpoints(Retention retention);

@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Sees a shard's checkpoint through: taken, sealed with the batches in flight, stored, and committed or abandoned. */
 final class Checkpoints {
-    /** A disk can lose a copy unnoticed, so even a layer that is all in use is written anew in the end. */
+    /** A copy can rot unnoticed, so even a layer that is all in use is written anew in the end. */
     private static final int LEAST_LAYER_EPOCHS = 128;
 
     private final int shard;
@@ -53,7 +53,7 @@ final class Checkpoints {
             // Shards take turns, to spread the cost.
             boolean old = epoch - layer.epoch() > LEAST_LAYER_EPOCHS + shard % LEAST_LAYER_EPOCHS;
             usable = usable.stored(
-                    position, layer.lengthBytes(), !old && world.blobs().isFullyHeld(layer.blob()));
+                    position, layer.lengthBytes(), !old && world.blobs().isFullyHeld(layer.epoch(), layer.blob()));
         }
         return usable;
     }

@@ -81,7 +81,7 @@ class BundlerTest {
         }
 
         @Override
-        public boolean isFullyHeld(BlobRef checkpoint) {
+        public boolean isFullyHeld(int epoch, BlobRef checkpoint) {
             throw new UnsupportedOperationException();
         }
 

@@ -45,7 +45,7 @@ final class NodeBlobs implements Blobs {
     }
 
     @Override
-    public boolean isFullyHeld(BlobRef checkpoint) {
+    public boolean isFullyHeld(int epoch, BlobRef checkpoint) {
         return cluster.machines.stream()
                         .filter(machine ->
                                 machine.node != null && checkpoint.holders().contains(machine.disk.id))
