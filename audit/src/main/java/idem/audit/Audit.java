@@ -41,6 +41,9 @@ public final class Audit implements Callable<Integer> {
     @Option(names = "--nodes", description = "How many one-core node processes to start; at least three.")
     private int nodes = 7;
 
+    @Option(names = "--direct-up-to", description = "The most nodes that all connect to each other; 0 forces the grid.")
+    private int directUpTo = ClusterConfig.USUAL_DIRECT_UP_TO;
+
     @Option(names = "--faults", description = "Deal only the faults in whose names this regular expression is found.")
     private Pattern faults = Pattern.compile("");
 
@@ -69,7 +72,7 @@ public final class Audit implements Callable<Integer> {
                 Thread.sleep(time);
                 crowd.finish();
             } else {
-                try (Havoc havoc = new Havoc(folder.resolve("cluster"), nodes, logbook, seeds.split())) {
+                try (Havoc havoc = new Havoc(folder.resolve("cluster"), nodes, directUpTo, logbook, seeds.split())) {
                     Crowd crowd = new Crowd(havoc.config(), logbook, seeds, runs, scale);
                     havoc.wreak(faults, time);
                     crowd.finish();

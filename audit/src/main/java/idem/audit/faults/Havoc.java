@@ -39,9 +39,9 @@ public final class Havoc implements AutoCloseable {
         void inflict() throws IOException, InterruptedException;
     }
 
-    public Havoc(Path folder, int nodes, Logbook logbook, RandomGenerator random)
+    public Havoc(Path folder, int nodes, int directUpTo, Logbook logbook, RandomGenerator random)
             throws IOException, InterruptedException {
-        ClusterConfig config = ClusterConfig.create(folder, FreePorts.onLoopback(nodes), true);
+        ClusterConfig config = ClusterConfig.create(folder, FreePorts.onLoopback(nodes), true, directUpTo);
         LocalCluster cluster =
                 LocalCluster.start(folder, new NodeOptions(512, 1, Faults.NONE, List.of()), Lifetime.TIED);
         site = new Site(cluster, ClusterClient.connect(config, Site.TIME_TO_HEAL), logbook, random);
@@ -103,6 +103,7 @@ public final class Havoc implements AutoCloseable {
         faults.put("cut-one-way", outages::cutOneWay);
         faults.put("cut-some-links", outages::cutSomeLinks);
         faults.put("cut-lasting", outages::cutUntilRunsEnd);
+        faults.put("cut-lasting-many", outages::cutManyUntilRunsEnd);
         faults.put("resets", outages::resetAndDelay);
     }
 

@@ -28,6 +28,10 @@ import javax.net.ssl.X509TrustManager;
 /** Tries each node's door with the wrong keys, and then hands it nonsense with the right ones. */
 record Intruder(Site site) {
     private static final Duration WAIT = Duration.ofSeconds(2);
+    private static final int HEADER_BYTES = 23;
+    /** Completes the greeting even if the header grows. A node that still waited for bytes would seem to refuse it. */
+    private static final int SLACK_BYTES = 64;
+
     private static final int NONSENSE_PER_SERVICE = 20;
 
     void intrude() throws IOException {
@@ -59,9 +63,9 @@ record Intruder(Site site) {
     private void greetWithoutCertificate(Address node) {
         byte[] greeting =
                 (site.cluster().config().id() + "\n0\n0\nCONTROL\n1\nclient").getBytes(StandardCharsets.UTF_8);
-        byte[] frame = ByteBuffer.allocate(22 + greeting.length)
+        byte[] frame = ByteBuffer.allocate(HEADER_BYTES + greeting.length + SLACK_BYTES)
                 .putInt(greeting.length)
-                .put(22, greeting)
+                .put(HEADER_BYTES, greeting)
                 .array();
         try {
             SSLContext context = SSLContext.getInstance("TLS");

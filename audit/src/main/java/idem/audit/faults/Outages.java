@@ -29,9 +29,7 @@ record Outages(Site site) {
     }
 
     void restartMajority() throws IOException, InterruptedException {
-        List<LocalNode> voters = site.client().status().voters().stream()
-                .map(site.cluster()::nodeAt)
-                .toList();
+        List<LocalNode> voters = voters();
         bounce(site.shuffled(voters)
                 .subList(0, voters.size() / 2 + 1 + site.random().nextInt(2)));
     }
@@ -100,10 +98,20 @@ record Outages(Site site) {
         List<LocalNode> near = followers.subList(0, 1);
         Set<Address> far = addresses(followers.subList(1, 2));
         site.inject(near, Faults.NONE.withCuts(far, site.random().nextBoolean() ? far : Set.of()));
-        site.linger(3_000, 6_000);
-        Set<Long> caught = running();
-        site.await("runs " + caught + " to end despite a cut", () -> Collections.disjoint(caught, running()));
-        site.inject(near, Faults.NONE);
+        healOnceRunsEnd(near);
+    }
+
+    /** Every node that holds no seat loses a third of the others like it, one way, so that few usual paths are left. */
+    void cutManyUntilRunsEnd() throws IOException, InterruptedException {
+        List<LocalNode> spares = site.others(voters());
+        for (LocalNode node : spares) {
+            List<LocalNode> far = site.shuffled(spares).stream()
+                    .filter(other -> !other.equals(node))
+                    .limit(Math.ceilDiv(spares.size(), 3))
+                    .toList();
+            site.inject(List.of(node), Faults.NONE.withCuts(addresses(far), Set.of()));
+        }
+        healOnceRunsEnd(spares);
     }
 
     void resetAndDelay() throws IOException, InterruptedException {
@@ -122,6 +130,19 @@ record Outages(Site site) {
         site.inject(nodes, faults);
         site.linger(1_000, 6_000);
         site.inject(nodes, Faults.NONE);
+    }
+
+    private void healOnceRunsEnd(List<LocalNode> nodes) throws IOException, InterruptedException {
+        site.linger(3_000, 6_000);
+        Set<Long> caught = running();
+        site.await("runs " + caught + " to end despite a cut", () -> Collections.disjoint(caught, running()));
+        site.inject(nodes, Faults.NONE);
+    }
+
+    private List<LocalNode> voters() {
+        return site.client().status().voters().stream()
+                .map(site.cluster()::nodeAt)
+                .toList();
     }
 
     private Set<Long> running() {
