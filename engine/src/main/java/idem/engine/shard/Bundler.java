@@ -7,6 +7,7 @@ import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
 
 /**
  * Stores the small layers of one node's shards end to end, since a blob costs three requests, files and syncs whatever
@@ -31,8 +32,8 @@ public final class Bundler {
     }
 
     /**
-     * Stores all of one shard's layers for an epoch, in which its node has {@code shardsHere}. Cancelling one of them
-     * gives up the epoch for the others in its blob too.
+     * Stores all of one shard's layers for an epoch, in which its node has {@code shardsHere}. A blob is given up only
+     * once all its layers are cancelled: a shard that has yet to hear of the epoch's end would take that for a failure.
      */
     synchronized List<CompletableFuture<Layer>> store(int epoch, int shardsHere, List<byte[]> contents) {
         List<Part> parts = contents.stream()
@@ -78,6 +79,7 @@ public final class Bundler {
     private void put(byte[] content, List<Part> parts) {
         int epoch = openEpoch;
         CompletableFuture<BlobRef> put = blobs.putCheckpoint(epoch, content);
+        var awaited = new AtomicInteger(parts.size());
         int endBytes = 0;
         for (Part part : parts) {
             int offsetBytes = endBytes;
@@ -91,7 +93,11 @@ public final class Bundler {
                     stored.complete(new Layer(epoch, blob, offsetBytes, lengthBytes));
                 }
             });
-            var _ = stored.whenComplete((_, _) -> put.cancel(false));
+            var _ = stored.whenComplete((_, _) -> {
+                if (awaited.decrementAndGet() == 0) {
+                    put.cancel(false);
+                }
+            });
         }
     }
 }

@@ -45,10 +45,12 @@ class BundlerTest {
         var layers = bundler.store(2, 2, List.of(bytes(10)));
         var _ = bundler.store(1, 2, List.of(bytes(100)));
         assertThat(puts.contents).isEmpty();
-        var _ = bundler.store(2, 2, List.of(bytes(1_000)));
+        var others = bundler.store(2, 2, List.of(bytes(1_000)));
         assertThat(puts.contents).singleElement().matches(blob -> blob.length == 1_010);
 
         layers.getFirst().cancel(false);
+        assertThat(others.getFirst()).isNotDone();
+        others.getFirst().cancel(false);
         assertThat(puts.futures.getFirst()).isCancelled();
     }
 

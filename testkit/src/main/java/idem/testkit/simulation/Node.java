@@ -19,6 +19,9 @@ final class Node implements Network {
     final RunHost host;
     final NodeBlobs blobs;
     boolean draining;
+    /** Whether a worker that is woken gets the core at once, before whoever woke it goes on. */
+    boolean eager;
+
     long bytesFromOthers;
 
     private final Cluster cluster;
@@ -133,6 +136,10 @@ final class Node implements Network {
     }
 
     private void execute(Runnable task) {
+        if (eager && !working) {
+            run(task);
+            return;
+        }
         tasks.addLast(task);
         if (busyWorkers < cores) {
             busyWorkers++;
@@ -151,9 +158,13 @@ final class Node implements Network {
             busyWorkers--;
             return;
         }
+        run(task);
+        awaitWorker();
+    }
+
+    private void run(Runnable task) {
         working = true;
         task.run();
         working = false;
-        awaitWorker();
     }
 }

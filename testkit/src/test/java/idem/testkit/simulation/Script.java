@@ -10,15 +10,19 @@ import java.util.function.BooleanSupplier;
 
 /** A calm simulation, in which a test strikes at the moments that it chooses. */
 final class Script {
-    private static final Tuning TUNING = new Tuning(Timeline.MS, 64, 1 << 20, false);
+    static final Tuning TUNING = new Tuning(Timeline.MS, 64, 1 << 20, false);
 
     final Cluster cluster;
     private final Subject subject;
     private final Simulation simulation;
 
     Script(Workload workload, int machines, int shards) {
+        this(workload, Conditions.calm(machines, shards, TUNING));
+    }
+
+    Script(Workload workload, Conditions conditions) {
         subject = workload.subject();
-        simulation = new Simulation(subject, Conditions.calm(machines, shards, TUNING), 1);
+        simulation = new Simulation(subject, conditions, 1);
         cluster = simulation.cluster;
     }
 
