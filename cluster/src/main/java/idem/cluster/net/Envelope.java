@@ -37,6 +37,18 @@ record Envelope(long life, long number, long received, long gapAt, long[] stops)
         return envelope;
     }
 
+    /** A node passes a frame on from its first place among the stops, so one that came twice would do so for ever. */
+    boolean goesRound() {
+        for (int i = 1; i < stops.length; i++) {
+            for (int earlier = 0; earlier < i; earlier++) {
+                if (stops[earlier] == stops[i]) {
+                    return true;
+                }
+            }
+        }
+        return false;
+    }
+
     void write(ByteBuf out) {
         out.writeLong(life).writeLong(number).writeLong(received).writeLong(gapAt);
         for (long stop : stops) {

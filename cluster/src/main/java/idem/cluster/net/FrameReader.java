@@ -60,7 +60,7 @@ final class FrameReader {
         Label label = new Label(header.getLong(), header.getInt(), header.getInt());
         Envelope envelope = stops == 0 ? null : Envelope.read(header, stops);
         header.clear();
-        if (kind >= KINDS.length || service >= SERVICES.length) {
+        if (kind >= KINDS.length || service >= SERVICES.length || (envelope != null && envelope.goesRound())) {
             throw new ProtocolException("a frame is malformed");
         }
         if (length < 0 || length > maxBodyBytes) {

@@ -67,6 +67,27 @@ class AdmissionTest {
     }
 
     @Test
+    void routedFramesAreRefusedFromStrangersAndClientsAndIfTheyWouldGoRoundForEver() throws Exception {
+        try (Mesh mesh = new Mesh(4, true)) {
+            End node = mesh.node(1);
+            long[] keys =
+                    mesh.config.founders().stream().mapToLong(Address::key).toArray();
+            byte[] client =
+                    bytesOf(Hello.of(mesh.config, Lane.BULK, new Peer(null, 1)).toFrame());
+            byte[] peer = bytesOf(Hello.of(mesh.config, Lane.BULK, new Peer(Address.loopback(1), 1))
+                    .toFrame());
+
+            assertThat(answerTo(node, routed(keys[0], keys[1]))).isEmpty();
+            assertThat(answerTo(node, routed(keys[0], keys[1], keys[3]))).isEmpty();
+            answerTo(node, client, routed(keys[0], keys[1], keys[3]));
+            answerTo(node, peer, routed(keys[0], keys[1], keys[3], keys[1], keys[2]));
+
+            assertThat(mesh.total("net.framesForwarded")).isZero();
+            assertThat(mesh.all()).allMatch(place -> mesh.node(place).heard().isEmpty());
+        }
+    }
+
+    @Test
     void nothingButLoopbackIsAllowedWithoutCredentials() throws Exception {
         ClusterConfig config = ClusterConfig.onLoopback(FreePorts.onLoopback(1));
         Address open = new Address("0.0.0.0", config.founders().getFirst().port());
@@ -110,6 +131,10 @@ class AdmissionTest {
         } catch (SocketException reset) {
             return "";
         }
+    }
+
+    private static byte[] routed(long... stops) {
+        return bytesOf(new Frame(Frame.Kind.MESSAGE, Service.HOST, Label.NONE, PING, new Envelope(1, 1, 0, 0, stops)));
     }
 
     private static byte[] bytesOf(Frame frame) {

@@ -21,10 +21,10 @@ import java.util.stream.IntStream;
 final class Mesh implements AutoCloseable {
     private static final Duration PATIENCE = Duration.ofSeconds(60);
 
+    final ClusterConfig config;
     final Grid grid;
 
     private final Ends ends = new Ends();
-    private final ClusterConfig config;
     private final Transport client;
     private final List<End> nodes = new ArrayList<>();
     private final Map<Integer, Set<Address>> cutTo = new ConcurrentHashMap<>();
