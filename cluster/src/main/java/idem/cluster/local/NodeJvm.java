@@ -16,7 +16,12 @@ public final class NodeJvm {
     private static final int ROOMY_HEAP_MIB = 1024;
 
     private static final int COMPRESSED_HEAP_MIB = 31 << 10;
-    private static final int YOUNG_MIB_PER_CORE = 192;
+    private static final int FIRST_HEAP_MIB_PER_CORE = 768;
+
+    /** Memory is several times slower when it is first touched, so a young generation should soon be used again. */
+    private static final int YOUNG_MIB_PER_CORE = 64;
+
+    private static final int LEAST_YOUNG_MIB = 192;
 
     private static final List<String> ALWAYS = List.of(
             "-XX:-OmitStackTraceInFastThrow",
@@ -90,9 +95,9 @@ public final class NodeJvm {
 
     /** A heap that starts small grows by full collections, and a pause on one node soon holds up all the others. */
     private static List<String> roomy(int heapMiB, int cores) {
-        int youngMiB = Math.min(heapMiB / 5, YOUNG_MIB_PER_CORE * cores);
+        int youngMiB = Math.min(heapMiB / 5, Math.max(LEAST_YOUNG_MIB, YOUNG_MIB_PER_CORE * cores));
         List<String> options = new ArrayList<>(List.of(
-                "-Xms" + 4 * youngMiB + "m",
+                "-Xms" + Math.min(heapMiB / 5 * 4, FIRST_HEAP_MIB_PER_CORE * cores) + "m",
                 "-Xmn" + youngMiB + "m",
                 "-XX:-UseAdaptiveSizePolicy",
                 // What survives twice is state, or an array that will be used again.
