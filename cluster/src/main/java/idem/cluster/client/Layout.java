@@ -1,14 +1,13 @@
 package idem.cluster.client;
 
 import idem.engine.plan.Plan;
-import idem.engine.wire.RecordCodec;
 import java.util.List;
 import java.util.stream.IntStream;
 
 /** Which shard each wired object of a run is in. That never changes, though the node that runs the shard may. */
 record Layout(List<String> names, int[] shardOf) {
     static Layout inPlan(byte[] encoded) {
-        Plan plan = RecordCodec.of(Plan.class).decode(encoded);
+        Plan plan = Plan.decode(encoded);
         return new Layout(
                 IntStream.range(0, plan.names().size())
                         .mapToObj(plan.names()::get)

@@ -12,7 +12,7 @@ import java.util.concurrent.Executor;
  *
  * @param thread the node's control thread
  */
-record Term(Leader leader, Voter voter, Executor thread) {
+record Term(Leader leader, Voter voter, Reads reads, Executor thread) {
     Ledger ledger() {
         return voter.ledger();
     }
@@ -24,7 +24,7 @@ record Term(Leader leader, Voter voter, Executor thread) {
 
     /** Completes on the control thread, with a ledger that holds everything committed before the call. */
     CompletableFuture<Ledger> read() {
-        return onThread(voter.confirmLeadership(leader.term()));
+        return onThread(reads.confirm());
     }
 
     private CompletableFuture<Ledger> onThread(CompletableFuture<?> step) {

@@ -16,6 +16,7 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The nodes that a node or a client has heard of. It may be out of date. Reading it never blocks. */
@@ -50,11 +51,8 @@ public final class Directory implements DiskDirectory {
                 known.stream()
                         .collect(Collectors.groupingBy(
                                 NodeRecord::address, Collectors.mapping(NodeRecord::node, Collectors.toList()))),
-                known.stream()
-                        .filter(NodeRecord::isLive)
-                        .map(NodeRecord::asDisk)
-                        .toList(),
-                known.stream().map(NodeRecord::asDisk).toList());
+                disksOf(known.stream().filter(NodeRecord::isLive)),
+                disksOf(known.stream()));
     }
 
     /** Returns null if the node has not been heard of yet, or has been followed by another. */
@@ -113,5 +111,10 @@ public final class Directory implements DiskDirectory {
             }
             throw new UncheckedIOException(new IOException("no leader said where blob " + sha256 + " is"));
         });
+    }
+
+    /** The store keeps a copy, and compares it at every call. A copy of a list of this kind is the list itself. */
+    private static List<Disk> disksOf(Stream<NodeRecord> nodes) {
+        return nodes.map(NodeRecord::asDisk).collect(Collectors.toUnmodifiableList());
     }
 }

@@ -26,6 +26,7 @@ final class Get {
     private static final long HEDGE_AFTER_NS = TimeUnit.MILLISECONDS.toNanos(250);
     private static final long RETRY_AFTER_MS = 100;
     private static final long CONTROL_TIMEOUT_S = 2;
+    private static final int ROUNDS_PER_QUESTION = 4;
 
     private record Reply(int disk, BlobAnswer answer) {}
 
@@ -103,7 +104,7 @@ final class Get {
         }
 
         byte[] await() throws InterruptedException {
-            while (true) {
+            for (int round = 1; ; round++) {
                 for (int id : List.copyOf(holders)) {
                     byte[] piece = tryHolder(id);
                     if (piece != null) {
@@ -113,7 +114,9 @@ final class Get {
                 boolean allLost = holders.stream()
                         .allMatch(
                                 id -> missing.contains(id) || disks.directory().isRetired(id));
-                if (noOtherHolders() && allLost) {
+                // Holders that are slow because everybody wants their blob must not send everybody to the leader.
+                boolean worthAsking = allLost || pending.isEmpty() || round % ROUNDS_PER_QUESTION == 0;
+                if (worthAsking && noOtherHolders() && allLost) {
                     throw new BlobGoneException("blob " + blob.sha256() + " of " + blob.size()
                             + " bytes is gone from every disk that held it: " + holders);
                 }

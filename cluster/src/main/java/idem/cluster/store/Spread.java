@@ -11,6 +11,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -22,8 +23,13 @@ import org.jspecify.annotations.Nullable;
 final class Spread {
     private static final int FAN_OUT = 8;
     private static final Duration PARENT_TIMEOUT = Duration.ofSeconds(2);
+
+    /** The more nodes there are, the worse it is if they all give up on parents that are merely waiting for theirs. */
+    private static final Duration TIMEOUT_PER_NODE = Duration.ofMillis(25);
+
+    private static final long LOOK_MS = 100;
     /** How long a blob is held in memory for children, and how long it is sought for them. */
-    private static final long HOLD_S = 30;
+    private static final long HOLD_S = 90;
 
     private final Disks disks;
     private final int ownDisk;
@@ -74,16 +80,31 @@ final class Spread {
         return new Get(disks, blob).await();
     }
 
-    private byte @Nullable [] from(Disk relay, BlobRef blob) {
+    private byte @Nullable [] from(Disk relay, BlobRef blob) throws InterruptedException {
         byte[] content = new byte[blob.size()];
         for (int offset : Content.offsets(blob.size())) {
-            if (!(disks.ask(relay, new BlobRequest.Relay(blob, offset), PARENT_TIMEOUT)
-                            .join()
-                    instanceof BlobAnswer.Piece(byte[] piece))) {
+            if (!(ask(relay, new BlobRequest.Relay(blob, offset)) instanceof BlobAnswer.Piece(byte[] piece))) {
                 return null;
             }
             System.arraycopy(piece, 0, content, offset, piece.length);
         }
         return Sha256.of(content).equals(blob.sha256()) ? content : null;
+    }
+
+    /** Stops waiting for a parent as soon as it is suspected. */
+    private BlobAnswer ask(Disk relay, BlobRequest request) throws InterruptedException {
+        Duration timeout = PARENT_TIMEOUT.plus(
+                TIMEOUT_PER_NODE.multipliedBy(disks.directory().live().size()));
+        CompletableFuture<BlobAnswer> answer = disks.ask(relay, request, timeout);
+        while (disks.isLive(relay.id())) {
+            try {
+                return answer.get(LOOK_MS, TimeUnit.MILLISECONDS);
+            } catch (TimeoutException waiting) {
+                // The parent may still be waiting for its own.
+            } catch (ExecutionException failed) {
+                break;
+            }
+        }
+        return new BlobAnswer.Silence();
     }
 }

@@ -23,7 +23,7 @@ public final class LoadedProgram {
     private final ResumePoints resumePoints;
 
     public LoadedProgram(byte[] encodedPlan) {
-        Plan plan = Plan.CODEC.decode(encodedPlan);
+        Plan plan = Plan.decode(encodedPlan);
         names = plan.names();
         shardOf = plan.shardOf();
         childShards = plan.childShards();

@@ -48,7 +48,7 @@ record Packing(List<byte[]> packs, int[] firstPack, int[] lastPack) {
         }
         return new Packing(
                 packs.parallelStream()
-                        .map(pack -> Pack.CODEC.encode(new Pack(pack)))
+                        .map(pack -> Pack.CODEC.encode(Pack.of(pack)))
                         .toList(),
                 firstPack,
                 lastPack);

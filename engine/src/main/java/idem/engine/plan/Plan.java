@@ -21,5 +21,13 @@ public record Plan(
         int childShards,
         int[] firstPack,
         int[] lastPack) {
-    static final RecordCodec<Plan> CODEC = RecordCodec.of(Plan.class);
+    private static final RecordCodec<Plan> CODEC = RecordCodec.of(Plan.class);
+
+    public static Plan decode(byte[] encoded) {
+        return CODEC.decode(Deflation.inflate(encoded));
+    }
+
+    byte[] encode() {
+        return Deflation.deflate(CODEC.encode(this));
+    }
 }

@@ -49,7 +49,7 @@ public record Submission(byte[] plan, List<byte[]> packs, int shards) {
                 wantedShards,
                 packing.firstPack(),
                 packing.lastPack());
-        return new Submission(Plan.CODEC.encode(plan), packing.packs(), partition.shards());
+        return new Submission(plan.encode(), packing.packs(), partition.shards());
     }
 
     private static List<int[]> sendersIn(CheckedProgram program) {

@@ -25,6 +25,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Coordinator {
     private static final long REMINDER_GAP_NS = 400_000_000;
+    private static final long SENDING_NS_PER_BYTE = 200;
     private static final System.Logger LOG = System.getLogger(Coordinator.class.getName());
 
     private final Network network;
@@ -73,7 +74,8 @@ public final class Coordinator {
         }
         Course course = state.course();
         if (known == null || course.epoch() > known.epoch.number()) {
-            int previous = known == null ? 0 : known.epoch.number();
+            // A new leader guesses that the hosts are up to date, since the whole view is large.
+            int previous = known == null ? course.epoch() : known.epoch.number();
             Loads loads = known == null ? new Loads(course.shards().size()) : known.loads;
             known = new Known(state, new OpenEpoch(course), new Views(state, live), loads);
             checkpointWanted = false;
@@ -126,8 +128,7 @@ public final class Coordinator {
         Long lastNs = remindedNs.get(node);
         if (lastNs == null || nowNs - lastNs >= REMINDER_GAP_NS) {
             remindedNs.put(node, nowNs);
-            network.toHost(
-                    node, now.views.forHost(node, since, checkpointWanted).toPacket());
+            tell(now, node, since);
         }
     }
 
@@ -255,12 +256,16 @@ public final class Coordinator {
 
     /** Tells every host, on the guess that it heard the last announcement. One that didn't will report so. */
     private void announce(Known now, int lastAnnounced) {
-        for (Member member : live) {
-            network.toHost(
-                    member.node(),
-                    now.views
-                            .forHost(member.node(), lastAnnounced, checkpointWanted)
-                            .toPacket());
+        live.forEach(member -> tell(now, member.node(), lastAnnounced));
+    }
+
+    /** A large view may be queued for long behind those for all the other hosts, and must not be repeated meanwhile. */
+    private void tell(Known now, int node, int since) {
+        byte[] packet = now.views.forHost(node, since, checkpointWanted).toPacket();
+        long sendingNs = SENDING_NS_PER_BYTE * packet.length * live.size();
+        if (sendingNs > REMINDER_GAP_NS) {
+            remindedNs.put(node, nanoClock.getAsLong() + sendingNs);
         }
+        network.toHost(node, packet);
     }
 }
