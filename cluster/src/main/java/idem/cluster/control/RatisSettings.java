@@ -17,8 +17,8 @@ final class RatisSettings {
 
     private static final int ENTRIES_PER_SNAPSHOT = 1024;
 
-    /** A leader's calls to other seats can queue behind a packet to or from every node, so each node adds a millisecond. */
-    private static final int MOST_EXTRA_MS = 700;
+    /** A leader's calls to other seats can queue behind a packet for every node, and those packets grow with the nodes. */
+    private static final int MOST_EXTRA_MS = 2000;
 
     private RatisSettings() {}
 
@@ -26,7 +26,7 @@ final class RatisSettings {
         RaftProperties properties = new RaftProperties();
         RaftConfigKeys.Rpc.setType(properties, new CarriedRpc.Type());
         RaftServerConfigKeys.setStorageDir(properties, List.of(folder.toFile()));
-        elections(properties, Math.min(nodes, MOST_EXTRA_MS));
+        elections(properties, (int) Math.min((long) nodes * nodes / 500, MOST_EXTRA_MS));
         RaftServerConfigKeys.RetryCache.setExpiryTime(properties, millis(5000));
         log(properties);
         return properties;

@@ -94,7 +94,7 @@ public final class LocalNode {
         boolean crowded = Crowding.isCrowded(options.heapMiB());
         if (crowded && index >= Seat.MOST && Files.isExecutable(NICE)) {
             // The first voters serve all the others, and need more than an equal share of the cores.
-            command.add(NICE.toString());
+            command.addAll(List.of(NICE.toString(), "-n", "19"));
         }
         command.addAll(options.javaCommand());
         command.addAll(List.of(NodeMain.class.getName(), cluster.toString(), Integer.toString(index)));

@@ -25,7 +25,7 @@ import org.slf4j.LoggerFactory;
 final class MemoryGuard implements AutoCloseable {
     private static final long POLL_MS = 10;
     /** A run that is alone takes no turns, and the reserve tells of a sudden appetite. */
-    private static final long LONE_POLL_MS = 100;
+    private static final long LONE_POLL_MS = 200;
 
     private static final long TURN_MS = 20;
     private static final long TRIAL_MS = 200;

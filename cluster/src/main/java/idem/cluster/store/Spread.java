@@ -27,7 +27,7 @@ final class Spread {
     /** The more nodes there are, the worse it is if they all give up on parents that are merely waiting for theirs. */
     private static final Duration TIMEOUT_PER_NODE = Duration.ofMillis(25);
 
-    private static final long LOOK_MS = 100;
+    private static final long LOOK_MS = 250;
     /** How long a blob is held in memory for children, and how long it is sought for them. */
     private static final long HOLD_S = 90;
 
