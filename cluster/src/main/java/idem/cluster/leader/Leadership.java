@@ -33,7 +33,7 @@ public final class Leadership implements Catalogue {
 
     public Leadership(Leader self, Voter voter, Calls calls, RunPorts ports, Executor thread) {
         LOG.info("{} leads in term {}", self.address(), self.term());
-        this.term = new Term(self, voter, new Reads(voter, self.term()), thread);
+        this.term = new Term(self, voter, new Reads(() -> voter.confirmLeadership(self.term())), thread);
         this.seats = new SeatKeeper(term, calls, clock);
         this.membership = new Membership(term, calls, clock, seats);
         this.coordinators = new Coordinators(term, ports);

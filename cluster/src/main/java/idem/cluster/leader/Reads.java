@@ -1,21 +1,19 @@
 package idem.cluster.leader;
 
-import idem.cluster.control.Voter;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Lets reads share confirmations of leadership, so that a thousand at once cost the voters two. It is thread-safe. */
 final class Reads {
-    private final Voter voter;
-    private final long term;
+    private final Supplier<CompletableFuture<?>> confirmation;
     private boolean confirming;
 
     /** A confirmation that is under way began too early for a new read, which therefore waits for the next. */
     private @Nullable CompletableFuture<Void> next;
 
-    Reads(Voter voter, long term) {
-        this.voter = voter;
-        this.term = term;
+    Reads(Supplier<CompletableFuture<?>> confirmation) {
+        this.confirmation = confirmation;
     }
 
     /** Completes once a confirmation that began after this call has succeeded. */
@@ -43,8 +41,8 @@ final class Reads {
             confirming = waiting != null;
         }
         if (waiting != null) {
-            var _ = CompletableFuture.completedFuture(term)
-                    .thenCompose(voter::confirmLeadership)
+            var _ = CompletableFuture.completedFuture(confirmation)
+                    .thenCompose(Supplier::get)
                     .whenComplete((_, failure) -> {
                         var _ = failure == null ? waiting.complete(null) : waiting.completeExceptionally(failure);
                         beginNext();
