@@ -34,5 +34,22 @@ The watchdog is again the first version, to the letter.
 
 `LongMethodTest` keeps the six. A planted bug that makes a suspended loop lose its work is called stuck after 10 minutes.
 
-**What it gives up.** A bug that only made a long loop some tens of times slower, and nothing else, would now pass in those
+**What it gave up.** A bug that only made a long loop some tens of times slower, and nothing else, would then pass in those
 schedules. By reasoning, so would it under any change that lets the six pass.
+
+## A review
+
+An independent review found this looser than the first version. `Pace` changed the timing of every schedule with a long
+loop, 13 that had passed among them, and speed can cure a livelock. The first version was wrong all the same: a schedule
+such as 367250707400009, with one worker, a wait of 149 ms a task and slices of about two polls, needs some 15 minutes from
+any engine that keeps to its tuning.
+
+So every schedule is again judged at its own pace, and stuck means failed. Naming the six as exceptions was tried and
+dropped, since any change to the engine redraws which seeds are slow: 3 of the first 1,000 now are, and only one of those
+is among the six. Instead `SchedulesTest` excuses a stuck schedule of `fanout` only if both of these hold:
+
+- Hurried, it satisfies the watchdog and every checker.
+- At its own pace, run on past the limit, it ends and keeps every promise. Meanwhile its loop makes no more polls than
+  100,000 turns need, and by each minute at least as many as an even share of one worker gives at the model's prices.
+
+The second rules out a cure by speed, and bounds how slow the loop may be. The planted bug fails both.

@@ -24,6 +24,9 @@ final class Cluster {
     /** The numbers of the nodes that any leader has ever given up. */
     final Set<Integer> suspected = new HashSet<>();
 
+    /** Whether a {@link Pace} may hurry a long method, which changes the schedule. */
+    boolean hurries;
+
     private int disks;
 
     Cluster(Subject subject, Conditions conditions, Dice dice) {

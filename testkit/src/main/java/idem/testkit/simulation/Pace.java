@@ -4,12 +4,13 @@ import idem.engine.host.RunHost;
 import java.util.Map;
 
 /**
- * How slow one node's workers are: as slow as the schedule drew, except late in a very long method.
+ * How slow one node's workers are: as slow as the schedule drew, except, if asked, late in a very long method.
  *
  * <p>The model charges for each slice, however few turns of a loop the schedule's tuning lets it hold. That can price one
  * turn at 30 ms, and a method that really takes under a millisecond at 50 minutes. So once a node has done nothing new
  * for five minutes but turn the program's loops, it goes on at the fastest pace that a schedule can draw. It is slow
- * again when the loops stop, a request is served or it starts a shard, so no trouble of the engine's is cured by speed.
+ * again when the loops stop, a request is served or it starts a shard. Speed could still cure a trouble of the engine's,
+ * so a schedule that passes only this way has not passed.
  */
 final class Pace {
     private static final long HURRY_AFTER_NS = 300 * Timeline.SECOND;
@@ -41,7 +42,7 @@ final class Pace {
     /** Rolls no dice and adds no event, so a schedule in which no node is hurried is as it would be without this class. */
     void watch(RunHost host) {
         long nowNs = cluster.timeline.nowNs();
-        if (nowNs - lookedNs < LOOK_EVERY_NS) {
+        if (!cluster.hurries || nowNs - lookedNs < LOOK_EVERY_NS) {
             return;
         }
         lookedNs = nowNs;

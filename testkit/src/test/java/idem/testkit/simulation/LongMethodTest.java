@@ -9,7 +9,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 class LongMethodTest {
     static final long SLOWEST_SEED = 367250707400114L;
 
-    private static final Subject FANOUT = Workload.example("fanout").subject();
+    private static final Workload FANOUT = Workload.example("fanout");
 
     @ParameterizedTest
     @ValueSource(
@@ -22,8 +22,9 @@ class LongMethodTest {
                 367250707400846L
             })
     void aSlowNodeGetsThroughALongMethod(long seed) {
-        Verdict verdict = Simulation.run(FANOUT, seed);
-        assertThat(verdict.violations()).isEmpty();
-        assertThat(verdict.coverage().of("runs finished")).isOne();
+        Verdict hurried = Simulation.run(FANOUT.subject(), seed, true);
+        assertThat(hurried.violations()).isEmpty();
+        assertThat(hurried.coverage().of("runs finished")).isOne();
+        assertThat(LongMethod.atItsOwnPace(FANOUT.subject(), seed)).isEmpty();
     }
 }
