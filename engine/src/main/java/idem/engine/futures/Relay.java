@@ -33,6 +33,7 @@ public final class Relay {
     private static final int SMALL_WORDS = 16 << 10;
     private static final int RECENT_WORDS = 1 << 20;
     private static final int RECENT_PARCELS = 256;
+    private static final int RECENT_SENDS = 256;
 
     private final Network network;
     private final Surroundings surroundings;
@@ -42,8 +43,14 @@ public final class Relay {
     private final Map<FutureName, Parcel> recent = new HashMap<>();
 
     private final Deque<Parcel> recentOldestFirst = new ArrayDeque<>();
+
+    /** A node in the middle of a tree is not the home, so those below it would not know to ask again. */
+    private final Deque<Sent> recentSends = new ArrayDeque<>();
+
     private long recentWords;
     private long valuesReceived;
+
+    private record Sent(int node, byte[] packet) {}
 
     /** The relay's view of its node. No method may block, or call the relay. */
     public interface Surroundings {
@@ -90,6 +97,12 @@ public final class Relay {
                 .toList());
     }
 
+    /** Repeats whatever may have been lost on the way to or from {@code peer}. */
+    public synchronized void connectionReset(int peer) {
+        resubscribe(home -> home == peer);
+        recentSends.stream().filter(sent -> sent.node == peer).forEach(sent -> network.toHost(peer, sent.packet));
+    }
+
     /** Forgets a shard that no longer runs here. */
     public synchronized void dismiss(int shard) {
         wantedBy.values().removeIf(shards -> shards.remove(shard) && shards.isEmpty());
@@ -120,8 +133,19 @@ public final class Relay {
             var out = new WordBuffer().putInt(PacketKind.VALUES.code()).putInt(subtree.size() - 1);
             subtree.subList(1, subtree.size()).forEach(out::putInt);
             parcel.write(out);
-            network.toHost(subtree.getFirst(), out.toBytes());
+            var sent = new Sent(subtree.getFirst(), out.toBytes());
+            if (parcel.contents().length <= RECENT_WORDS / RECENT_SENDS) {
+                remember(sent);
+            }
+            network.toHost(sent.node, sent.packet);
         }
+    }
+
+    private synchronized void remember(Sent sent) {
+        if (recentSends.size() == RECENT_SENDS) {
+            recentSends.removeFirst();
+        }
+        recentSends.addLast(sent);
     }
 
     private synchronized void deliver(Parcel parcel) {

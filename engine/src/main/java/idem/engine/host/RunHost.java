@@ -143,7 +143,7 @@ public final class RunHost implements AutoCloseable {
     /** Hears that packets to or from {@code peer} may have been lost. */
     public void connectionReset(int peer) {
         runners.values().forEach(runner -> runner.send(shard -> shard.connectionReset(peer)));
-        relay.resubscribe(home -> home == peer);
+        relay.connectionReset(peer);
     }
 
     /** Stops running the program here, and has the run failed. */
