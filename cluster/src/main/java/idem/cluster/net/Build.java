@@ -6,7 +6,7 @@ import idem.verifier.Verifier;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
-import java.net.URISyntaxException;
+import java.net.URI;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -62,13 +62,12 @@ public final class Build {
         }
     }
 
+    /** Asks the class path. A class from a cache names as its source the place where the cache was made. */
     private static Path placeOf(Class<?> type) {
-        try {
-            return Path.of(
-                    type.getProtectionDomain().getCodeSource().getLocation().toURI());
-        } catch (URISyntaxException e) {
-            throw new IllegalStateException(type + " was not loaded from a file; put Idem's jars on the class path", e);
-        }
+        String file = type.getName().replace('.', '/') + ".class";
+        String url = Objects.requireNonNull(type.getResource("/" + file)).toString();
+        String place = url.substring(0, url.length() - file.length());
+        return Path.of(URI.create(place.replaceAll("^jar:|!/$", "")));
     }
 
     private static long hashOfJar(Path jar) throws IOException {
