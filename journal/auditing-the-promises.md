@@ -37,3 +37,27 @@ without the fix, and passes in 19 s with it.
 | `Trials.search` looks through its 400 seeds for a planted bug's symptom, and not only at the first breach. | As strict: the same bug must show the same symptom in the same seeds. | Kept. |
 | A second review of the watchdog as it was put back. | Still looser than the first: shards that were moved over and over would replay their loops, and be excused. | Excused time is forfeited when a shard starts again before a commit. [Later](the-price-of-a-loop.md), all excuses went. |
 | `LedgerTest` expects the holders from before a repair as well as those after. | As exact, and right: a holder too many costs a question, and one too few can lose a result. But nothing checked any more that a repair can drop a holder. | Kept, with a test of that, and an exact list in the test of a later run. |
+
+## A third review, of the work on speed and size
+
+It read every change to the runtime, the fault tests and the simulator since `4d429f7`.
+
+| Change | Verdict | Now |
+| --- | --- | --- |
+| The first watchdog came back, and the simulator hurried long loops. | Looser: it changed the timing of the schedules that had failed, and of some that had passed. | [Every schedule is judged at its own pace](the-price-of-a-loop.md#a-review). |
+| A frame's header grew by a byte. | It disarmed a test without touching it. The audit's greeting without a certificate fell a byte short, so no node could have answered. | The greeting is whole, with bytes to spare. |
+| `Storage.wasDropped` counts only drops by a layer's holders. | As strict: nobody asks another disk. | Kept. |
+| "Dropped too soon" is planted in `Views`. | As strict: the same symptom, in the same seeds. | Kept. |
+| `MembershipTest`, `RunsTest`, `FailureDetectorTest`, `BlobStoreTest`, `ImageTest`, `bench`'s faults | Moved code, new cases and tighter bounds. No wait or limit grew. | Kept. |
+
+**A run that failed for nothing.** A node's shards share one blob an epoch, and any of them could cancel it. The host tells
+them of a new epoch one by one, so a worker that woke at once could cancel before the next shard had been told, which
+took that for a disk's failure. An audit of 39 faults had passed with this bug, and the simulator could not meet it, since
+no worker ran in the middle of a handler. Reading found it. With a worker that does, `AbandonedEpochTest` failed every time.
+
+**The check.** None of 59 new programs got past it with a result that varied: each was refused, or gave the same bytes
+in two JVMs with other hashes, JIT tiers, locales and zones. Two more served requests on top of deep frames, with waits,
+failures and a halt, through 400 schedules each. The halt's line went missing in half of them, but only because that JVM
+lacked `-XX:-OmitStackTraceInFastThrow`. The launcher sets it; the instructions for users' own tests now do too.
+
+**Routed frames** are read only after the greeting, so a stranger gets no further with them, and a client is cut off.
