@@ -53,7 +53,7 @@ It read every change to the runtime, the fault tests and the simulator since `4d
 **A run that failed for nothing.** A node's shards share one blob an epoch, and any of them could cancel it. The host tells
 them of a new epoch one by one, so a worker that woke at once could cancel before the next shard had been told, which
 took that for a disk's failure. An audit of 39 faults had passed with this bug, and the simulator could not meet it, since
-no worker ran in the middle of a handler. Reading found it. With a worker that does, `AbandonedEpochTest` failed every time.
+no worker ran in the middle of a handler. Reading found it. With a worker that does, `EagerWorkersTest` failed every time.
 
 **The check.** None of 59 new programs got past it with a result that varied: each was refused, or gave the same bytes
 in two JVMs with other hashes, JIT tiers, locales and zones. Two more served requests on top of deep frames, with waits,

@@ -26,6 +26,8 @@ final class Cluster {
 
     /** Whether a {@link Pace} may hurry a long method, which changes the schedule. */
     boolean hurries;
+    /** Whether a worker that is woken gets the core at once, before whoever woke it goes on. */
+    boolean eager;
 
     private int disks;
 

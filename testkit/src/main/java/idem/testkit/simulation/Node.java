@@ -19,9 +19,6 @@ final class Node implements Network {
     final RunHost host;
     final NodeBlobs blobs;
     boolean draining;
-    /** Whether a worker that is woken gets the core at once, before whoever woke it goes on. */
-    boolean eager;
-
     long bytesFromOthers;
 
     private final Cluster cluster;
@@ -136,7 +133,7 @@ final class Node implements Network {
     }
 
     private void execute(Runnable task) {
-        if (eager && !working) {
+        if (cluster.eager && !working) {
             run(task);
             return;
         }
