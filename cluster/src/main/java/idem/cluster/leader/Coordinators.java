@@ -32,6 +32,9 @@ import org.slf4j.LoggerFactory;
  * seconds, during which it must go on answering heartbeats and the other voters.
  */
 final class Coordinators {
+    /** An update looks at every node, so a large cluster gets fewer of those that bring no news. */
+    private static final int NODES_PER_MS = 10;
+
     private static final Logger LOG = LoggerFactory.getLogger(Coordinators.class);
 
     private record Facts(Ledger ledger, List<Address> voters) {}
@@ -53,13 +56,21 @@ final class Coordinators {
     private final Map<Long, Progress> progress = new ConcurrentHashMap<>();
     private final Map<Long, Coordinator> byRun = new HashMap<>();
     private final Set<Long> stopping = new HashSet<>();
+    private long updatedVersion;
+    private long updatedAtMs;
 
     Coordinators(Term term, RunPorts ports) {
         this.term = term;
         this.ports = ports;
     }
 
-    void tick(Ledger ledger, List<Address> voters) {
+    void tick(Ledger ledger, List<Address> voters, long nowMs) {
+        if (ledger.version() == updatedVersion
+                && nowMs - updatedAtMs < ledger.roster().disks().size() / NODES_PER_MS) {
+            return;
+        }
+        updatedVersion = ledger.version();
+        updatedAtMs = nowMs;
         if (pending.getAndSet(new Facts(ledger, voters)) == null) {
             thread.execute(() -> update(Objects.requireNonNull(pending.getAndSet(null))));
         }

@@ -56,7 +56,7 @@ public final class Leadership implements Catalogue {
         Ledger ledger = term.ledger();
         membership.tick(ledger);
         seats.tick(ledger.roster());
-        coordinators.tick(ledger, seats.addresses());
+        coordinators.tick(ledger, seats.addresses(), clock.millis());
         runs.tick(ledger);
     }
 

@@ -11,7 +11,12 @@ final class Patience {
     static final long USUAL_MS = 1800;
 
     private static final long MOST_MS = 20_000;
-    private static final int MARGIN = 3;
+
+    /** A collection or a burst of packets makes heartbeats this late on a healthy cluster. */
+    private static final long HARMLESS_MS = 600;
+
+    /** Beyond that, the latest few of a thousand nodes are many times as late as the witnesses. */
+    private static final int MARGIN = 8;
 
     /** Fewer late nodes than this, or than one in {@link #NODES_PER_WITNESS}, may just be slow ones. */
     private static final int LEAST_WITNESSES = 3;
@@ -30,7 +35,7 @@ final class Patience {
         Arrays.sort(lateMs);
         long seenMs = lateMs.length < witnesses ? 0 : lateMs[lateMs.length - witnesses];
         long fadedMs = allowedMs - (nowMs / FADING - reviewedAtMs / FADING);
-        allowedMs = Math.clamp(Math.max(fadedMs, MARGIN * seenMs), USUAL_MS, MOST_MS);
+        allowedMs = Math.clamp(Math.max(fadedMs, USUAL_MS + MARGIN * (seenMs - HARMLESS_MS)), USUAL_MS, MOST_MS);
         reviewedAtMs = nowMs;
         return allowedMs;
     }
