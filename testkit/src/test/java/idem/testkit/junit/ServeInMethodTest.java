@@ -58,7 +58,6 @@ class ServeInMethodTest {
             private final Sender customer;
             private final Store store;
             private String notes = "";
-            private long pondered;
 
             Clerk(Publisher results, Sender customer, Store store) {
                 this.results = results;
@@ -78,6 +77,7 @@ class ServeInMethodTest {
             @Override
             public void order(char what) {
                 char noted = what == 'W' ? store.fetch(what).get() : what;
+                long pondered = 0;
                 while (what == 'L' && pondered < 100_000) {
                     pondered++;
                 }
