@@ -210,7 +210,7 @@ public final class LocalCluster implements AutoCloseable {
             throw new IOException("the cluster has been stopped");
         }
         started.add(node);
-        node.launch(folder, options, lifetime);
+        node.launch(folder, options, lifetime, nodes.size());
     }
 
     private void awaitListening(LocalNode node) throws IOException, InterruptedException {

@@ -15,6 +15,9 @@ import org.jspecify.annotations.Nullable;
 
 /** One node of a {@link LocalCluster}, through all its lives. Its process is only ever addressed by its id. */
 public final class LocalNode {
+    /** In a smaller cluster the voters run objects too, and would take the cores from the other nodes. */
+    private static final int YIELDING_FROM = 100;
+
     private static final Path NICE = Path.of("/usr/bin/nice");
     private static final Path SETSID = Path.of("/usr/bin/setsid");
 
@@ -85,14 +88,14 @@ public final class LocalNode {
         process().ifPresent(ProcessHandle::destroyForcibly);
     }
 
-    synchronized void launch(Path cluster, NodeOptions options, Lifetime lifetime) throws IOException {
+    synchronized void launch(Path cluster, NodeOptions options, Lifetime lifetime, int nodes) throws IOException {
         List<String> command = new ArrayList<>();
         if (lifetime == Lifetime.DETACHED && Files.isExecutable(SETSID)) {
             // In a session of its own, it is deaf to the terminal's Ctrl-C and hang-up.
             command.add(SETSID.toString());
         }
         boolean crowded = Crowding.isCrowded(options.heapMiB());
-        if (crowded && index >= Seat.MOST && Files.isExecutable(NICE)) {
+        if (crowded && nodes >= YIELDING_FROM && index >= Seat.MOST && Files.isExecutable(NICE)) {
             // The first voters serve all the others, and need more than an equal share of the cores.
             command.addAll(List.of(NICE.toString(), "-n", "19"));
         }
