@@ -40,25 +40,37 @@ final class Rota {
 
     private void serveNext() {
         Turn turn;
+        long startNs = nanoClock.getAsLong();
         synchronized (this) {
             turn = waiting.remove();
             levelNs = Math.max(levelNs, turn.rankNs());
         }
-        long startNs = nanoClock.getAsLong();
         turn.task().run();
-        turn.seat().usedNs.addAndGet(nanoClock.getAsLong() - startNs);
+        turn.seat().ended(startNs, nanoClock.getAsLong());
     }
 
     private final class Seat implements Executor {
-        final AtomicLong usedNs = new AtomicLong();
+        private long usedNs;
+        private int turns;
+        private long idleSinceNs = nanoClock.getAsLong();
 
         @Override
         public void execute(Runnable task) {
             synchronized (Rota.this) {
-                long rankNs = usedNs.accumulateAndGet(levelNs - MOST_CREDIT_NS, Math::max);
-                waiting.add(new Turn(rankNs, tickets++, this, task));
+                // Rest wipes out a debt. Or the shard that was last to finish a phase would be last to begin the next.
+                long restedNs = turns++ == 0 ? nanoClock.getAsLong() - idleSinceNs : 0;
+                usedNs = Math.max(usedNs - restedNs, levelNs - MOST_CREDIT_NS);
+                waiting.add(new Turn(usedNs, tickets++, this, task));
             }
             workers.execute(serveNext);
+        }
+
+        void ended(long startNs, long endNs) {
+            synchronized (Rota.this) {
+                usedNs += endNs - startNs;
+                turns--;
+                idleSinceNs = endNs;
+            }
         }
     }
 }
