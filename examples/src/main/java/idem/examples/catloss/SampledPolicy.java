@@ -4,13 +4,20 @@ import static idem.examples.common.Scramble.mix;
 
 import idem.api.Future;
 
-/** Estimates its damage by sampling, and claims what its cover allows. */
+/**
+ * Estimates its damage by sampling, and claims what its cover allows.
+ *
+ * <p>The sampling is nearly all of the work, and needs no index. So a policy samples a whole period before it waits for
+ * the index and claims, and can be two periods ahead of the slowest policy instead of one.
+ */
 final class SampledPolicy implements Policy {
     private final int id;
     private final long seed;
     private final int samples;
     private final Cover cover;
     private final Book book;
+    private final Damages unclaimed = new Damages();
+    private Future<Double> periodIndex = Future.of(1.0);
     private int currentYear = -1;
     private double remaining;
     private long trail;
@@ -25,25 +32,35 @@ final class SampledPolicy implements Policy {
 
     @Override
     public void assess(int event, int year, double intensity, Future<Double> index) {
+        periodIndex = index;
+        unclaimed.add(event, year, meanDamage(intensity * cover.fragility(), streamOf(event), samples));
+    }
+
+    @Override
+    public void endPeriod(int nextEvent) {
+        double value = cover.value() * periodIndex.get();
+        for (int i = 0; i < unclaimed.count(); i++) {
+            claim(unclaimed.event(i), unclaimed.year(i), value * unclaimed.share(i));
+        }
+        unclaimed.clear();
+        book.mark(nextEvent);
+    }
+
+    private void claim(int event, int year, double groundUp) {
         if (year != currentYear) {
             currentYear = year;
             remaining = cover.annualLimit();
         }
-        long stream = mix(mix(seed + event) + id);
-        // The sampling comes first, since it needs no index.
-        double damage = meanDamage(intensity * cover.fragility(), stream, samples);
-        double groundUp = (cover.value() * index.get()) * damage;
         double loss = Math.min(Math.min(Math.max(groundUp - cover.deductible(), 0), cover.limit()), remaining);
         remaining -= loss;
-        trail = mix(trail + stream + Double.doubleToLongBits(loss));
+        trail = mix(trail + streamOf(event) + Double.doubleToLongBits(loss));
         if (loss > 0) {
             book.claim(event, year, loss, trail);
         }
     }
 
-    @Override
-    public void endPeriod(int nextEvent) {
-        book.mark(nextEvent);
+    private long streamOf(int event) {
+        return mix(mix(seed + event) + id);
     }
 
     private static double meanDamage(double stress, long stream, int samples) {
