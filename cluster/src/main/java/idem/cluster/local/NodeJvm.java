@@ -23,6 +23,9 @@ public final class NodeJvm {
 
     private static final int LEAST_YOUNG_MIB = 192;
 
+    /** One core collects alone. Among hundreds of such nodes one is always collecting, so the pauses must be short. */
+    private static final List<String> ONE_CORE_HEAP = List.of("-Xms320m", "-Xmn40m", "-XX:+AlwaysPreTouch");
+
     private static final List<String> ALWAYS = List.of(
             "-XX:-OmitStackTraceInFastThrow",
             "--sun-misc-unsafe-memory-access=allow",
@@ -95,10 +98,8 @@ public final class NodeJvm {
 
     /** A heap that starts small grows by full collections, and a pause on one node soon holds up all the others. */
     private static List<String> roomy(int heapMiB, int cores) {
-        int youngMiB = Math.min(heapMiB / 5, Math.max(LEAST_YOUNG_MIB, YOUNG_MIB_PER_CORE * cores));
-        List<String> options = new ArrayList<>(List.of(
-                "-Xms" + Math.min(heapMiB / 5 * 4, FIRST_HEAP_MIB_PER_CORE * cores) + "m",
-                "-Xmn" + youngMiB + "m",
+        List<String> options = new ArrayList<>(cores == 1 ? ONE_CORE_HEAP : sharedHeap(heapMiB, cores));
+        options.addAll(List.of(
                 "-XX:-UseAdaptiveSizePolicy",
                 // What survives twice is state, or an array that will be used again.
                 "-XX:MaxTenuringThreshold=2"));
@@ -106,6 +107,12 @@ public final class NodeJvm {
             options.add("-XX:+UseTransparentHugePages");
         }
         return options;
+    }
+
+    private static List<String> sharedHeap(int heapMiB, int cores) {
+        return List.of(
+                "-Xms" + Math.min(heapMiB / 5 * 4, FIRST_HEAP_MIB_PER_CORE * cores) + "m",
+                "-Xmn" + Math.min(heapMiB / 5, Math.max(LEAST_YOUNG_MIB, YOUNG_MIB_PER_CORE * cores)) + "m");
     }
 
     /** Asking for them where there are none is a warning on Linux, and an error elsewhere. */
