@@ -10,7 +10,6 @@ package idem.engine.run;
 final class Cadence {
     private static final long LEAST_REST_NS = 1_500_000_000;
     private static final long RESTS_PER_CHECKPOINT = 20;
-    private static final long UNEVEN_RESTS_PER_CHECKPOINT = 4;
     private static final long MOST_REPLAY_NS = 1_500_000_000;
 
     private final long beganNs;
@@ -20,23 +19,17 @@ final class Cadence {
     Cadence(long nowNs) {
         beganNs = nowNs;
         calledNs = nowNs;
-        // Shards are still starting before this, and losing them costs little.
-        dueNs = nowNs + 2 * LEAST_REST_NS;
+        dueNs = nowNs + LEAST_REST_NS;
     }
 
     void called(long nowNs) {
         calledNs = nowNs;
     }
 
-    /**
-     * Hears that all the checkpoints are stored.
-     *
-     * @param busiest the share of a core that the busiest shard had used
-     * @param uneven whether the load was so uneven that another chance to move shards is worth more than a long rest
-     */
-    void completed(long nowNs, double busiest, boolean uneven) {
+    /** Hears that all the checkpoints are stored, and what share of a core the busiest shard had used. */
+    void completed(long nowNs, double busiest) {
         long tookNs = nowNs - calledNs;
-        long affordableNs = Math.min((uneven ? UNEVEN_RESTS_PER_CHECKPOINT : RESTS_PER_CHECKPOINT) * tookNs, (long) (MOST_REPLAY_NS / busiest));
+        long affordableNs = Math.min(RESTS_PER_CHECKPOINT * tookNs, (long) (MOST_REPLAY_NS / busiest));
         // Loads are measured from one checkpoint to the next, so the first few come sooner.
         long restNs = Math.min(Math.max(tookNs, affordableNs), nowNs - beganNs);
         dueNs = nowNs + Math.max(LEAST_REST_NS, restNs);

@@ -198,7 +198,7 @@ public final class Coordinator {
             now.loads.measure(checkpoints, now.state.course());
             placementReviewed = false;
             LOG.log(Level.DEBUG, () -> now.epoch.describe(coresByNode));
-            cadence.completed(nanoClock.getAsLong(), now.epoch.busiest(), Placement.seemsUneven(now.state.course(), now.loads, admitted()));
+            cadence.completed(nanoClock.getAsLong(), now.epoch.busiest());
         }
         RunCommand.Verdict verdict = stillness.verdict();
         RunCommand command = verdict == RunCommand.Verdict.ENDED

@@ -23,8 +23,6 @@ final class Placement {
     /** Moves cost a replay, so together they must take at least this share off the busiest node. */
     private static final double WORTHWHILE = 0.07;
 
-    private static final double UNEVEN = 0.15;
-
     /** A node this close to the mean is left alone. */
     private static final double TOLERANCE = 0.04;
 
@@ -74,12 +72,6 @@ final class Placement {
         return placement.homeless.isEmpty() ? placement.balance() : placement.house(placement.homeless);
     }
 
-    /** Says whether, if the loads could be trusted, moves would speed the run up by much. */
-    static boolean seemsUneven(Course course, Loads loads, List<Member> live) {
-        var placement = new Placement(course, loads, live, Set.of());
-        return placement.isBusy() && placement.level(0) > UNEVEN;
-    }
-
     /** Deals the shards out, the heaviest first, each to the node that then has the least to do. */
     private List<RunCommand.Move> house(List<Integer> shards) {
         for (int shard : shards.stream()
@@ -93,33 +85,23 @@ final class Placement {
     }
 
     private List<RunCommand.Move> balance() {
-        if (!isBusy()) {
+        double before = hosts.last().share(0);
+        double mean = IntStream.range(0, course.shards().size())
+                        .mapToDouble(loads::of)
+                        .sum()
+                / hosts.stream().mapToDouble(host -> host.capacity).sum();
+        if (before * loads.meanCores() < BUSY) {
             return List.of();
         }
         // A node that has just come, or come back, needs no measurement to show that it has room.
-        boolean newcomer = hosts.first().share(0) < meanShare() / 2;
+        boolean newcomer = hosts.first().share(0) < mean / 2;
         double doubt = newcomer ? Math.min(loads.uncertainty(), TOLERANCE) : loads.uncertainty();
-        return level(doubt) > (newcomer ? TOLERANCE : WORTHWHILE + 2 * doubt) ? moves : List.of();
-    }
-
-    /** Relieves the busiest node until it is within {@code doubt} of the mean, and returns the share taken off it. */
-    private double level(double doubt) {
-        double before = hosts.last().share(0);
-        double enough = meanShare() * (1 + Math.max(TOLERANCE, doubt));
         boolean relieved = true;
-        while (relieved && hosts.last().share(0) > enough) {
+        while (relieved && hosts.last().share(0) > mean * (1 + Math.max(TOLERANCE, doubt))) {
             relieved = relieve(hosts.last());
         }
-        return 1 - hosts.last().share(0) / before;
-    }
-
-    private boolean isBusy() {
-        return hosts.last().share(0) * loads.meanCores() >= BUSY;
-    }
-
-    private double meanShare() {
-        return IntStream.range(0, course.shards().size()).mapToDouble(loads::of).sum()
-                / hosts.stream().mapToDouble(host -> host.capacity).sum();
+        double gain = 1 - hosts.last().share(0) / before;
+        return gain > (newcomer ? TOLERANCE : WORTHWHILE + 2 * doubt) ? moves : List.of();
     }
 
     private boolean relieve(Host busiest) {

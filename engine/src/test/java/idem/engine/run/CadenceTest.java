@@ -27,19 +27,10 @@ class CadenceTest {
         assertThat(restMs(1_500, 1_000, 0.1)).isEqualTo(2_500);
     }
 
-    @Test
-    void restsLessWhileTheLoadIsUneven() {
-        assertThat(restMs(60_000, 500, 0.1, true)).isEqualTo(2_000);
-    }
-
     private static long restMs(long calledMs, long tookMs, double busiest) {
-        return restMs(calledMs, tookMs, busiest, false);
-    }
-
-    private static long restMs(long calledMs, long tookMs, double busiest, boolean uneven) {
         var cadence = new Cadence(0);
         cadence.called(calledMs * MS);
-        cadence.completed((calledMs + tookMs) * MS, busiest, uneven);
+        cadence.completed((calledMs + tookMs) * MS, busiest);
         long restMs = 0;
         while (!cadence.isDue((calledMs + tookMs + restMs) * MS)) {
             restMs++;
