@@ -19,6 +19,7 @@ final class Rota {
     private final Queue<Turn> waiting = new PriorityQueue<>();
     private final Runnable serveNext = this::serveNext;
     private long levelNs;
+    private long mostUsedNs;
     private long tickets;
 
     private record Turn(long rankNs, long ticket, Seat seat, Runnable task) implements Comparable<Turn> {
@@ -40,37 +41,32 @@ final class Rota {
 
     private void serveNext() {
         Turn turn;
-        long startNs = nanoClock.getAsLong();
         synchronized (this) {
             turn = waiting.remove();
             levelNs = Math.max(levelNs, turn.rankNs());
         }
+        long startNs = nanoClock.getAsLong();
         turn.task().run();
-        turn.seat().ended(startNs, nanoClock.getAsLong());
+        long usedNs = turn.seat().usedNs.addAndGet(nanoClock.getAsLong() - startNs);
+        synchronized (this) {
+            mostUsedNs = Math.max(mostUsedNs, usedNs);
+        }
     }
 
     private final class Seat implements Executor {
-        private long usedNs;
-        private int turns;
-        private long idleSinceNs = nanoClock.getAsLong();
+        final AtomicLong usedNs = new AtomicLong();
 
         @Override
         public void execute(Runnable task) {
             synchronized (Rota.this) {
-                // Rest wipes out a debt. Or the shard that was last to finish a phase would be last to begin the next.
-                long restedNs = turns++ == 0 ? nanoClock.getAsLong() - idleSinceNs : 0;
-                usedNs = Math.max(usedNs - restedNs, levelNs - MOST_CREDIT_NS);
-                waiting.add(new Turn(usedNs, tickets++, this, task));
+                if (waiting.isEmpty()) {
+                    // All debts end here. Or the shard that was last to finish a phase would be last to begin the next.
+                    levelNs = Math.max(levelNs, mostUsedNs + MOST_CREDIT_NS);
+                }
+                long rankNs = usedNs.accumulateAndGet(levelNs - MOST_CREDIT_NS, Math::max);
+                waiting.add(new Turn(rankNs, tickets++, this, task));
             }
             workers.execute(serveNext);
-        }
-
-        void ended(long startNs, long endNs) {
-            synchronized (Rota.this) {
-                usedNs += endNs - startNs;
-                turns--;
-                idleSinceNs = endNs;
-            }
         }
     }
 }
