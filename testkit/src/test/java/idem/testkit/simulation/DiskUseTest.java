@@ -36,7 +36,10 @@ class DiskUseTest {
     @Test
     void whatFaultsLeaveBehindIsDeleted() {
         Cluster cluster = script.cluster;
-        for (int fault = 0; fault < 2 * MACHINES; fault++) {
+        // A victim may happen to run no shard, so the rounds go on until enough have.
+        for (int fault = 0;
+                fault < 2 * MACHINES || (fault < 4 * MACHINES && script.state().recoveries() <= MACHINES);
+                fault++) {
             awaitCommit();
             int open = script.state().course().epoch();
             script.runUntil(() -> cluster.machines.stream()
