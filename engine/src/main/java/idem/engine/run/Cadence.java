@@ -31,7 +31,7 @@ final class Cadence {
         long tookNs = nowNs - calledNs;
         long affordableNs = Math.min(RESTS_PER_CHECKPOINT * tookNs, (long) (MOST_REPLAY_NS / busiest));
         // Loads are measured from one checkpoint to the next, so the first few come sooner.
-        long restNs = Math.min(Math.max(tookNs, affordableNs), nowNs - beganNs);
+        long restNs = Math.min(Math.max(tookNs, affordableNs), calledNs - beganNs);
         dueNs = nowNs + Math.max(LEAST_REST_NS, restNs);
     }
 

@@ -24,7 +24,7 @@ class CadenceTest {
 
     @Test
     void measuresAYoungRunAgainSoon() {
-        assertThat(restMs(1_500, 1_000, 0.1)).isEqualTo(2_500);
+        assertThat(restMs(2_500, 1_000, 0.1)).isEqualTo(2_500);
     }
 
     private static long restMs(long calledMs, long tookMs, double busiest) {
