@@ -36,6 +36,18 @@ public final class NodeJvm {
             "-XX:CompileCommand=quiet",
             "-XX:CompileCommand=CompileThresholdScaling,sun.security.provider.SHA2::implCompress,0.01",
             "-XX:CompileCommand=CompileThresholdScaling,sun.security.provider.DigestBase::implCompressMultiBlock0,0.01",
+            // This one hashes every snapshot, and is ten times as slow until it is optimized.
+            "-XX:CompileCommand=CompileThresholdScaling,com.dynatrace.hash4j.*::*,0.02",
+            // Compiled together with all that they call, these would hold up hotter methods for seconds.
+            "-XX:CompileCommand=dontinline,idem.engine.links.Links::*",
+            "-XX:CompileCommand=dontinline,idem.engine.shard.Shard::*",
+            "-XX:CompileCommand=dontinline,idem.engine.channels.Dispatch::send",
+            "-XX:CompileCommand=dontinline,idem.engine.channels.Dispatch::end",
+            "-XX:CompileCommand=dontinline,idem.engine.snapshot.StreamWriter::makeRoom",
+            "-XX:CompileCommand=dontinline,idem.engine.snapshot.ChunkName::of",
+            // Twice the usual. A program's loops are inlined among its sends, and reload what no longer fits in
+            // registers.
+            "-XX:LoopUnrollLimit=120",
             // Loading classes would otherwise cause a full collection early in the first run.
             "-XX:MetaspaceSize=128m",
             // Ten times the usual. What is hot still gets there at once, and no longer queues behind what is lukewarm.
