@@ -1,5 +1,6 @@
 package idem.bench;
 
+import idem.bench.jobs.Answers;
 import idem.bench.jobs.Job;
 import idem.bench.jobs.Workload;
 import idem.bench.trial.Meter;
@@ -46,6 +47,7 @@ final class PlainCommand implements Callable<Integer> {
                     "%s, seed %d: %d requests, SHA-256 %s",
                     size, input.seed(), answer.requests(), Expected.sha256Of(answer.results()));
             Printout.figures(seconds, (Meter.cpuNs(self) - startCpuNs) / 1e9, Meter.residentPeakMiB(self));
+            Answers.inUsersCache().keep(job.input(), answer);
             if (out != null) {
                 Files.createDirectories(out);
                 for (Map.Entry<String, byte[]> result : answer.results().entrySet()) {

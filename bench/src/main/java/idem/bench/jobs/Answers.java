@@ -39,10 +39,12 @@ public record Answers(Path folder) {
     }
 
     Answer ofPlainLoop(Path input) throws IOException {
-        return kept("plain-" + Expected.sha256Of(filesIn(input)), () -> {
-            PlainLoop.Answer plain = PlainLoop.run(input, true);
-            return Answer.of(plain.results(), MAIN_JOB_METHODS, plain.requests(), null);
-        });
+        return kept(plainKey(input), () -> from(PlainLoop.run(input, true)));
+    }
+
+    /** Keeps what the plain loop has just worked out, so that judging a run on the same input need not repeat it. */
+    public void keep(Path input, PlainLoop.Answer plain) throws IOException {
+        var _ = kept(plainKey(input), () -> from(plain));
     }
 
     public Answer ofReference(Job job) throws IOException {
@@ -60,6 +62,14 @@ public record Answers(Path folder) {
     public static Map<String, byte[]> filesIn(Path folder) {
         FolderInput files = new FolderInput(folder);
         return files.files().stream().collect(Collectors.toMap(name -> name, files::bytes));
+    }
+
+    private static String plainKey(Path input) {
+        return "plain-" + Expected.sha256Of(filesIn(input));
+    }
+
+    private static Answer from(PlainLoop.Answer plain) {
+        return Answer.of(plain.results(), MAIN_JOB_METHODS, plain.requests(), null);
     }
 
     private Answer kept(String key, Judge judge) throws IOException {
