@@ -1,7 +1,7 @@
 package idem.engine.run;
 
 /**
- * Decides when a busy run takes its next checkpoints. They hold the run up, but without them a lost shard has more to
+ * Decides when a busy run takes its next checkpoints, and may move shards. Checkpoints hold the run up, but without them a lost shard has more to
  * replay, and no shard can move.
  *
  * <p>What they cost is taken to be how long they took. Sizes say little: on a small machine most of it goes on packets,
@@ -12,13 +12,18 @@ final class Cadence {
     private static final long RESTS_PER_CHECKPOINT = 20;
     private static final long MOST_REPLAY_NS = 1_500_000_000;
 
+    /** Moves stall a run for up to a second, so they must have time to earn that back. */
+    private static final long LEAST_BALANCING_GAP_NS = 7_000_000_000L;
+
     private final long beganNs;
+    private long balancingDueNs;
     private long calledNs;
     private long dueNs;
 
     Cadence(long nowNs) {
         beganNs = nowNs;
         calledNs = nowNs;
+        balancingDueNs = nowNs + 2 * LEAST_REST_NS;
         dueNs = nowNs + LEAST_REST_NS;
     }
 
@@ -33,6 +38,14 @@ final class Cadence {
         // Loads are measured from one checkpoint to the next, so the first few come sooner.
         long restNs = Math.min(Math.max(tookNs, affordableNs), calledNs - beganNs);
         dueNs = nowNs + Math.max(LEAST_REST_NS, restNs);
+    }
+
+    void balanced(long nowNs) {
+        balancingDueNs = nowNs + LEAST_BALANCING_GAP_NS;
+    }
+
+    boolean allowsBalancing(long nowNs) {
+        return nowNs - balancingDueNs >= 0;
     }
 
     boolean isDue(long nowNs) {

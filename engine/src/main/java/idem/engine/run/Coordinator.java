@@ -160,12 +160,21 @@ public final class Coordinator {
         } else if (!checkpointWanted && !placementReviewed) {
             // Just after a commit, a moved shard has the least to replay.
             placementReviewed = true;
-            List<RunCommand.Move> moves = Placement.improve(course, now.loads, admitted());
-            if (!moves.isEmpty()) {
-                move(course, RunCommand.Cause.PLACEMENT, moves);
-            }
+            reviewPlacement(now);
         } else if (!checkpointWanted && (now.epoch.isUrgent() || cadence.isDue(nanoClock.getAsLong()))) {
             callForCheckpoints(now);
+        }
+    }
+
+    private void reviewPlacement(Known now) {
+        Course course = now.state.course();
+        List<RunCommand.Move> moves = Placement.evacuate(course, now.loads, admitted());
+        if (moves.isEmpty() && cadence.allowsBalancing(nanoClock.getAsLong())) {
+            moves = Placement.improve(course, now.loads, admitted());
+        }
+        if (!moves.isEmpty()) {
+            cadence.balanced(nanoClock.getAsLong());
+            move(course, RunCommand.Cause.PLACEMENT, moves);
         }
     }
 

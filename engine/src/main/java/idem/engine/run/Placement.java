@@ -26,6 +26,9 @@ final class Placement {
     /** A node this close to the mean is left alone. */
     private static final double TOLERANCE = 0.04;
 
+    /** Shards that arrive together replay together, perhaps on a node that has just started and is still slow. */
+    private static final int MOST_ARRIVALS_PER_CORE = 2;
+
     private static final int PARTNERS_TRIED = 8;
     private static final long MAX_MOVED_BYTES = 64 << 20;
 
@@ -66,20 +69,31 @@ final class Placement {
         return new Placement(course, loads, live, new HashSet<>(shards)).house(shards);
     }
 
-    /** Returns moves that empty the nodes that should run nothing, or else relieve the busiest, or else none. */
-    static List<RunCommand.Move> improve(Course course, Loads loads, List<Member> live) {
+    /** Returns moves that empty the nodes that should run nothing. */
+    static List<RunCommand.Move> evacuate(Course course, Loads loads, List<Member> live) {
         var placement = new Placement(course, loads, live, Set.of());
-        return placement.homeless.isEmpty() ? placement.balance() : placement.house(placement.homeless);
+        return placement.house(placement.homeless);
     }
 
-    /** Deals the shards out, the heaviest first, each to the node that then has the least to do. */
+    /** Returns moves that relieve the busiest nodes, or none if that would gain too little. */
+    static List<RunCommand.Move> improve(Course course, Loads loads, List<Member> live) {
+        return new Placement(course, loads, live, Set.of()).balance();
+    }
+
+    /**
+     * Deals the shards out, the heaviest first, each to the node that then has the least to do. The run waits for their
+     * replays, so if there are nodes enough, no two share one.
+     */
     private List<RunCommand.Move> house(List<Integer> shards) {
+        boolean apart = shards.size() <= hosts.size();
         for (int shard : shards.stream()
                 .sorted(Comparator.comparingDouble(shard -> -loads.of(shard)))
                 .toList()) {
             Host host = hosts.removeFirst();
             receive(host, shard);
-            hosts.add(host);
+            if (!apart) {
+                hosts.add(host);
+            }
         }
         return moves;
     }
@@ -93,23 +107,28 @@ final class Placement {
         if (before * loads.meanCores() < BUSY) {
             return List.of();
         }
-        // A node that has just come, or come back, needs no measurement to show that it has room.
-        boolean newcomer = hosts.first().share(0) < mean / 2;
-        double doubt = newcomer ? Math.min(loads.uncertainty(), TOLERANCE) : loads.uncertainty();
+        double doubt = hasRoomToSpare(mean) ? Math.min(loads.uncertainty(), TOLERANCE) : loads.uncertainty();
+        double worthwhile = hasRoomToSpare(mean) ? TOLERANCE : WORTHWHILE + 2 * doubt;
         boolean relieved = true;
         while (relieved && hosts.last().share(0) > mean * (1 + Math.max(TOLERANCE, doubt))) {
             relieved = relieve(hosts.last());
         }
-        double gain = 1 - hosts.last().share(0) / before;
-        return gain > (newcomer ? TOLERANCE : WORTHWHILE + 2 * doubt) ? moves : List.of();
+        return 1 - hosts.last().share(0) / before > worthwhile ? moves : List.of();
+    }
+
+    /** Nodes that have just come, or come back, need no measurement to show their room. But a few among many add little. */
+    private boolean hasRoomToSpare(double mean) {
+        return hosts.stream().filter(host -> host.share(0) < mean / 2).count() > WORTHWHILE * hosts.size();
     }
 
     private boolean relieve(Host busiest) {
         double enough = busiest.share(0) * (1 - TOLERANCE / 4);
         Trade best = new Trade(busiest, -1, -1, enough);
         List<Integer> offered = busiest.movable.stream().filter(this::isSmall).toList();
-        for (Host partner :
-                hosts.headSet(busiest).stream().limit(PARTNERS_TRIED).toList()) {
+        for (Host partner : hosts.headSet(busiest).stream()
+                .filter(Host::takesMore)
+                .limit(PARTNERS_TRIED)
+                .toList()) {
             for (int shard : offered) {
                 best = better(best, busiest, partner, shard, -1);
                 for (int back : partner.movable) {
@@ -147,6 +166,7 @@ final class Placement {
 
     private void receive(Host host, int shard) {
         host.load += loads.of(shard);
+        host.arrivals++;
         moves.add(new RunCommand.Move(shard, host.member.node()));
     }
 
@@ -168,10 +188,15 @@ final class Placement {
         final List<Integer> movable = new ArrayList<>();
 
         double load;
+        int arrivals;
 
         Host(Member member, double capacity) {
             this.capacity = capacity;
             this.member = member;
+        }
+
+        boolean takesMore() {
+            return arrivals < MOST_ARRIVALS_PER_CORE * member.cores();
         }
 
         double share(double extraLoad) {

@@ -49,6 +49,18 @@ class PlacementTest {
     }
 
     @Test
+    void doesNotHeapALostNodesShardsOnAnEmptyOne() {
+        List<Integer> lost = IntStream.range(0, SHARDS)
+                .filter(shard -> ownerOf(shard) == 0)
+                .boxed()
+                .toList();
+        List<Member> withNewcomer = members(NODES + 1).subList(1, NODES + 1);
+        assertThat(Placement.place(lost, course, loads, withNewcomer))
+                .filteredOn(move -> move.node() == NODES)
+                .hasSize(1);
+    }
+
+    @Test
     void sparesTheVotersOfALargeCluster() {
         course = placed(600, new Loads(600), members(100));
         assertThat(IntStream.range(0, 5).mapToLong(this::shardsOn).sum()).isEqualTo(0);
