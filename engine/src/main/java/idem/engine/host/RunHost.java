@@ -251,7 +251,9 @@ public final class RunHost implements AutoCloseable {
 
     private void launch(Direction.Start start, Outlook next, List<BlobRef> packs) {
         ShardRunner runner = Objects.requireNonNull(runners.get(start.shard()));
-        LOG.log(Level.DEBUG, () -> "starts shard " + start.shard());
+        LOG.log(
+                Level.DEBUG,
+                () -> "starts shard " + start.shard() + " of " + next.owners().size());
         if (start.checkpoint().isEmpty()) {
             shardsStarted++;
             launcher.start(start.shard(), runner, next, packs);
