@@ -54,7 +54,13 @@ the processor's instructions took it from 2.9 core-seconds to too few to list, o
 **Tried and dropped.** XXH3 is slow until it is optimized: 6 ns a byte for the first 5 MB, and 1 ns up to about 70 MB, against
 0.09 after that. Reading through `Unsafe`, or Murmur3, was no better when cold and worse when hot.
 
+**A bug of ours.** At first, a shard that abandoned an epoch cancelled the blob that it shared, and a neighbour that had yet to
+hear of that failed the run. The simulator missed it, and an independent review found it.
+
 ## Weak
+- [Against a build without checkpoints](../docs/performance.md), they took 8 to 9% of `flood`'s CPU with a young generation of
+  768 MiB, but 22% in a later sitting with 256 MiB. In one profile of each, the collector had 45 core-seconds against 25, and
+  the JIT 49 against 27. Our guess is that blobs now outlive the young generation; recycled buffers would be the next remedy.
 - A layer is stored anew once a holder is lost, drained or restarted, but no disk scrubs its layers. A copy that rots under
   a running node used to be replaced within 20 epochs, and now within 256. If all three do, the run starts from its beginning.
 - Every byte of state is still read and hashed in every epoch, and every queue is stored whole.
