@@ -46,6 +46,8 @@ It read every change to the runtime, the fault tests and the simulator since `4d
 | --- | --- | --- |
 | The first watchdog came back, and the simulator hurried long loops. | Looser: it changed the timing of the schedules that had failed, and of some that had passed. | [Every schedule is judged at its own pace](the-price-of-a-loop.md#a-review). |
 | A frame's header grew by a byte. | It disarmed a test without touching it. The audit's greeting without a certificate fell a byte short, so no node could have answered. | The greeting is whole, with bytes to spare. |
+| Plans and small packs came to be deflated. | That disarmed another: the audit knew an initial state by the names in it. | It inflates them first. |
+| `DiskUseTest` deals further faults until enough have cost a recovery. | As strict: the first ten are the same, and so is every bound. | Kept. |
 | `Storage.wasDropped` counts only drops by a layer's holders. | As strict: nobody asks another disk. | Kept. |
 | "Dropped too soon" is planted in `Views`. | As strict: the same symptom, in the same seeds. | Kept. |
 | `MembershipTest`, `RunsTest`, `FailureDetectorTest`, `BlobStoreTest`, `ImageTest`, `bench`'s faults | Moved code, new cases and tighter bounds. No wait or limit grew. | Kept. |
@@ -61,3 +63,15 @@ failures and a halt, through 400 schedules each. The halt's line went missing in
 lacked `-XX:-OmitStackTraceInFastThrow`. The launcher sets it; the instructions for users' own tests now do too.
 
 **Routed frames** are read only after the greeting, so a stranger gets no further with them, and a client is cut off.
+
+### A seat that logged nothing
+
+Seed 88106 wiped the leader's disk 4 s after a restart of all nodes. The next leader offered the seat to a spare, which
+installed a snapshot within a second. Its folder never got a log segment or another snapshot, and nothing was logged about
+it. It went on saying that it served, so the leader waited. Runs carried on, and 187 s later, just as the load ended, Ratis
+declared the change done, with the seat's log still missing.
+
+The cause is not known. A guess, not tested: the seat's log writer hung after the snapshot, and once the leader was idle
+it took the answer to a heartbeat, which reflects the log in memory, for proof that the seat had caught up. If so, such a
+seat could count toward a quorum without having synced, which bears on P2. The leader now abandons an offer after a minute,
+which limits the wait under load and does nothing about that.

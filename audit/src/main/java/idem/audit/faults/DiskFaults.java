@@ -3,6 +3,7 @@ package idem.audit.faults;
 import idem.audit.programs.Terms;
 import idem.audit.record.Observation;
 import idem.cluster.local.LocalNode;
+import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.io.RandomAccessFile;
@@ -11,10 +12,15 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import java.util.zip.InflaterInputStream;
 
 /** Faults of disks. Only one disk loses results at a time, and repair must make that good before the next does. */
 record DiskFaults(Site site, Copies copies) {
+    /** A plan or a pack may be deflated, after a header no longer than this. */
+    private static final int MOST_HEADER_BYTES = 16;
+
     interface Damage {
         void inflict(LocalNode node) throws IOException, InterruptedException;
     }
@@ -123,7 +129,20 @@ record DiskFaults(Site site, Copies copies) {
     /** Plans and snapshots name the programs' classes. Outcomes don't, and results are told by their heading. */
     private static boolean isInitialState(Path file) throws IOException {
         String content = Files.readString(file, StandardCharsets.ISO_8859_1);
-        return !content.startsWith(Terms.HEADING) && content.contains(Terms.class.getName());
+        return !content.startsWith(Terms.HEADING)
+                && Stream.concat(
+                                Stream.of(content),
+                                IntStream.range(0, MOST_HEADER_BYTES).mapToObj(at -> inflate(content, at)))
+                        .anyMatch(text -> text.contains(Terms.class.getName()));
+    }
+
+    private static String inflate(String content, int from) {
+        byte[] deflated = content.substring(Math.min(from, content.length())).getBytes(StandardCharsets.ISO_8859_1);
+        try (var in = new InflaterInputStream(new ByteArrayInputStream(deflated))) {
+            return new String(in.readAllBytes(), StandardCharsets.ISO_8859_1);
+        } catch (IOException notDeflated) {
+            return "";
+        }
     }
 
     private static void fillUp(String file) {

@@ -38,6 +38,9 @@ final class SeatKeeper {
     /** Longer than {@link #TAKE_TIMEOUT}, since an offer that gets no answer fails by itself. */
     private static final long ABANDON_AFTER_MS = 12_000;
 
+    /** A seat catches up in about a second. One has been seen to say that it served, and log nothing for minutes. */
+    private static final long MOST_CATCH_UP_MS = 60_000;
+
     private static final Duration FORFEIT_TIMEOUT = Duration.ofSeconds(1);
     private static final long FIRST_BACK_OFF_MS = 20_000;
     private static final int MOST_DOUBLINGS = 5;
@@ -54,6 +57,7 @@ final class SeatKeeper {
     private List<Seat> seats;
     private boolean changing;
     private @Nullable Seat offered;
+    private long offeredAtMs;
     private long offeredServedAtMs;
     private long retryAtMs;
 
@@ -69,7 +73,9 @@ final class SeatKeeper {
     }
 
     void heard(Address node, List<String> servingSeats) {
-        if (offered != null && servingSeats.contains(offered.id())) {
+        if (offered != null
+                && servingSeats.contains(offered.id())
+                && clock.millis() - offeredAtMs < MOST_CATCH_UP_MS - ABANDON_AFTER_MS) {
             offeredServedAtMs = clock.millis();
         }
         for (Seat seat : seats) {
@@ -239,7 +245,8 @@ final class SeatKeeper {
         }
         changing = true;
         offered = in;
-        offeredServedAtMs = clock.millis();
+        offeredAtMs = clock.millis();
+        offeredServedAtMs = offeredAtMs;
         var _ = taken.thenComposeAsync(_ -> term.voter().reseat(term.leader().term(), next), term.thread())
                 .whenCompleteAsync((_, failure) -> changed(next, failure), term.thread());
     }
