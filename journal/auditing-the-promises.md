@@ -73,5 +73,5 @@ declared the change done, with the seat's log still missing.
 
 The cause is not known. A guess, not tested: the seat's log writer hung after the snapshot, and once the leader was idle
 it took the answer to a heartbeat, which reflects the log in memory, for proof that the seat had caught up. If so, such a
-seat could count toward a quorum without having synced, which bears on P2. The leader now abandons an offer after a minute,
-which limits the wait under load and does nothing about that.
+seat could count toward a quorum without having synced, which bears on P2. So a seat now withholds any success that covers an
+entry it has not synced, and the leader abandons an offer after a minute. No test reproduces the hang, so neither is proved.

@@ -35,6 +35,7 @@ import org.apache.ratis.rpc.RpcType;
 import org.apache.ratis.server.RaftServer;
 import org.apache.ratis.server.RaftServerRpc;
 import org.apache.ratis.server.ServerFactory;
+import org.apache.ratis.server.raftlog.RaftLog;
 import org.apache.ratis.thirdparty.com.google.protobuf.MessageLite;
 
 /** Carries one seat's Raft calls over the node's transport, in both directions, as far as its {@link Fence} allows. */
@@ -83,7 +84,7 @@ final class CarriedRpc implements RaftServerRpc, ServerFactory {
             case APPEND -> {
                 AppendEntriesRequestProto request = AppendEntriesRequestProto.parseFrom(call.body());
                 require(fence.admitsLeader(request.getLeaderTerm()));
-                yield server.appendEntries(request);
+                yield onlyIfSynced(server.appendEntries(request), server);
             }
             case SNAPSHOT -> {
                 InstallSnapshotRequestProto request = InstallSnapshotRequestProto.parseFrom(call.body());
@@ -93,6 +94,19 @@ final class CarriedRpc implements RaftServerRpc, ServerFactory {
             case ELECTION -> server.startLeaderElection(StartLeaderElectionRequestProto.parseFrom(call.body()));
         };
         return reply.toByteArray();
+    }
+
+    /** The leader counts an entry as held here on any success that covers it, even that of a heartbeat or a repeat. */
+    private static AppendEntriesReplyProto onlyIfSynced(AppendEntriesReplyProto reply, RaftServer server)
+            throws IOException {
+        if (reply.getResult() == AppendEntriesReplyProto.AppendResult.SUCCESS) {
+            RaftLog log =
+                    server.getDivision(server.getGroupIds().iterator().next()).getRaftLog();
+            if (Math.max(log.getFlushIndex(), log.getSnapshotIndex()) < reply.getNextIndex() - 1) {
+                throw new IOException("entry " + (reply.getNextIndex() - 1) + " is not yet synced here");
+            }
+        }
+        return reply;
     }
 
     /** A candidate votes for itself, so it must pass its own fence. */
