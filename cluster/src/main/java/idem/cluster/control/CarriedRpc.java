@@ -35,7 +35,6 @@ import org.apache.ratis.rpc.RpcType;
 import org.apache.ratis.server.RaftServer;
 import org.apache.ratis.server.RaftServerRpc;
 import org.apache.ratis.server.ServerFactory;
-import org.apache.ratis.server.raftlog.RaftLog;
 import org.apache.ratis.thirdparty.com.google.protobuf.MessageLite;
 
 /** Carries one seat's Raft calls over the node's transport, in both directions, as far as its {@link Fence} allows. */
@@ -56,6 +55,7 @@ final class CarriedRpc implements RaftServerRpc, ServerFactory {
     private final Seat seat;
     private final Calls calls;
     private final Fence fence;
+    private final Intake intake = new Intake();
     private final Function<RaftPeerId, Optional<Address>> configured;
     /** Ratis names a seat here before it joins the configuration. */
     private final Map<RaftPeerId, Address> introduced = new ConcurrentHashMap<>();
@@ -84,29 +84,16 @@ final class CarriedRpc implements RaftServerRpc, ServerFactory {
             case APPEND -> {
                 AppendEntriesRequestProto request = AppendEntriesRequestProto.parseFrom(call.body());
                 require(fence.admitsLeader(request.getLeaderTerm()));
-                yield onlyIfSynced(server.appendEntries(request), server);
+                yield intake.append(request, server);
             }
             case SNAPSHOT -> {
                 InstallSnapshotRequestProto request = InstallSnapshotRequestProto.parseFrom(call.body());
                 require(fence.admitsLeader(request.getLeaderTerm()));
-                yield server.installSnapshot(request);
+                yield intake.install(request, server);
             }
             case ELECTION -> server.startLeaderElection(StartLeaderElectionRequestProto.parseFrom(call.body()));
         };
         return reply.toByteArray();
-    }
-
-    /** The leader counts an entry as held here on any success that covers it, even that of a heartbeat or a repeat. */
-    private static AppendEntriesReplyProto onlyIfSynced(AppendEntriesReplyProto reply, RaftServer server)
-            throws IOException {
-        if (reply.getResult() == AppendEntriesReplyProto.AppendResult.SUCCESS) {
-            RaftLog log =
-                    server.getDivision(server.getGroupIds().iterator().next()).getRaftLog();
-            if (Math.max(log.getFlushIndex(), log.getSnapshotIndex()) < reply.getNextIndex() - 1) {
-                throw new IOException("entry " + (reply.getNextIndex() - 1) + " is not yet synced here");
-            }
-        }
-        return reply;
     }
 
     /** A candidate votes for itself, so it must pass its own fence. */

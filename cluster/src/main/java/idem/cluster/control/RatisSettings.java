@@ -51,6 +51,8 @@ final class RatisSettings {
         RaftServerConfigKeys.Log.setPreallocatedSize(properties, SizeInBytes.valueOf("256KB"));
         RaftServerConfigKeys.Log.setWriteBufferSize(properties, SizeInBytes.valueOf("5MB"));
         RaftServerConfigKeys.Log.setSegmentCacheNumMax(properties, 2);
+        // Intake keeps appends in order. Ratis's own chain of them would fail for good once one had.
+        RaftServerConfigKeys.Log.setAppendEntriesComposeEnabled(properties, false);
         RaftServerConfigKeys.Log.setLogMetadataEnabled(properties, false);
         RaftServerConfigKeys.Log.setPurgeUptoSnapshotIndex(properties, true);
         RaftServerConfigKeys.Log.setPurgeGap(properties, ENTRIES_PER_SNAPSHOT / 2);

@@ -17,6 +17,7 @@ import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
@@ -26,6 +27,8 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.LockSupport;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.apache.ratis.proto.RaftProtos.RaftGroupIdProto;
 import org.apache.ratis.proto.RaftProtos.RaftRpcRequestProto;
 import org.apache.ratis.proto.RaftProtos.StartLeaderElectionRequestProto;
@@ -69,6 +72,9 @@ public final class Voter implements AutoCloseable {
     /** Ratis's "async" methods block while they take its lock. One thread makes them, which also keeps their order. */
     private final ExecutorService requests = Executors.newSingleThreadExecutor(
             Thread.ofPlatform().name("raft-requests").daemon().factory());
+
+    /** The seats that a change under way is to end with. */
+    private volatile List<Seat> wanted = List.of();
 
     /**
      * @param founders the first configuration, if the seat is in it and has all of its log; otherwise empty
@@ -165,12 +171,14 @@ public final class Voter implements AutoCloseable {
      */
     public CompletableFuture<?> reseat(long term, List<Seat> seats) {
         return request(() -> {
-            if (leadingTerm() != term) {
-                throw new IOException("term " + term + " is over");
-            }
-            return server.setConfigurationAsync(new SetConfigurationRequest(
-                    client, server.getId(), GROUP, callIds.incrementAndGet(), peers(seats)));
-        });
+                    if (leadingTerm() != term) {
+                        throw new IOException("term " + term + " is over");
+                    }
+                    wanted = seats;
+                    return server.setConfigurationAsync(new SetConfigurationRequest(
+                            client, server.getId(), GROUP, callIds.incrementAndGet(), peers(seats)));
+                })
+                .whenComplete((_, _) -> wanted = List.of());
     }
 
     /** With no heir, it only steps down. */
@@ -191,6 +199,17 @@ public final class Voter implements AutoCloseable {
     /** Ratis stops by itself when its disk fails, but limps on without a thread that has died. */
     boolean isAlive() {
         return division.getInfo().isAlive() && !threads.lostOne();
+    }
+
+    /** Lists the seats to which this leader should be sending its log, and for which it has no sender. */
+    List<Seat> neglected() {
+        Set<String> supplied = division.getInfo().getRoleInfoProto().getLeaderInfo().getFollowerInfoList().stream()
+                .map(follower -> follower.getId().getId().toStringUtf8())
+                .collect(Collectors.toSet());
+        return Stream.concat(seating().seats().stream(), wanted.stream())
+                .filter(other -> !other.equals(seat) && !supplied.contains(other.id()))
+                .distinct()
+                .toList();
     }
 
     byte[] deliver(Request.Raft call) throws IOException {

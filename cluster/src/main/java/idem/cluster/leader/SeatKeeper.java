@@ -38,7 +38,7 @@ final class SeatKeeper {
     /** Longer than {@link #TAKE_TIMEOUT}, since an offer that gets no answer fails by itself. */
     private static final long ABANDON_AFTER_MS = 12_000;
 
-    /** A seat catches up in about a second. One has been seen to say that it served, and log nothing for minutes. */
+    /** A seat catches up in about a second. One whose disk hangs would still say that it serves. */
     private static final long MOST_CATCH_UP_MS = 60_000;
 
     private static final Duration FORFEIT_TIMEOUT = Duration.ofSeconds(1);

@@ -1,0 +1,75 @@
+package idem.cluster.control;
+
+import java.io.IOException;
+import java.io.InterruptedIOException;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.Lock;
+import java.util.concurrent.locks.ReentrantLock;
+import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
+import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
+import org.apache.ratis.proto.RaftProtos.InstallSnapshotReplyProto;
+import org.apache.ratis.proto.RaftProtos.InstallSnapshotRequestProto;
+import org.apache.ratis.server.RaftServer;
+import org.apache.ratis.server.raftlog.RaftLog;
+import org.apache.ratis.util.function.CheckedSupplier;
+
+/**
+ * Lets leaders write to a seat one call at a time, and confirms only what the seat then holds.
+ *
+ * <p>Ratis checks an append under its lock, but writes it afterwards. If a new leader's entry arrives while an old
+ * leader's is being synced at the same index, Ratis takes it for a repeat, confirms it, and keeps the old one. A snapshot
+ * that arrives then drops the write, whose call never returns.
+ */
+final class Intake {
+    private final Lock writing = new ReentrantLock();
+
+    AppendEntriesReplyProto append(AppendEntriesRequestProto request, RaftServer server) throws IOException {
+        AppendEntriesReplyProto reply = request.getEntriesCount() == 0
+                ? server.appendEntries(request)
+                : alone(() -> server.appendEntries(request));
+        if (reply.getResult() == AppendEntriesReplyProto.AppendResult.SUCCESS) {
+            RaftServer.Division seat =
+                    server.getDivision(server.getGroupIds().iterator().next());
+            requireSynced(seat.getRaftLog(), reply.getNextIndex() - 1);
+            requireTerm(seat, request.getLeaderTerm());
+        }
+        return reply;
+    }
+
+    InstallSnapshotReplyProto install(InstallSnapshotRequestProto request, RaftServer server) throws IOException {
+        return alone(() -> server.installSnapshot(request));
+    }
+
+    /** Ratis confirms a repeat as soon as it has the entries in memory, even if writing them failed. */
+    private static void requireSynced(RaftLog log, long index) throws IOException {
+        if (Math.max(log.getFlushIndex(), log.getSnapshotIndex()) < index) {
+            throw new IOException("entry " + index + " is not yet synced here");
+        }
+    }
+
+    /** Between the check and the write, the seat may have voted for a candidate that lacks these entries. */
+    private static void requireTerm(RaftServer.Division seat, long term) throws IOException {
+        // Ratis holds this monitor from judging a candidate until it has adopted its term.
+        synchronized (seat) {
+            if (seat.getInfo().getCurrentTerm() != term) {
+                throw new IOException("term " + term + " is over");
+            }
+        }
+    }
+
+    private <T> T alone(CheckedSupplier<T, IOException> write) throws IOException {
+        try {
+            if (!writing.tryLock(RatisSettings.CALL_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS)) {
+                throw new IOException("an earlier write to this seat's log is not over");
+            }
+        } catch (InterruptedException e) {
+            Thread.currentThread().interrupt();
+            throw new InterruptedIOException("stopped while waiting to write to the log");
+        }
+        try {
+            return write.get();
+        } finally {
+            writing.unlock();
+        }
+    }
+}
