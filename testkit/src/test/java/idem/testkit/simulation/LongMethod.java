@@ -2,7 +2,10 @@ package idem.testkit.simulation;
 
 import idem.engine.shard.Tuning;
 import idem.examples.fanout.Fanout;
+import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Optional;
+import java.util.TreeMap;
 
 /**
  * Some schedules price {@code fanout}'s one long method at more than the watchdog allows, whatever the engine does. Such
@@ -21,25 +24,31 @@ final class LongMethod {
                 && atItsOwnPace(workload.subject(), verdict.seed()).isEmpty();
     }
 
-    /** Runs a schedule on past the watchdog's limit, and returns what is wrong with it. */
+    /** Runs a schedule on past the watchdog's limit, and returns what is wrong with it since it last got further. */
     static Optional<String> atItsOwnPace(Subject fanout, long seed) {
         Conditions conditions = Conditions.draw(new Dice(seed));
         var simulation = new Simulation(fanout, conditions, seed);
         Cluster cluster = simulation.cluster;
-        var _ = simulation.runUntil(() -> false);
+        NavigableMap<Long, Long> pollsByNs = new TreeMap<>(Map.of(cluster.timeline.nowNs(), 0L));
+        var _ = simulation.runUntil(() -> {
+            if (cluster.timeline.nowNs() >= pollsByNs.lastKey() + Timeline.SECOND) {
+                pollsByNs.put(cluster.timeline.nowNs(), polls(cluster));
+            }
+            return false;
+        });
 
-        long stuckNs = cluster.timeline.nowNs();
-        long pollsThen = polls(cluster);
-        for (long lateNs = LOOK_EVERY_NS; simulation.isStuck(); lateNs += LOOK_EVERY_NS) {
-            while (simulation.isStuck() && cluster.timeline.nowNs() < stuckNs + lateNs) {
+        long movedNs = cluster.timeline.nowNs() - Watchdog.PATIENCE_NS;
+        long pollsThen = pollsByNs.ceilingEntry(movedNs).getValue();
+        for (long quietNs = Watchdog.PATIENCE_NS; simulation.isStuck(); quietNs += LOOK_EVERY_NS) {
+            if (polls(cluster) - pollsThen < quietNs / fairPollNs(conditions)) {
+                return Optional.of("the loop gets less than its share of a worker");
+            }
+            while (simulation.isStuck() && cluster.timeline.nowNs() < movedNs + quietNs + LOOK_EVERY_NS) {
                 cluster.timeline.step();
             }
-            long polls = polls(cluster) - pollsThen;
-            if (polls > TURNS / conditions.settings().tuning().pollQuantum()) {
+            if (polls(cluster) - pollsThen
+                    > TURNS / conditions.settings().tuning().pollQuantum()) {
                 return Optional.of("the loop repeats its turns");
-            }
-            if (simulation.isStuck() && polls < lateNs / fairPollNs(conditions)) {
-                return Optional.of("the loop gets less than its share of a worker");
             }
         }
         return simulation.finish().violations().stream().findFirst().map(Violation::toString);
