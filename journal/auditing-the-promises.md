@@ -64,14 +64,13 @@ lacked `-XX:-OmitStackTraceInFastThrow`. The launcher sets it; the instructions 
 
 **Routed frames** are read only after the greeting, so a stranger gets no further with them, and a client is cut off.
 
-### A seat that logged nothing
+## A fourth review
 
-Seed 88106 wiped the leader's disk 4 s after a restart of all nodes. The next leader offered the seat to a spare, which
-installed a snapshot within a second. Its folder never got a log segment or another snapshot, and nothing was logged about
-it. It went on saying that it served, so the leader waited. Runs carried on, and 187 s later, just as the load ended, Ratis
-declared the change done, with the seat's log still missing.
+It found the cause of [a seat that logged nothing](a-seat-that-logged-nothing.md), which the third had left open, and a
+worse bug beside it. It also judged three changed tests.
 
-The cause is not known. A guess, not tested: the seat's log writer hung after the snapshot, and once the leader was idle
-it took the answer to a heartbeat, which reflects the log in memory, for proof that the seat had caught up. If so, such a
-seat could count toward a quorum without having synced, which bears on P2. So a seat now withholds any success that covers an
-entry it has not synced, and the leader abandons an offer after a minute. No test reproduces the hang, so neither is proved.
+| Change | Verdict | Now |
+| --- | --- | --- |
+| `LongMethod` excuses a stuck schedule of `fanout`. | The watchdog and the schedules' timing are those of `9276028`, and that test was wrong where a right engine needs over 10 minutes. But the excuse was looser than it had to be: it did not look at those 10 minutes. | [It accounts for the whole silence](the-price-of-a-loop.md#a-review). The six slow seeds pass, and the planted bug fails. |
+| `DiskUseTest` deals further faults until enough have cost a recovery. | As strict on disk use, but it asked for six recoveries in 20 faults, not in 10, and never checked its reason: that some victims run no shard. | The ten faults are back, and cost seven. Each must cost one recovery if its victim ran a shard, and otherwise none. |
+| `BundlerTest` expects a shared blob to be given up when its last layer is, not its first. | Stricter. The old assertion demanded the bug. The new one still demands the cancellation, and that the neighbour is unharmed until then. | Kept. |

@@ -53,3 +53,7 @@ is among the six. Instead `SchedulesTest` excuses a stuck schedule of `fanout` o
   100,000 turns need, and by each minute at least as many as an even share of one worker gives at the model's prices.
 
 The second rules out a cure by speed, and bounds how slow the loop may be. The planted bug fails both.
+
+A later review found that the polls were counted only from the moment that the watchdog gave up. So an engine that stood
+still for nine minutes and then looped for two, or that did its loop twice, could have been excused. They are now counted
+over the whole silence. An even share is still generous: with 12 shards, a loop may get a twelfth of its worker.

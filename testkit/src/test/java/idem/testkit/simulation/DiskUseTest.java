@@ -6,6 +6,7 @@ import idem.api.Program;
 import idem.api.Publisher;
 import idem.api.Wiring;
 import idem.engine.run.Phase;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 class DiskUseTest {
@@ -36,10 +37,7 @@ class DiskUseTest {
     @Test
     void whatFaultsLeaveBehindIsDeleted() {
         Cluster cluster = script.cluster;
-        // A victim may happen to run no shard, so the rounds go on until enough have.
-        for (int fault = 0;
-                fault < 2 * MACHINES || (fault < 4 * MACHINES && script.state().recoveries() <= MACHINES);
-                fault++) {
+        for (int fault = 0; fault < 2 * MACHINES; fault++) {
             awaitCommit();
             int open = script.state().course().epoch();
             script.runUntil(() -> cluster.machines.stream()
@@ -47,6 +45,9 @@ class DiskUseTest {
                     .anyMatch(copy -> copy.epoch() >= open && copy.epoch() != Disk.LASTING));
             Machine victim = cluster.machines.get(fault % MACHINES);
             Node node = victim.node;
+            boolean runsAShard =
+                    IntStream.range(0, WORKERS).anyMatch(shard -> script.state().ownerOf(shard) == node.number);
+            int recoveries = script.state().recoveries();
             if (fault % 2 == 0) {
                 cluster.crash(victim);
             } else {
@@ -54,6 +55,7 @@ class DiskUseTest {
             }
             awaitCommit();
             awaitCommit();
+            assertThat(script.state().recoveries()).isEqualTo(runsAShard ? recoveries + 1 : recoveries);
             node.resume();
             cluster.boot(victim);
             awaitCommit();
