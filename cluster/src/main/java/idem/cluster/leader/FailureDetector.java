@@ -16,6 +16,12 @@ final class FailureDetector {
 
     private static final long UNSEATED_GRACE_MS = 600;
 
+    /** A new leader must greet every node, and on one core that takes seconds if they are many. */
+    private static final long MEETING_MS_PER_NODE = 50;
+
+    private static final long MOST_MEETING_MS = 3_000;
+    private static final int FEW_NODES = 16;
+
     /** If more than this many nodes, and most of all, fall silent together, the leader doubts its own hearing. */
     private static final int CHORUS = 4;
 
@@ -34,6 +40,7 @@ final class FailureDetector {
     private final AwakeClock clock;
     private final Patience patience = new Patience();
     private final Map<Integer, Watch> byNode = new HashMap<>();
+    private long meetingMs;
 
     FailureDetector(AwakeClock clock) {
         this.clock = clock;
@@ -59,6 +66,9 @@ final class FailureDetector {
 
     /** Lists the entries that would bring the roster into line with what has been heard. */
     List<Entry> verdicts(Roster roster) {
+        meetingMs = Math.min(
+                MOST_MEETING_MS,
+                MEETING_MS_PER_NODE * Math.max(0, roster.disks().size() - FEW_NODES));
         judge(roster.disks().stream()
                 .filter(node -> !node.standing().isRetired())
                 .map(this::watch)
@@ -103,8 +113,8 @@ final class FailureDetector {
         return watches.stream().filter(watch -> watch.heardAtMs <= beforeMs).toList();
     }
 
-    /** A node that this leader has not met keeps its recorded standing, and has the usual time to speak. */
+    /** A node that this leader has not met keeps its recorded standing, and has a little longer than usual to speak. */
     private Watch watch(NodeRecord node) {
-        return byNode.computeIfAbsent(node.node(), _ -> new Watch(clock.millis(), node.isLive()));
+        return byNode.computeIfAbsent(node.node(), _ -> new Watch(clock.millis() + meetingMs, node.isLive()));
     }
 }

@@ -82,16 +82,16 @@ final class Placement {
 
     /**
      * Deals the shards out, the heaviest first, each to the node that then has the least to do. The run waits for their
-     * replays, so if there are nodes enough, no two share one.
+     * replays, so no node gets more than its share of them.
      */
     private List<RunCommand.Move> house(List<Integer> shards) {
-        boolean apart = shards.size() <= hosts.size();
+        int cores = hosts.stream().mapToInt(host -> host.member.cores()).sum();
         for (int shard : shards.stream()
                 .sorted(Comparator.comparingDouble(shard -> -loads.of(shard)))
                 .toList()) {
             Host host = hosts.removeFirst();
             receive(host, shard);
-            if (!apart) {
+            if ((long) host.arrivals * cores < (long) shards.size() * host.member.cores()) {
                 hosts.add(host);
             }
         }
