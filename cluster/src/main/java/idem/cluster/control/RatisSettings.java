@@ -41,7 +41,7 @@ final class RatisSettings {
         RaftServerConfigKeys.Rpc.setSleepTime(properties, millis(100));
         RaftServerConfigKeys.LeaderElection.setLeaderStepDownWaitTime(properties, millis(2000 + extraMs));
         RaftServerConfigKeys.LeaderElection.setMemberMajorityAdd(properties, true);
-        RaftServerConfigKeys.setStagingTimeout(properties, millis(3000));
+        RaftServerConfigKeys.setStagingTimeout(properties, millis(3000 + 10L * extraMs));
         // By default a server shuts itself down after a pause of a minute.
         properties.setTimeDuration(RaftServerConfigKeys.CLOSE_THRESHOLD_KEY, TimeDuration.valueOf(365, TimeUnit.DAYS));
     }

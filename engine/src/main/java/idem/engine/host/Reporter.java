@@ -17,6 +17,15 @@ final class Reporter {
     /** A run whose objects wait on the network is not idle, so a node must have been quiet for a while to say so. */
     private static final long QUIET_NS = 40_000_000;
 
+    /** All shards' findings are megabytes, so hosts send them in turns, one report's gap apart, and repeat them seldom. */
+    private static final int FINDINGS_TURNS = 8;
+
+    private static final int GAPS_BETWEEN_FINDINGS = 20;
+
+    /** Below this gap between reports, the cluster is so small that all can send at once. */
+    private static final long CROWDED_GAP_NS = 50_000_000;
+
+    private final int node;
     private final Network network;
     private final LongSupplier nanoClock;
     private final Map<Integer, Report.Checkpoint> checkpoints = new TreeMap<>();
@@ -24,10 +33,12 @@ final class Reporter {
     private long reportedNs;
     private boolean reportedIdle;
     private boolean reportedCrowded;
+    private long findingsDueNs;
     private long activity;
     private long activeNs;
 
-    Reporter(Network network, LongSupplier nanoClock) {
+    Reporter(int node, Network network, LongSupplier nanoClock) {
+        this.node = node;
         this.network = network;
         this.nanoClock = nanoClock;
         activeNs = nanoClock.getAsLong();
@@ -40,6 +51,10 @@ final class Reporter {
             reportedIdle = false;
             reportedCrowded = false;
         }
+        if (next.ended() && !standing.ended()) {
+            long turn = next.reportGapNs() < CROWDED_GAP_NS ? 0 : node % FINDINGS_TURNS;
+            findingsDueNs = nanoClock.getAsLong() + turn * next.reportGapNs();
+        }
         standing = next;
     }
 
@@ -50,6 +65,16 @@ final class Reporter {
         }
         checkpoints.put(checkpoint.shard(), checkpoint);
         return checkpoints.size() == shards;
+    }
+
+    /** Says whether the run has ended, and the shards are to send their findings now. */
+    boolean takeTurnForFindings() {
+        long nowNs = nanoClock.getAsLong();
+        if (!standing.ended() || nowNs - findingsDueNs < 0) {
+            return false;
+        }
+        findingsDueNs = nowNs + GAPS_BETWEEN_FINDINGS * standing.reportGapNs();
+        return true;
     }
 
     /** Says whether there is news for the coordinator, or it has heard nothing for too long. */

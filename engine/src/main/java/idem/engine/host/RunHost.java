@@ -89,7 +89,7 @@ public final class RunHost implements AutoCloseable {
         switchboard = new Switchboard(node, network, silences, runners);
         this.settings = settings;
         relay = new Relay(network, new RelaySurroundings());
-        reporter = new Reporter(network, nanoClock);
+        reporter = new Reporter(node, network, nanoClock);
         inspector = new Inspector(nanoClock);
         planFetch = blobs.get(plan);
         world = planFetch.thenApplyAsync(
@@ -283,7 +283,7 @@ public final class RunHost implements AutoCloseable {
         launcher.losses().forEach(loss -> network.toCoordinator(loss.toPacket()));
         if (failure != null) {
             network.toCoordinator(new Report.Failed(failure).toPacket());
-        } else if (outlook.standing().ended()) {
+        } else if (reporter.takeTurnForFindings()) {
             runners.values()
                     .forEach(runner -> runner.send(shard -> {
                         if (!shard.isRunnable()) {
