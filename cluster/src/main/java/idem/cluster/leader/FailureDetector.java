@@ -25,6 +25,11 @@ final class FailureDetector {
     /** If more than this many nodes, and most of all, fall silent together, the leader doubts its own hearing. */
     private static final int CHORUS = 4;
 
+    /** Telling hundreds of nodes about a new run deafens a small leader for seconds, and their shards would crush the rest. */
+    private static final int MULTITUDE = 100;
+
+    private static final long MULTITUDE_MS = 12_000;
+
     private static final class Watch {
         long heardAtMs;
         long gapMs;
@@ -98,7 +103,10 @@ final class FailureDetector {
         long holdMs = Heartbeats.holdMs(alive.size());
         long allowedMs = patience.review(
                 alive.stream().mapToLong(watch -> watch.gapMs - holdMs).toArray(), nowMs);
-        if (silentFor(allowedMs, alive).size() > Math.max(CHORUS, alive.size() / 2)) {
+        int silent = silentFor(allowedMs, alive).size();
+        if (silent > Math.max(MULTITUDE, alive.size() / 4)) {
+            allowedMs = Math.max(2 * allowedMs, MULTITUDE_MS);
+        } else if (silent > Math.max(CHORUS, alive.size() / 2)) {
             allowedMs *= 2;
         }
         // Nodes that were cut off together were last heard up to a hold apart, and one recovery should serve for all.

@@ -84,6 +84,14 @@ class FailureDetectorTest {
         assertThat(beat(1500, _ -> false, _ -> 400)).hasSize(1);
     }
 
+    @Test
+    void hundredsThatFallSilentTogetherAreWaitedForLonger() {
+        grow(600);
+        beat(5000, _ -> true, _ -> 1000);
+        assertThat(beat(10_000, node -> node < 150, _ -> 1000)).isEmpty();
+        assertThat(beat(4000, node -> node < 150, _ -> 1000)).hasSize(1);
+    }
+
     private void grow(int nodes) {
         for (int node = 1; node < nodes; node++) {
             ledger = ledger.apply(
