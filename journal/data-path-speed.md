@@ -76,3 +76,57 @@ these changes, and the whole did not finish in 150 s. That is 34 µs of the work
 profile of the first 4 periods on another VM showed 20 µs in the loop and little else. We did not learn whether that VM
 is slower with all its cores busy, or whether work is repeated after shards move. [Later runs](../docs/performance.md)
 showed the first: no shard rolls back, and the plain loop slows down too.
+
+## A second round: few gains
+
+**Method.** The quiet VM, 8 nodes of 4 cores and 4 GiB. `flood` was cut to 160 periods, and `evening` to 2,500 samples.
+Each variant ran once unless more figures are given, and all gave the same bytes. The VM's speed drifted by 10% within
+a sitting, so a row can only be compared with its own control, and an effect under 5% could not be seen.
+
+**What limits `flood`.** About 4.5 s pass before it reaches full speed. After that a period takes 55 to 60 ms, or 65 with
+checkpoints, and 25 or 26 cores are busy. We guessed that scheduling left the rest idle. But in a trace of every slice no
+shard was busy for more than 45% of the time, the nodes were within 13% of each other, and no order of service helped.
+Whatever we changed, the time for a period followed the workers' CPU time, which has no peak: about 470 ns for an
+assessment and its claim. The likely cause of the idle cores, not proved, is that only two periods may be open, so
+that every pause of one node stops the others. Flink is told the indexes beforehand, and has no such limit.
+
+| tried on `flood` | with | without | |
+| --- | --- | --- | --- |
+| a future's name in 2 words, not 5; share of the workers' profile in a region's sending | 6.6%, 7.4%, 7.5% | 10.4%, on another VM | kept |
+| a large initial image cut into up to 16 packs; seconds to store the submission | 0.20 to 0.24 | 0.34 to 0.46 | kept |
+| six limits on inlining; the optimising JIT's core-seconds | 23, 25, 24 | 30, 29, 32 | kept |
+| XXH3 optimised early; its share of the workers' profile | under 1.5% | 4.1% | kept |
+| 96, 64 or 48 shards; seconds | 14.3, 13.2, 14.6 | 14.4 | dropped |
+| 6 or 8 workers a node; seconds | 13.8, 14.3 | 14.0 | dropped |
+| hubs charged an eighth of their time by `Rota`; ms a period | 56.0 | 59.0 | dropped: within the drift |
+| the same, and heavy shards favoured | 68.5 | 63.0 | dropped |
+| no `Waves` | 68.5 | 63.0 | dropped |
+| a merge that sorts all its queued keys at once; workers' core-seconds | 215, 211 | 213, 215 | dropped |
+| queues fetched 4 cache lines ahead, not 16 | 220 | 215 | dropped |
+| compact headers and more inlining; seconds | 14.3, 13.9 | 14.0, 14.4 | dropped |
+| the cache of classes, on nodes and client; seconds | 13.9 | 13.7 | dropped |
+| another collector in the client; seconds from its start to the end of the check | 0.97, 0.76 | 1.00, 0.95 | dropped |
+
+The sorting merge was the one new design. The tree of losers waits for memory at each step, since only one choice shows
+where the next must look, and its peeking was 10% of the profile. So a merge of 24 senders or more read every queue from
+end to end, radix-sorted the keys up to the first place where a sender might still put a request, and fetched sixteen
+requests at a time. Peeking fell to 6%, gathering and sorting took 5% and fetching 3%, and the merge as a whole rose from
+14% to 17%. The same trial stopped touching the lists of futures of segments that have none, to no visible effect.
+
+**`evening` lost its time in the compiled loop.** The loop is the same bytecode as the peers', but once it is inlined into a
+method that also sends, the JIT runs out of registers: two turns take 53 instructions, with constants loaded again, against
+49 when it is compiled alone. On ten periods, in workers' core-seconds, with one sitting to a row:
+
+| as it was | not inlined | not unrolled | `LoopUnrollLimit` 120 | 250 | 500 |
+| --- | --- | --- | --- | --- | --- |
+| 319 | 279 | 331 | | 285 | |
+| 298 | | | 270 | 275 | 294 |
+
+`NodeJvm` now sets 120, which needs no knowledge of the program. The peers keep the JVM's default, and were not tried
+with it. With 96 shards `evening` kept 28 cores busy, and with 192 it kept 30, so six shards a core stay.
+
+**What would be needed.** On `flood`, a third of the workers' time and all of the network threads' goes on carrying 28 bytes a
+claim between processes and on checkpoints, which Pekko in one JVM does not pay. Only fewer bytes, or placing policies with
+their books, would cut that. On `evening` the arithmetic is 90% of the workers' time and is the same for everyone. To be
+ahead of Pekko there, Idem would have to run the loop faster than it does, by enough to pay for its start, for eight JITs
+and for its network.
