@@ -125,7 +125,12 @@ method that also sends, the JIT runs out of registers: two turns take 53 instruc
 `NodeJvm` now sets 120, which needs no knowledge of the program. The peers keep the JVM's default, and were not tried
 with it. With 96 shards `evening` kept 28 cores busy, and with 192 it kept 30, so six shards a core stay.
 
-**What would be needed.** On `flood`, a third of the workers' time and all of the network threads' goes on carrying 28 bytes a
+**Result.** In [the full runs](../docs/performance.md), `flood` took 28 to 29 s where it had taken 30 to 31, but Flink too was
+faster in that sitting. `evening` took 146 to 150 s, which is no gain at all, though the short trials had promised a tenth.
+The trials above were made before policies began to sample a whole period ahead of its index, which changed the method that
+the loop is compiled into. We did not learn whether that, or the longer loop of the full size, is why the gain did not appear.
+
+**What would be needed.** On `flood`, a fifth of the workers' time and all of the network threads' goes on carrying 28 bytes a
 claim between processes and on checkpoints, which Pekko in one JVM does not pay. Only fewer bytes, or placing policies with
 their books, would cut that. On `evening` the arithmetic is 90% of the workers' time and is the same for everyone. To be
 ahead of Pekko there, Idem would have to run the loop faster than it does, by enough to pay for its start, for eight JITs
