@@ -39,7 +39,7 @@ measured alone. Both are kept on reasoning, and are the first things to remove i
 **The JIT.** C2 took 6 to 8 s of each node's core. Thresholds 8 times as high cut that from 5.6 s to 2.0 s, but the
 network thread and the worker ran longer in slower code, and the node's total fell only from 36.8 s to 36.3 s.
 
-**Checkpoints' pace.** Most of an `evening` checkpoint is queued assessments: 330 MB an epoch. The rest between epochs is
+**Checkpoints' pace**, until [it was measured directly](small-machines.md). Most of an `evening` checkpoint is queued assessments: 330 MB an epoch. The rest between epochs is
 now 20 times their estimated cost, storing included, but no longer than gives the busiest shard 1.5 s to replay.
 
 **What is left.** The busiest node is still at about 0.9 and the mean at 0.57, and 20 to 30 of 482 shards move in every epoch. The
@@ -47,4 +47,4 @@ spells are about as short as the balancer's reaction. Going further needs a deep
 running the slowest shards twice and taking the first answer, which determinism would allow.
 
 **Not done on purpose.** The model's sampling loop can be written in blocks that the JIT vectorises, with the same bits and
-about twice as fast. The peers and the plain loop don't do that, so it would measure the model and not the runtime.
+about twice as fast ([though not everywhere](small-machines.md#wrong-guesses)). The peers and the plain loop don't do that, so it would measure the model and not the runtime.

@@ -1,8 +1,13 @@
-# 600 machines: `night` did not finish
+# 600 machines: `night` finishes, but not under faults
 
-**The target** was `night` in 120 s under the standard faults. On 64 VMs, an input that gives each node the same work took
-100 s under those faults, so we tried 600 one-core VMs. Three attempts without any injected fault all failed to finish. No
-wrong result was seen, but there is no time to report.
+**The target** is `night` in 120 s under the standard faults, and it is missed. Without injected faults, `night` saved all
+its results in 280 and 312 s, with the right bytes. Under the standard faults it saved 76 of 402 in 293 s, and we stopped it.
+There were two sittings of under half an hour each. All runs used seed 1, whose answer is known; a fresh seed would have
+needed hours of the plain loop.
+
+## The first sitting: no run finished
+
+On 64 VMs, an input that gives each node the same work had taken 100 s under the faults. No wrong result was seen.
 
 | attempt | what had changed | what happened |
 | --- | --- | --- |
@@ -10,7 +15,7 @@ wrong result was seen, but there is no time to report.
 | 2 | nothing, by mistake | The leader changed at submission, nine nodes were suspected, and no result came in 50 s. |
 | 3 | the first two remedies below | 599 joined, and the one node that we looked at had 591 connections before submission. No result came in 130 s. We did not keep this attempt's logs. |
 
-**What we know.** These VMs talk through tunnels that run on their one core, and above 256 machines those are set up on demand.
+**What we knew.** These VMs talk through tunnels that run on their one core, and above 256 machines those are set up on demand.
 During each attempt, the VMs' own monitoring listed 15 to 50 machines as having missing links, and most others could not
 reach a few of them. Largely the same machines recurred. Some stayed listed after our processes had been stopped. Most of
 them still reached the leader, so they counted as alive, and a run needs every shard. We did not establish whether our
@@ -26,13 +31,39 @@ traffic broke those tunnels or their hosts were overloaded anyway.
 3. *Working around nodes that can't reach each other.* Until then, such a pair stalled a run for as long as the fault lasted.
    Hosts now knock on a silent peer, and report it after 6 s. `Quarantine` moves shards off the fewest nodes it can find
    that cover the complaints, for a minute, and twice as long each time after. It is tested with a lasting cut between two
-   of four nodes. **It has not been tried on 600**, since nothing that we could measure more cheaply predicted success.
+   of four nodes.
+
+## The second sitting
+
+Nodes now talked only to [their row and column of a grid](grid-of-neighbours.md), and had run as
+[1,000 processes on one machine](a-thousand-processes.md). [The rehearsals on 64 VMs](small-machines.md) did not predict the
+target. We went ahead to learn whether the job finishes at all. A four-core VM was the client, and links had the standard delay.
+
+| attempt | commit | nodes | faults | first result | last result | what happened |
+| --- | --- | --- | --- | --- | --- | --- |
+| 4 | about `a07fc75` | 599 | none | 61 s | 279.9 s | The bytes were right, but the run never ended, and was cancelled. After 139 s we stopped one node by hand, whose tunnels stayed down. |
+| 5 | the same | 598 | standard | 130 s | 76 of 402 after 293 s | Attempt 4 jammed the control group for the first 165 s. After that, 0.6 results a second. All 76 were right. |
+| 6 | about `de013f2` | 598 | none | 40 s | 311.8 s | It ended properly, with the right bytes. |
+
+In 5 and 6 the catalogue ran two periods ahead, not one. The faults of 5 began 12 s after submission, its kills kept unsynced
+writes, and its nodes were warm. [The plot](../docs/night.svg) shows every result.
+
+**The grid helped.** The VMs' monitoring listed at most four machines with missing links, where it had listed 15 to 50.
+
+**Where the time went.**
+
+| cost | evidence | remedy |
+| --- | --- | --- |
+| The start: 40 to 60 s, and a slow minute after it | In 4, `Quarantine` set 13 nodes aside, one or two every 6 s. Only two of them were among the four that had lost links. | None yet. Each pair finds a bad intermediate for itself, and we suspect that this takes longer than the 6 s after which a peer counts as unreachable. |
+| False suspicions | In 6, the leader changed at submission. The new one sent the first view to 598 hosts, and then suspected 451 of them at once. Four fifths of the shards crowded onto the rest, and took 70 s to spread again. | `90e59fd` waits 12 s when hundreds fall silent together. **Not tried on 600.** |
+| The end | In 4, every shard sent its findings again with every report. The group went through 26 terms in 90 s, each new leader began collecting afresh, and no new seat caught up within 3 s. | `de013f2`: hosts send in turns, and repeat seldom. Attempt 6 ended 12 s after its last result. That cluster's folder also named all its nodes, which makes elections more patient. |
+| The steady pace: 0.4 s a period, or 160 s in all | 226 of 593 cores were running objects, and the busiest node 0.7 of its own. The arithmetic alone is about 0.1 s a period on these VMs. | Those in [small-machines.md](small-machines.md). We did not trace a period on 600. |
+| Stalls after a loss | 12 s after one false suspicion in 4, and about 40 s after three in 6. On 64 VMs such a loss costs 1 to 3 s. | None; the cause is unknown. This is probably what makes the faults so costly. |
+| The leader's core | In 4 it was idle 17% of the time. Our process had 36%, and the tunnels and the VM's own overheads the rest. | Voters run no shards, and heartbeats are held for up to a second. |
 
 **What would be needed.**
 
-- Reproduce partial reachability cheaply: 64 machines, with a tenth of them losing a random third of their links. Quarantine
-  does not yet cover fetching: a node whose pack or checkpoint holders are all out of reach just waits.
-- Try 256 machines, where the tunnels are permanent, to separate our limits from the network's.
-- Fewer peers for each node. Every node now sends claims straight to about 65 others, and the sources of events to
-  hundreds. Routing through a grid would need about 50 connections a node, for one more hop.
-- Pack each node's initial shards together. Now a node fetches about seven packs from seven places.
+- Find the long stalls after a loss first. A node should share what it learns of a bad intermediate among all its pairs.
+- Take the leader out of the star: views, heartbeats and reports should travel along the grid's rows, so that it has 50 peers
+  and not 600. The first view could also name the rule that dealt the shards, and not each of 4,400 owners.
+- Even then, 120 s needs 0.25 s a period, which we reached only on 64 VMs, and without faults.
