@@ -54,16 +54,18 @@ writes, and its nodes were warm. [The plot](../docs/night.svg) shows every resul
 
 | cost | evidence | remedy |
 | --- | --- | --- |
-| The start: 40 to 60 s, and a slow minute after it | In 4, `Quarantine` set 13 nodes aside, one or two every 6 s. Only two of them were among the four that had lost links. | None yet. Each pair finds a bad intermediate for itself, and we suspect that this takes longer than the 6 s after which a peer counts as unreachable. |
+| The start: 40 to 60 s, and a slow minute after it | In 4, `Quarantine` set 13 nodes aside, one or two every 6 s. Only two were among the four that had lost links. At least five had just been given the catalogue, whose state is 37 MB: each seemed unreachable while it fetched, and the next began again. | None yet. We first blamed the search for paths. |
 | False suspicions | In 6, the leader changed at submission. The new one sent the first view to 598 hosts, and then suspected 451 of them at once. Four fifths of the shards crowded onto the rest, and took 70 s to spread again. | `90e59fd` waits 12 s when hundreds fall silent together. **Not tried on 600.** |
 | The end | In 4, every shard sent its findings again with every report. The group went through 26 terms in 90 s, each new leader began collecting afresh, and no new seat caught up within 3 s. | `de013f2`: hosts send in turns, and repeat seldom. Attempt 6 ended 12 s after its last result. That cluster's folder also named all its nodes, which makes elections more patient. |
 | The steady pace: 0.4 s a period, or 160 s in all | 226 of 593 cores were running objects, and the busiest node 0.7 of its own. The arithmetic alone is about 0.1 s a period on these VMs. | Those in [small-machines.md](small-machines.md). We did not trace a period on 600. |
-| Stalls after a loss | 12 s after one false suspicion in 4, and about 40 s after three in 6. On 64 VMs such a loss costs 1 to 3 s. | None; the cause is unknown. This is probably what makes the faults so costly. |
+| Moving the catalogue | In 6 the balancer moved it five times, and the three longest waits, of 8, 12 and 35 s, each followed such a move. In the last, each node that took it was suspected, and handed it back. | The balancer now leaves shards of over 16 MiB where they are. **Not tried on 600.** |
 | The leader's core | In 4 it was idle 17% of the time. Our process had 36%, and the tunnels and the VM's own overheads the rest. | Voters run no shards, and heartbeats are held for up to a second. |
 
 **What would be needed.**
 
-- Find the long stalls after a loss first. A node should share what it learns of a bad intermediate among all its pairs.
+- Let a node that is fetching a large shard stay in touch. We suspect that its heartbeats and answers queue behind the blob, in the
+  tunnels or at the intermediates. Pace the fetch, and have `Quarantine` allow for it. This can be tried on 64 VMs, with `night`'s full
+  catalogue and fewer samples: our rehearsals missed it because their catalogue was a ninth of the size.
 - Take the leader out of the star: views, heartbeats and reports should travel along the grid's rows, so that it has 50 peers
   and not 600. The first view could also name the rule that dealt the shards, and not each of 4,400 owners.
 - Even then, 120 s needs 0.25 s a period, which we reached only on 64 VMs, and without faults.

@@ -30,7 +30,9 @@ final class Placement {
     private static final int MOST_ARRIVALS_PER_CORE = 2;
 
     private static final int PARTNERS_TRIED = 8;
-    private static final long MAX_MOVED_BYTES = 64 << 20;
+
+    /** A small machine takes many seconds to fetch more, and may seem dead meanwhile. Its other shards can go instead. */
+    private static final long MAX_MOVED_BYTES = 16 << 20;
 
     private final Course course;
     private final Loads loads;
