@@ -34,6 +34,8 @@ public final class Repairer implements AutoCloseable {
     private static final long SURVEY_EVERY_NS = TimeUnit.SECONDS.toNanos(3);
     private static final int SURVEYS_PER_ROUND = 8;
     private static final int COPIES_AT_ONCE = 32;
+    /** These include copies that only wait to be recorded, so that a slow control group does not set the pace. */
+    private static final int REPAIRS_AT_ONCE = 256;
     /** A blob is stored before the control state names it, and a submission may take minutes to upload. */
     private static final Duration ORPHAN_AGE = Duration.ofMinutes(30);
 
@@ -48,6 +50,7 @@ public final class Repairer implements AutoCloseable {
 
     private final Set<String> beingCopied = ConcurrentHashMap.newKeySet();
     private final Semaphore copyTurns = new Semaphore(COPIES_AT_ONCE);
+    private final Semaphore repairTurns = new Semaphore(REPAIRS_AT_ONCE);
     private Map<String, BlobRef> wantedBefore = Map.of();
 
     /** Starts at once, and runs until it is closed. */
@@ -171,22 +174,31 @@ public final class Repairer implements AutoCloseable {
         if (target.isEmpty()) {
             return true;
         }
+        if (!repairTurns.tryAcquire(ROUND.toMillis(), TimeUnit.MILLISECONDS)) {
+            return false;
+        }
         if (!copyTurns.tryAcquire(ROUND.toMillis(), TimeUnit.MILLISECONDS)) {
+            repairTurns.release();
             return false;
         }
         beingCopied.add(blob.sha256());
         var _ = operations.start(() -> copy(blob, target.get())).whenComplete((_, _) -> {
             beingCopied.remove(blob.sha256());
-            copyTurns.release();
+            repairTurns.release();
         });
         return true;
     }
 
     /** Holders that are only unreachable stay on the record: theirs may yet be the last copies. */
     private boolean copy(BlobRef blob, Disk target) throws InterruptedException, ExecutionException, TimeoutException {
-        if (!(disks.ask(target, new BlobRequest.Replicate(blob), timeToCopy(blob))
-                        .get()
-                instanceof BlobAnswer.Done)) {
+        BlobAnswer answer;
+        try {
+            answer = disks.ask(target, new BlobRequest.Replicate(blob), timeToCopy(blob))
+                    .get();
+        } finally {
+            copyTurns.release();
+        }
+        if (!(answer instanceof BlobAnswer.Done)) {
             disks.shun(target);
             return false;
         }

@@ -10,6 +10,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -54,6 +55,23 @@ class RepairerTest {
                 shelves.stop(holder);
             }
             assertThat(client.get(result).get()).isEqualTo(bytes(5_000));
+        }
+    }
+
+    @Test
+    void copyingGoesOnWhileTheControlGroupIsSlowToRecordIt() throws Exception {
+        try (Shelves shelves = new Shelves(folder, Shelves.machines(4));
+                BlobClient client = new BlobClient(shelves.client, shelves)) {
+            for (int size = 1; size <= 200; size++) {
+                BlobRef result = client.putLasting(bytes(size)).get();
+                shelves.named.put(result.sha256(), result);
+            }
+            shelves.commits = new CompletableFuture<>();
+            shelves.draining.add(0);
+            try (Repairer _ = new Repairer(shelves.client, shelves, shelves)) {
+                eventually(() -> shelves.named.values().stream()
+                        .allMatch(result -> shelves.disksWith(result).containsAll(List.of(1, 2, 3))));
+            }
         }
     }
 

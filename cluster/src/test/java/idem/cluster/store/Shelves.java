@@ -26,6 +26,9 @@ import java.util.stream.Stream;
 final class Shelves implements DiskDirectory, Catalogue, AutoCloseable {
     final Set<Integer> suspected = ConcurrentHashMap.newKeySet();
     final Set<Integer> draining = ConcurrentHashMap.newKeySet();
+    /** New holders are recorded once this is done. */
+    volatile CompletableFuture<?> commits = CompletableFuture.completedFuture(null);
+
     final Set<Integer> retired = ConcurrentHashMap.newKeySet();
     final Set<Long> running = ConcurrentHashMap.newKeySet();
     final Map<String, BlobRef> named = new ConcurrentHashMap<>();
@@ -149,8 +152,8 @@ final class Shelves implements DiskDirectory, Catalogue, AutoCloseable {
 
     @Override
     public CompletableFuture<?> recordHolders(String sha256, List<Integer> holders) {
-        return CompletableFuture.completedFuture(
-                named.computeIfPresent(sha256, (_, blob) -> new BlobRef(sha256, blob.size(), holders)));
+        return commits.thenRun(
+                () -> named.computeIfPresent(sha256, (_, blob) -> new BlobRef(sha256, blob.size(), holders)));
     }
 
     @Override
