@@ -130,6 +130,16 @@ faster in that sitting. `evening` took 146 to 150 s, which is no gain at all, th
 The trials above were made before policies began to sample a whole period ahead of its index, which changed the method that
 the loop is compiled into. We did not learn whether that, or the longer loop of the full size, is why the gain did not appear.
 
+**The young generation,** on the whole of `flood`, seed 1, in alternating runs at `7ab29ff`. The first round was on a fresh VM.
+
+| | first round | seconds | core-seconds | largest resident GiB |
+| --- | --- | --- | --- | --- |
+| 256 MiB | 39.4 | 29.6, 29.7, 29.7 | 728, 743, 744 | 2.1 |
+| 768 MiB, and `AlwaysPreTouch` | 30.9 | 28.9, 28.2, 28.0 | 726, 714, 715 | 3.2 |
+
+The second is 5% faster, but every node then holds 3 GiB from its start, which comes 2 to 3 s later. That is a poor default
+for small runs, so 256 MiB stays, and a cluster that stays up can be given the two options.
+
 **What would be needed.** On `flood`, a fifth of the workers' time and all of the network threads' goes on carrying 28 bytes a
 claim between processes and on checkpoints, which Pekko in one JVM does not pay. Only fewer bytes, or placing policies with
 their books, would cut that. On `evening` the arithmetic is 90% of the workers' time and is the same for everyone. To be
