@@ -51,6 +51,11 @@ final class Heap {
         spent.remove(millis);
     }
 
+    /** Ends the current wait in {@link #watch}, or else the next. Any thread may call it. */
+    void stopWaiting() {
+        var _ = new SoftReference<>(new byte[0][], spent).enqueue();
+    }
+
     /** The JVM would let old garbage grow until it filled the heap, and memory is what a crowded machine is short of. */
     void tidyIfCrowded() {
         if (Crowding.isCrowded() && usedBytes() > tidiedBytes + Math.max(tidiedBytes / 2, LEAST_GARBAGE_BYTES)) {

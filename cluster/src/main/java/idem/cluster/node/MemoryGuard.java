@@ -39,11 +39,17 @@ final class MemoryGuard implements AutoCloseable {
 
     private final Map<RunWorkers, Consumer<String>> runs = new ConcurrentHashMap<>();
     private @Nullable Thread thread;
+    private volatile @Nullable Heap watched;
     private int turns;
 
     /** The thread and the heap's reserve exist only while there are runs. */
     synchronized void watch(RunWorkers run, Consumer<String> fail) {
         runs.put(run, fail);
+        // A second run could fill the heap before the long wait that suits one run was over.
+        Heap heap = watched;
+        if (heap != null) {
+            heap.stopWaiting();
+        }
         if (thread == null) {
             thread = Thread.ofPlatform().name("memory-guard").daemon().start(this::run);
         }
@@ -62,12 +68,14 @@ final class MemoryGuard implements AutoCloseable {
     private synchronized boolean isNeeded() {
         if (runs.isEmpty()) {
             thread = null;
+            watched = null;
         }
         return thread != null;
     }
 
     private void run() {
         Heap heap = new Heap();
+        watched = heap;
         while (isNeeded()) {
             try {
                 guard(heap);
