@@ -74,3 +74,54 @@ worse bug beside it. It also judged three changed tests.
 | `LongMethod` excuses a stuck schedule of `fanout`. | The watchdog and the schedules' timing are those of `9276028`, and that test was wrong where a right engine needs over 10 minutes. But the excuse was looser than it had to be: it did not look at those 10 minutes. | [It accounts for the whole silence](the-price-of-a-loop.md#a-review). The six slow seeds pass, and the planted bug fails. |
 | `DiskUseTest` deals further faults until enough have cost a recovery. | As strict on disk use, but it asked for six recoveries in 20 faults, not in 10, and never checked its reason: that some victims run no shard. | The ten faults are back, and cost seven. Each must cost one recovery if its victim ran a shard, and otherwise none. |
 | `BundlerTest` expects a shared blob to be given up when its last layer is, not its first. | Stricter. The old assertion demanded the bug. The new one still demands the cancellation, and that the neighbour is unharmed until then. | Kept. |
+
+## Earlier audits
+
+All were on one busy 32-core machine. [docs/promises.md](../docs/promises.md#audits) has the latest, and says what the options mean.
+
+| Commit | Options | Faults | Runs | Results | Verdict |
+| --- | --- | --- | --- | --- | --- |
+| `6fd59fa` | `--seed 1 --minutes 5` | 23 | 83 | 9,714 | all held |
+| `a12687c` | `--seed 2 --minutes 5` | 9 | 55 | 7,050 | slow repair |
+| `48f10f9` | `--seed 2 --minutes 5` | 24 | 35 | | hung: a torn digest |
+| `48f10f9` | `--seed 3 --nodes 3 --runs 2`, with clock jumps | 18 | 25 | | hung: a torn digest |
+| `6b3faf8` | `--seed 3 --nodes 3 --runs 2`, with clock jumps | 32 | 82 | 9,161 | all held |
+| `6b3faf8` | `--seed 2 --minutes 5` | 21 | 36 | 4,298 | hung: a deserted leader |
+| `babe35c` | `--seed 2 --minutes 5` | 34 | 36 | 4,380 | all held |
+| `babe35c` | `--seed 4 --nodes 3 --runs 2 --faults 'restart\|kill\|cut\|pause'` | 27 | 19 | 1,471 | all held |
+| `b3966fe` | `--seed 73101` | 12 | 60 | 6,059 | lost seats were not replaced |
+| `b3966fe` | `--seed 73102`, with clock jumps | 23 | 31 | 2,820 | all held |
+| `d3acd1d` | `--seed 73101` | 23 | 44 | 4,061 | all held |
+| `d3acd1d` | `--seed 73103 --faults 'kill\|restart-majority'` | 34 | 15 | 2,142 | all held |
+| `d3acd1d` | `--seed 73104`, with clock jumps | 27 | 27 | 2,852 | all held |
+| `59055ec`, before a rebase | `--seed 88101`, grid | 39 | 59 | 5,277 | all held |
+| `c19cd32` | `--seed 88102`, grid | 39 | 78 | 9,284 | all held |
+| `5c48003` | `--seed 88103 --scale 40 --faults 'cut\|kill\|pause\|resets'`, grid | 7 | 25 | 5,705 | a run outlasted 90 s of a cut |
+| `e987893` | `--seed 88104 --faults 'cut\|kill\|pause\|resets'`, grid | 29 | 60 | 7,435 | all held |
+| `6c139a8` | `--seed 88105` | 45 | 77 | 8,480 | all held |
+| `6701786` | `--seed 88106`, grid | 26 | 107 | 13,784 | a new seat took three minutes to fill |
+| `e9929f2` | `--seed 88108 --minutes 2 --faults 'disk-(empty\|old\|torn)\|kill\|restart'` | 16 | 52 | 5,793 | all held |
+| `07f8e80` | `--seed 88106 --minutes 6`, grid | 39 | 92 | 11,255 | all held |
+| `07f8e80` | `--seed 90201 --minutes 6 --faults 'disk-(empty\|old\|torn)\|kill\|restart\|pause'` | 41 | 70 | 8,957 | all held |
+| `b53e655` | `--seed 90202 --faults 'kill\|pause\|cut-(one\|both)\|restart-majority'`, slow log | 40 | 54 | 6,886 | all held |
+| `b53e655` | `--seed 90203`, slow log | 17 | 105 | 13,748 | a drain outlasted 90 s |
+| `7ab29ff` | `--seed 90301 --minutes 6` | 45 | 66 | 4,733 | all held |
+| `7ab29ff` | `--seed 90302 --minutes 6`, grid | 37 | 58 | 6,210 | all held |
+| `7ab29ff` | `--seed 90303 --minutes 6`, with clock jumps | 37 | 67 | 7,389 | all held |
+
+No byte was wrong or lost in any. The seeds from 90201 on, and the repeat of 88106, were the fourth review's. At `b53e655`, 24,000 new simulated
+schedules kept every promise, with four of `fanout`'s excused as slow.
+
+Seed 90203's drain needed some 7,500 copies. They were made steadily, about 80 a second, and the last came after 95 s. Repair
+allowed 32 at once, and each held its turn until its new holder had been committed, so the slow log set the pace. A copy now
+gives up its turn when it is made, and up to 256 may be under way or waiting to be recorded.
+
+The other seeds from 88101 on were the third review's, all but 88108 with `--minutes 6`.
+Seed 88103's run was only long, on a starved machine: it saved 3.2 results a second before the cut and 2.9 during it.
+Seed 88106's was [a real fault](a-seat-that-logged-nothing.md). In 88105 and 88106 the loss of
+the initial state destroyed too little, since plans had come to be deflated; mended, it was dealt 8 times with seed 88107, and all held. 9,000 new simulated schedules passed: 6,000 at
+`349c92c` and 3,000 at `6701786`.
+
+Seeds 73101 to 73104 were the second review's. The timing that broke `b3966fe` did not recur at `d3acd1d`, so the
+evidence for that fix is its test, which fails without it. At `b3966fe`, whose engine is the same, 10,000 new
+[simulated schedules](../docs/simulator.md) also passed: 250 each of the 8 examples and of tangles 7300 to 7331.
