@@ -96,6 +96,10 @@ final class CarriedRpc implements RaftServerRpc, ServerFactory {
         return reply.toByteArray();
     }
 
+    boolean isLogInDoubt() {
+        return intake.isInDoubt();
+    }
+
     /** A candidate votes for itself, so it must pass its own fence. */
     @Override
     public RequestVoteReplyProto requestVote(RequestVoteRequestProto request) throws IOException {

@@ -9,6 +9,8 @@ import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
 import org.apache.ratis.proto.RaftProtos.InstallSnapshotReplyProto;
 import org.apache.ratis.proto.RaftProtos.InstallSnapshotRequestProto;
+import org.apache.ratis.protocol.exceptions.GroupMismatchException;
+import org.apache.ratis.protocol.exceptions.ServerNotReadyException;
 import org.apache.ratis.server.RaftServer;
 import org.apache.ratis.server.raftlog.RaftLog;
 import org.apache.ratis.util.function.CheckedSupplier;
@@ -22,14 +24,17 @@ import org.apache.ratis.util.function.CheckedSupplier;
  */
 final class Intake {
     private final Lock writing = new ReentrantLock();
+    private volatile boolean inDoubt;
 
     AppendEntriesReplyProto append(AppendEntriesRequestProto request, RaftServer server) throws IOException {
-        AppendEntriesReplyProto reply = request.getEntriesCount() == 0
-                ? server.appendEntries(request)
-                : alone(() -> server.appendEntries(request));
+        AppendEntriesReplyProto reply =
+                request.getEntriesCount() == 0 ? server.appendEntries(request) : alone(() -> write(request, server));
         if (reply.getResult() == AppendEntriesReplyProto.AppendResult.SUCCESS) {
             RaftServer.Division seat =
                     server.getDivision(server.getGroupIds().iterator().next());
+            if (inDoubt) {
+                throw new IOException("a write to this seat's log has failed, so it must be opened again");
+            }
             requireSynced(seat.getRaftLog(), reply.getNextIndex() - 1);
             requireTerm(seat, request.getLeaderTerm());
         }
@@ -38,6 +43,23 @@ final class Intake {
 
     InstallSnapshotReplyProto install(InstallSnapshotRequestProto request, RaftServer server) throws IOException {
         return alone(() -> server.installSnapshot(request));
+    }
+
+    /** Says whether the log in memory may differ from that on the disk, because a write has failed part of the way. */
+    boolean isInDoubt() {
+        return inDoubt;
+    }
+
+    /** After a failed truncation, the index that Ratis calls synced still counts the entries that were to go. */
+    private AppendEntriesReplyProto write(AppendEntriesRequestProto request, RaftServer server) throws IOException {
+        try {
+            return server.appendEntries(request);
+        } catch (ServerNotReadyException | GroupMismatchException beforeTheLog) {
+            throw beforeTheLog;
+        } catch (IOException | RuntimeException e) {
+            inDoubt = true;
+            throw e;
+        }
     }
 
     /** Ratis confirms a repeat as soon as it has the entries in memory, even if writing them failed. */

@@ -198,7 +198,7 @@ public final class Voter implements AutoCloseable {
 
     /** Ratis stops by itself when its disk fails, but limps on without a thread that has died. */
     boolean isAlive() {
-        return division.getInfo().isAlive() && !threads.lostOne();
+        return division.getInfo().isAlive() && !threads.lostOne() && !rpc.isLogInDoubt();
     }
 
     /** Lists the seats to which this leader should be sending its log, and for which it has no sender. */

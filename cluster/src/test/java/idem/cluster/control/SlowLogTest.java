@@ -10,6 +10,7 @@ import idem.cluster.protocol.LogPosition;
 import idem.cluster.protocol.Request;
 import idem.cluster.protocol.Seat;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.UUID;
@@ -34,6 +35,7 @@ import org.junit.jupiter.api.io.TempDir;
 @Timeout(60)
 class SlowLogTest {
     private static final String LOG_WRITER_STARTS = "SegmentedRaftLogWorker.runWorker";
+    private static final String APPEND_STARTS = "RaftServerImpl.appendEntries";
 
     @TempDir
     Path folder;
@@ -63,6 +65,7 @@ class SlowLogTest {
     @AfterEach
     void stop() throws IOException {
         CodeInjectionForTesting.remove(LOG_WRITER_STARTS);
+        CodeInjectionForTesting.remove(APPEND_STARTS);
         diskWakes.complete(null);
         follower.close();
         transport.close();
@@ -94,6 +97,23 @@ class SlowLogTest {
         send(2, List.of()).join();
         diskWakes.complete(null);
         assertThat(first.join()).isFalse();
+    }
+
+    @Test
+    void nothingIsConfirmedAfterAWriteHasFailed() {
+        diskWakes.complete(null);
+        assertThat(first.join()).isTrue();
+        CodeInjectionForTesting.put(APPEND_STARTS, (seat, _, _) -> {
+            if (seat.toString().equals(follower.seat().id())) {
+                throw new UncheckedIOException(new IOException("the disk has failed"));
+            }
+            return true;
+        });
+        assertThat(append(2).join()).isFalse();
+        CodeInjectionForTesting.remove(APPEND_STARTS);
+
+        assertThat(append(2).join()).isFalse();
+        assertThat(follower.isAlive()).isFalse();
     }
 
     private CompletableFuture<Boolean> append(int term) {
