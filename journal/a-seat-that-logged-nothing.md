@@ -39,3 +39,14 @@ met it, but none had a slow disk.
 `Intake` now lets one write at a time reach a seat, so each is checked against a log that has settled. It also withholds a
 confirmation if the seat's term has moved on meanwhile, since Ratis writes outside the lock under which it votes. That race
 was found by reading; the test shows only that the confirmation is withheld. Ratis's own queue of appends is switched off.
+
+## The write that was overtaken
+
+Withholding the confirmation was not enough, as a later reading found, because the write still happened. A thread that
+stalls between Ratis's check and its write can wake in a later term, and replace an entry that has since been committed, or
+that the seat has been elected for. `StalledAppendTest` stalls it there, and both cases failed at the first try. **This too
+could have lost a saved result.** It takes one thread that stalls for a whole election while the rest of its process runs.
+
+`Intake` now holds Ratis's own lock from the check until the log in memory has changed, which is the atomic step that Raft
+assumes. The sync stays outside it. Rejected by reasoning: making votes, later leaders' heartbeats and the seat's own campaigns
+wait for the write. That is three guards in place of one, and they would have waited for the disk too.

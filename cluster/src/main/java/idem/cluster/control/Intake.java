@@ -2,6 +2,9 @@ package idem.cluster.control;
 
 import java.io.IOException;
 import java.io.InterruptedIOException;
+import java.util.concurrent.CancellationException;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.Lock;
 import java.util.concurrent.locks.ReentrantLock;
@@ -13,25 +16,31 @@ import org.apache.ratis.protocol.exceptions.GroupMismatchException;
 import org.apache.ratis.protocol.exceptions.ServerNotReadyException;
 import org.apache.ratis.server.RaftServer;
 import org.apache.ratis.server.raftlog.RaftLog;
+import org.apache.ratis.util.IOUtils;
+import org.apache.ratis.util.JavaUtils;
 import org.apache.ratis.util.function.CheckedSupplier;
 
 /**
  * Lets leaders write to a seat one call at a time, and confirms only what the seat then holds.
  *
- * <p>Ratis checks an append under its lock, but writes it afterwards. If a new leader's entry arrives while an old
- * leader's is being synced at the same index, Ratis takes it for a repeat, confirms it, and keeps the old one. A snapshot
- * that arrives then drops the write, whose call never returns.
+ * <p>Ratis checks an append under its lock, but writes it afterwards. In between, a later leader could commit the entry
+ * that is about to be replaced, or the seat could be elected for it. So here the lock is held until the log has changed.
+ *
+ * <p>The sync comes later still. If a new leader's entry arrives while an old leader's is being synced at the same index,
+ * Ratis takes it for a repeat, confirms it, and keeps the old one. A snapshot that arrives then drops the write, whose
+ * call never returns. So the next write waits for the sync.
  */
 final class Intake {
     private final Lock writing = new ReentrantLock();
     private volatile boolean inDoubt;
 
     AppendEntriesReplyProto append(AppendEntriesRequestProto request, RaftServer server) throws IOException {
-        AppendEntriesReplyProto reply =
-                request.getEntriesCount() == 0 ? server.appendEntries(request) : alone(() -> write(request, server));
+        RaftServer.Division seat =
+                server.getDivision(server.getGroupIds().iterator().next());
+        AppendEntriesReplyProto reply = request.getEntriesCount() == 0
+                ? server.appendEntries(request)
+                : alone(() -> followAndWrite(request, server, seat));
         if (reply.getResult() == AppendEntriesReplyProto.AppendResult.SUCCESS) {
-            RaftServer.Division seat =
-                    server.getDivision(server.getGroupIds().iterator().next());
             if (inDoubt) {
                 throw new IOException("a write to this seat's log has failed, so it must be opened again");
             }
@@ -50,15 +59,38 @@ final class Intake {
         return inDoubt;
     }
 
+    private AppendEntriesReplyProto followAndWrite(
+            AppendEntriesRequestProto request, RaftServer server, RaftServer.Division seat) throws IOException {
+        if (!seat.getInfo().isFollower()) {
+            // Giving up a role waits for threads that need the lock, so a heartbeat brings that about first.
+            AppendEntriesReplyProto reply =
+                    server.appendEntries(request.toBuilder().clearEntries().build());
+            if (reply.getResult() != AppendEntriesReplyProto.AppendResult.SUCCESS) {
+                return reply;
+            }
+        }
+        CompletableFuture<AppendEntriesReplyProto> synced;
+        // This monitor is Ratis's lock. Despite its name, the call returns only once the log in memory has changed.
+        synchronized (seat) {
+            if (!seat.getInfo().isFollower()) {
+                throw new IOException("this seat is standing for election");
+            }
+            synced = server.appendEntriesAsync(request);
+        }
+        return await(synced);
+    }
+
     /** After a failed truncation, the index that Ratis calls synced still counts the entries that were to go. */
-    private AppendEntriesReplyProto write(AppendEntriesRequestProto request, RaftServer server) throws IOException {
+    private AppendEntriesReplyProto await(CompletableFuture<AppendEntriesReplyProto> synced) throws IOException {
         try {
-            return server.appendEntries(request);
-        } catch (ServerNotReadyException | GroupMismatchException beforeTheLog) {
-            throw beforeTheLog;
-        } catch (IOException | RuntimeException e) {
-            inDoubt = true;
-            throw e;
+            return synced.join();
+        } catch (CompletionException | CancellationException e) {
+            Throwable cause = JavaUtils.unwrapCompletionException(e);
+            boolean beforeTheLog = cause instanceof ServerNotReadyException || cause instanceof GroupMismatchException;
+            if (!beforeTheLog) {
+                inDoubt = true;
+            }
+            throw IOUtils.asIOException(cause);
         }
     }
 
@@ -69,7 +101,7 @@ final class Intake {
         }
     }
 
-    /** Between the check and the write, the seat may have voted for a candidate that lacks these entries. */
+    /** The seat may have voted during the sync. A leader whose term is over gains nothing by a confirmation. */
     private static void requireTerm(RaftServer.Division seat, long term) throws IOException {
         // Ratis holds this monitor from judging a candidate until it has adopted its term.
         synchronized (seat) {

@@ -1,0 +1,71 @@
+package idem.cluster.control;
+
+import idem.cluster.net.ClusterConfig;
+import idem.cluster.net.FreePorts;
+import idem.cluster.net.Transport;
+import idem.cluster.protocol.Calls;
+import idem.cluster.protocol.Request;
+import idem.cluster.protocol.Seat;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
+import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
+import org.apache.ratis.proto.RaftProtos.LogEntryProto;
+import org.apache.ratis.proto.RaftProtos.MetadataProto;
+import org.apache.ratis.proto.RaftProtos.RaftGroupIdProto;
+import org.apache.ratis.proto.RaftProtos.RaftRpcRequestProto;
+import org.apache.ratis.protocol.RaftGroupId;
+import org.apache.ratis.protocol.RaftPeerId;
+
+/** One real seat of three. The test speaks for the other two, which lead in turn. */
+final class LoneFollower implements AutoCloseable {
+    final Voter voter;
+
+    private final List<Seat> seats;
+    private final Transport transport;
+
+    LoneFollower(Path folder) throws IOException {
+        ClusterConfig config = ClusterConfig.onLoopback(FreePorts.onLoopback(3));
+        seats = Seat.founding(config);
+        transport = Transport.client(config);
+        voter = new Voter(seats.getFirst(), folder, seats, 3, Fence.open(), new Calls(transport), () -> {});
+    }
+
+    /** Sends the first entry of the log from the leader of {@code term}, and says whether it was confirmed. */
+    CompletableFuture<Boolean> append(int term) {
+        return send(heartbeat(term)
+                .addEntries(LogEntryProto.newBuilder()
+                        .setTerm(term)
+                        .setIndex(0)
+                        .setMetadataEntry(MetadataProto.getDefaultInstance())));
+    }
+
+    AppendEntriesRequestProto.Builder heartbeat(int term) {
+        Seat leader = seats.get(2 - term % 2);
+        return AppendEntriesRequestProto.newBuilder()
+                .setServerRequest(RaftRpcRequestProto.newBuilder()
+                        .setRequestorId(RaftPeerId.valueOf(leader.id()).toByteString())
+                        .setReplyId(RaftPeerId.valueOf(voter.seat().id()).toByteString())
+                        .setRaftGroupId(RaftGroupIdProto.newBuilder()
+                                .setId(RaftGroupId.valueOf(new UUID(0, 1)).toByteString())))
+                .setLeaderTerm(term)
+                .setLeaderCommit(-1);
+    }
+
+    CompletableFuture<Boolean> send(AppendEntriesRequestProto.Builder request) {
+        var call = new Request.Raft(
+                voter.seat().id(), Request.Raft.Kind.APPEND, request.build().toByteArray());
+        return Tasks.call(() -> AppendEntriesReplyProto.parseFrom(voter.deliver(call)), Thread::startVirtualThread)
+                .handle((reply, failure) ->
+                        failure == null && reply.getResult() == AppendEntriesReplyProto.AppendResult.SUCCESS);
+    }
+
+    @Override
+    public void close() throws IOException {
+        voter.close();
+        transport.close();
+    }
+}
