@@ -26,3 +26,9 @@ never idle keeps its ended runs' inputs. Checkpoints are deleted [once no shard 
 
 **Threads.** Puts and gets are plain blocking loops on virtual threads. File operations run on platform threads, because an
 `fsync` would hold a one-core node's only carrier.
+
+**Rot in a checkpoint.** Only lasting blobs were scrubbed at first. A layer's copy that rotted while its node ran stayed bad until
+the layer was read, or was written anew after 128 epochs or more. Letting each disk scrub its layers too would only drop the copy:
+repair ignores checkpoints, and the shard's owner would still count three. So the owner's node asks each holder to check the
+layers in use (`LayerScrubber`), at the same gentle pace, and a layer that fails is treated like one whose holder has died. Its
+cost on a large run was not measured.

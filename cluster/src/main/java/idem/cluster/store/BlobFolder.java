@@ -103,10 +103,12 @@ final class BlobFolder {
         return null;
     }
 
-    void verify(String sha256) throws IOException {
+    /** Drops the corrupt copies of a blob, and says whether a sound one is left. */
+    boolean verify(String sha256) throws IOException {
         for (Copy copy : copiesOf(sha256)) {
             verify(copy);
         }
+        return !copiesOf(sha256).isEmpty();
     }
 
     BlobAnswer.Stock stock() throws IOException {
@@ -177,9 +179,9 @@ final class BlobFolder {
 
     private void verify(Copy copy) throws IOException {
         if (!isIntact(copy)) {
-            // A good copy may have replaced the bad one meanwhile, so look again with writers shut out.
+            // The copy may have been replaced or recycled meanwhile, so look again with writers shut out.
             synchronized (this) {
-                if (!isIntact(copy)) {
+                if (copiesOf(copy.sha256).contains(copy) && !isIntact(copy)) {
                     log.report("dropped a missing or corrupt copy of a blob from " + copies);
                     drop(copy);
                 }

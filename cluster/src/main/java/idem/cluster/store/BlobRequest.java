@@ -20,7 +20,7 @@ sealed interface BlobRequest {
     /** Like {@link Read}, but the node fetches the blob if it has to. */
     record Relay(BlobRef blob, int offset) implements BlobRequest {}
 
-    /** Checks the disk's copies of a blob, and drops those that are corrupt. */
+    /** Checks the disk's copies of a blob, and drops those that are corrupt. The answer says if none is left. */
     record Verify(String sha256) implements BlobRequest {}
 
     /** Fetches a lasting blob from its holders, and keeps a synced copy. */

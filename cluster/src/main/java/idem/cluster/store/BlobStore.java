@@ -7,11 +7,13 @@ import idem.engine.ports.Blobs;
 import idem.engine.ports.Retention;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Semaphore;
 
 /** A node's disk, served to the cluster, and the node's way to everyone else's. No method but {@link #open} blocks. */
@@ -28,17 +30,25 @@ public final class BlobStore implements AutoCloseable {
     private final Semaphore checkpointTurns = new Semaphore(CHECKPOINTS_AT_ONCE, true);
     private final Map<Long, RunBlobs> runs = new ConcurrentHashMap<>();
 
-    private BlobStore(BlobFolder folder, int id, Disks disks) {
+    private BlobStore(BlobFolder folder, int id, Disks disks, Duration betweenLayerScrubs) {
         this.id = id;
         this.disks = disks;
         spread = new Spread(disks, id, operations);
         service = new DiskService(id, folder, disks, spread, operations);
         scrubber = Thread.ofPlatform().name("idem-scrub").daemon().start(new Scrubber(folder));
+        var _ = operations.start(() -> scrubLayersUntilClosed(betweenLayerScrubs));
     }
 
     /** Opens or creates the blobs of disk {@code id} in {@code folder}, and starts answering for them. */
     public static BlobStore open(Path folder, int id, Transport transport, DiskDirectory directory) throws IOException {
-        BlobStore store = new BlobStore(new BlobFolder(folder), id, new Disks(transport, directory));
+        return open(folder, id, transport, directory, Scrubber.BETWEEN_PASSES);
+    }
+
+    static BlobStore open(
+            Path folder, int id, Transport transport, DiskDirectory directory, Duration betweenLayerScrubs)
+            throws IOException {
+        BlobStore store =
+                new BlobStore(new BlobFolder(folder), id, new Disks(transport, directory), betweenLayerScrubs);
         transport.onRequest(Service.BLOBS, store.service);
         return store;
     }
@@ -69,6 +79,15 @@ public final class BlobStore implements AutoCloseable {
         service.close();
     }
 
+    private Void scrubLayersUntilClosed(Duration betweenPasses) throws InterruptedException, ExecutionException {
+        while (true) {
+            Thread.sleep(betweenPasses);
+            for (RunBlobs run : runs.values()) {
+                run.layers.pass();
+            }
+        }
+    }
+
     /** The same few disks every time, which keeps connections few, and on other machines, which outlive this one. */
     private List<Disk> neighbours() {
         return disks.around(id);
@@ -78,6 +97,7 @@ public final class BlobStore implements AutoCloseable {
         private final long run;
         private final Operations underWay = new Operations();
         private final Restarts restarts = new Restarts(disks.directory());
+        private final LayerScrubber layers = new LayerScrubber(disks);
         /** Checkpoints whose trailing copy was never confirmed. */
         private final Set<BlobRef> shortOfCopies = ConcurrentHashMap.newKeySet();
 
@@ -112,7 +132,8 @@ public final class BlobStore implements AutoCloseable {
 
         @Override
         public boolean isFullyHeld(int epoch, BlobRef checkpoint) {
-            return !shortOfCopies.contains(checkpoint)
+            return layers.seemsSound(epoch, checkpoint)
+                    && !shortOfCopies.contains(checkpoint)
                     && restarts.noneSince(epoch, checkpoint.holders())
                     && disks.liveMachines(checkpoint.holders()) >= disks.reachableCopies()
                     && !disks.canMoveOffDraining(checkpoint.holders());
@@ -122,6 +143,7 @@ public final class BlobStore implements AutoCloseable {
         public void retainCheckpoints(Retention retention) {
             if (retention.openEpoch() > Retention.EVERYTHING.openEpoch()) {
                 restarts.epochOpened(retention.openEpoch());
+                layers.epochOpened(retention.openEpoch());
             }
             service.retainCheckpoints(run, retention);
         }

@@ -78,7 +78,8 @@ final class DiskService implements RequestHandler, AutoCloseable {
                 });
             case BlobRequest.Relay(BlobRef blob, int offset) ->
                 spread.fetch(blob).thenApply(content -> new BlobAnswer.Piece(Content.pieceAt(content, offset)));
-            case BlobRequest.Verify(String sha256) -> change(() -> folder.verify(sha256));
+            case BlobRequest.Verify(String sha256) ->
+                mayWrite(() -> folder.verify(sha256) ? DONE : new BlobAnswer.Missing());
             case BlobRequest.Replicate(BlobRef blob) -> replicate(blob);
             case BlobRequest.Survey _ -> onDisk(folder::stock);
             case BlobRequest.Collect collect -> change(() -> collect(collect));
@@ -106,10 +107,16 @@ final class DiskService implements RequestHandler, AutoCloseable {
     }
 
     private CompletableFuture<BlobAnswer> change(DiskStep step) {
+        return mayWrite(() -> {
+            step.run();
+            return DONE;
+        });
+    }
+
+    private CompletableFuture<BlobAnswer> mayWrite(Callable<BlobAnswer> step) {
         return onDisk(() -> {
             try {
-                step.run();
-                return DONE;
+                return step.call();
             } catch (IOException e) {
                 log.report("disk " + id + " can't be written: " + e.getMessage());
                 return new BlobAnswer.Unwritable(String.valueOf(e.getMessage()));

@@ -9,9 +9,9 @@ import java.util.List;
 
 /** Slowly reads a disk's lasting blobs and drops the corrupt ones. The leader's next survey then misses and repairs them. */
 final class Scrubber implements Runnable {
-    private static final Duration BETWEEN_PASSES = Duration.ofMinutes(1);
+    static final Duration BETWEEN_PASSES = Duration.ofMinutes(1);
     /** Resting this many times as long as a check took keeps scrubbing to about 2% of a thread. */
-    private static final int REST_FACTOR = 50;
+    static final int REST_FACTOR = 50;
     /** A disk is at its most suspect just after a restart. */
     private static final int FIRST_REST_FACTOR = 5;
 
@@ -35,6 +35,10 @@ final class Scrubber implements Runnable {
         }
     }
 
+    static void restAfter(long startNs, int restFactor) throws InterruptedException {
+        Thread.sleep(Duration.ofNanos(restFactor * Math.min(System.nanoTime() - startNs, 1_000_000_000)));
+    }
+
     private void pass(int restFactor) throws InterruptedException {
         try {
             folder.dropAbandonedUploads();
@@ -44,7 +48,7 @@ final class Scrubber implements Runnable {
             for (LastingCopy copy : copies) {
                 long startNs = System.nanoTime();
                 verify(copy);
-                Thread.sleep(Duration.ofNanos(restFactor * Math.min(System.nanoTime() - startNs, 1_000_000_000)));
+                restAfter(startNs, restFactor);
             }
         } catch (IOException e) {
             log.report("a check of this node's blobs was cut short: " + e);

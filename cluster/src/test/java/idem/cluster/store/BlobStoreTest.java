@@ -12,10 +12,12 @@ import idem.engine.ports.Retention;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -154,6 +156,30 @@ class BlobStoreTest {
         assertThat(blobs.isFullyHeld(1, blob)).isFalse();
         assertThat(blobs.isFullyHeld(2, new BlobRef(Sha256.of(bytes(5)), 5, blob.holders())))
                 .isTrue();
+    }
+
+    @Test
+    void aCheckpointIsNotFullyHeldOnceACopyHasRottedOrVanished() throws Exception {
+        start(Shelves.machines(3));
+        shelves.stop(0);
+        shelves.start(0, Duration.ofMillis(10));
+        Blobs blobs = shelves.store(0).forRun(1);
+        blobs.retainCheckpoints(new Retention(1, new long[0]));
+        BlobRef sound = blobs.putCheckpoint(1, bytes(7)).get();
+        BlobRef rotten = blobs.putCheckpoint(1, bytes(8)).get();
+        BlobRef vanished = blobs.putCheckpoint(1, bytes(9)).get();
+        eventually(() -> Stream.of(sound, rotten, vanished)
+                .allMatch(blob -> shelves.disksWith(blob).size() == 3));
+        assertThat(List.of(sound, rotten, vanished)).allMatch(blob -> blobs.isFullyHeld(1, blob));
+
+        Files.write(shelves.copiesOn(1, rotten).getFirst(), new byte[8]);
+        Files.delete(shelves.copiesOn(2, vanished).getFirst());
+        eventually(() -> !blobs.isFullyHeld(1, rotten) && !blobs.isFullyHeld(1, vanished));
+        assertThat(blobs.isFullyHeld(1, sound)).isTrue();
+
+        BlobRef again = blobs.putCheckpoint(2, bytes(8)).get();
+        eventually(() -> shelves.disksWith(again).size() == 3);
+        assertThat(blobs.isFullyHeld(2, again)).isTrue();
     }
 
     @Test

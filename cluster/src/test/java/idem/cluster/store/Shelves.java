@@ -10,6 +10,7 @@ import idem.engine.ports.BlobRef;
 import java.io.File;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -70,9 +71,13 @@ final class Shelves implements DiskDirectory, Catalogue, AutoCloseable {
     }
 
     void start(int id) throws IOException {
+        start(id, Scrubber.BETWEEN_PASSES);
+    }
+
+    void start(int id, Duration betweenLayerScrubs) throws IOException {
         starts.merge(id, 1, Integer::sum);
         transports.put(id, Transport.listen(config, disks.get(id).address(), 1, false));
-        stores.put(id, BlobStore.open(folderOf(id), id, transports.get(id), this));
+        stores.put(id, BlobStore.open(folderOf(id), id, transports.get(id), this, betweenLayerScrubs));
     }
 
     void stop(int id) {
