@@ -21,6 +21,7 @@ class ModuleRulesTest {
     @Test
     void eachModuleSeesOnlyThoseBeforeIt() {
         seesOnly("api");
+        seesOnly("workloads");
         seesOnly("verifier", "api");
         seesOnly("testkit", "api", "verifier", "reference", "engine");
         seesOnly("cluster", "api", "verifier", "engine");

@@ -1,0 +1,68 @@
+# The journal
+
+Each entry is one decision: the problem, the options with their measurements, what failed, and why one was chosen. An entry
+describes the code as it was then. For how it is now, read [ARCHITECTURE.md](../ARCHITECTURE.md) and [the docs](../README.md#read-next).
+
+## Programs
+- [api-shape](api-shape.md): why an object is a class behind an interface, and the API's other choices.
+- [serving-by-sender](serving-by-sender.md): why an object selects a sender, and not a method.
+- [oasis-in-batches](oasis-in-batches.md): why the example `oasis` sends 64 events in a request.
+
+## The check
+- [the-graph-from-a-copy](the-graph-from-a-copy.md): finding who can call whom by copying each object.
+- [static-state](static-state.md): allowing static tables, while showing that nothing changes them.
+- [stable-identity](stable-identity.md): hiding addresses from hashes and iteration orders.
+- [hostile-programs](hostile-programs.md): jars that lie, and wiring that never ends.
+- [attack-on-the-check](attack-on-the-check.md): what an independent review got past the check.
+- [jit-crash-on-allocation](jit-crash-on-allocation.md): a crash of the JVM's compiler, and the way around it.
+
+## The reference, and verifying a run
+- [reference-threads](reference-threads.md): a thread for each busy object, and how the end is found.
+- [locating-a-difference](locating-a-difference.md): naming the object and request at which two runs part.
+
+## The engine
+- [requests-as-words](requests-as-words.md): generated stubs that encode a call without allocating.
+- [channels-as-word-streams](channels-as-word-streams.md): numbering, hashing and dropping repeats, pair by pair.
+- [futures-by-pins](futures-by-pins.md): how long a future's value is kept, and how it reaches its holders.
+- [suspendable-frames](suspendable-frames.md): turning a blocked method into plain data.
+
+## Checkpoints
+- [independent-checkpoints-or-epochs](independent-checkpoints-or-epochs.md): two designs, both built and measured.
+- [exact-snapshots](exact-snapshots.md): restoring an object as if it had never moved.
+- [incremental-images](incremental-images.md): storing only what has changed.
+- [what-checkpoints-cost](what-checkpoints-cost.md): their disk and time, and the remedies.
+- [blob-store](blob-store.md): three copies of everything, despite slow, dead and rotting disks.
+
+## Placement
+- [partition-by-shape](partition-by-shape.md): cutting the graph into shards before anything has run.
+- [locality-or-balance](locality-or-balance.md): two designs, both built and measured.
+- [balancing-by-measurement](balancing-by-measurement.md): moving shards by what they were seen to cost.
+
+## The cluster
+- [transport](transport.md): connections that may lose packets, but say so.
+- [grid-of-neighbours](grid-of-neighbours.md): few connections for each node of a large cluster.
+- [seats-and-fences](seats-and-fences.md): Raft on disks that may come back old or empty.
+- [a-seat-that-logged-nothing](a-seat-that-logged-nothing.md): two faults of Ratis that an audit led to.
+- [build-identity](build-identity.md): keeping different builds out of one run.
+- [draining](draining.md): when a node can safely be stopped.
+- [memory-guard](memory-guard.md): failing the greedy run, and not its neighbour.
+- [local-cluster](local-cluster.md): node processes that start quickly, and die with their owner.
+
+## Watching a run
+- [status-on-demand](status-on-demand.md): finding the busiest objects without timing each request.
+- [dashboard-as-a-client](dashboard-as-a-client.md): why no node serves a web page.
+
+## Speed and scale
+- [baseline](baseline.md): the first commit that did the main job, against which later ones are measured.
+- [data-path-speed](data-path-speed.md): what a request costs, and each attempt to lower it.
+- [the-other-programs](the-other-programs.md): why `stencil`, `fanout` and `tally` were slow.
+- [small-machines](small-machines.md): where a period's time goes on one-core VMs.
+- [a-thousand-processes](a-thousand-processes.md): a thousand nodes on one machine.
+- [six-hundred-machines](six-hundred-machines.md): each attempt at `night` on 600 VMs.
+
+## Testing
+- [simulated-schedules](simulated-schedules.md): the seeded simulator, and the bugs that it found.
+- [the-price-of-a-loop](the-price-of-a-loop.md): telling a slow schedule from a stuck one.
+- [faults-on-real-processes](faults-on-real-processes.md): the harness that times a run and breaks its nodes.
+- [auditing-the-promises](auditing-the-promises.md): the independent audit's design, and its review of changed tests.
+- [newcomer-trial](newcomer-trial.md): what someone met who followed only the docs.
