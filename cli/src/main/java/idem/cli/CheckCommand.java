@@ -1,5 +1,6 @@
 package idem.cli;
 
+import idem.cli.report.Json;
 import idem.verifier.program.CheckedProgram;
 import java.util.List;
 import java.util.Locale;

@@ -1,5 +1,6 @@
 package idem.cli;
 
+import idem.cli.report.Json;
 import idem.cluster.local.Lifetime;
 import idem.cluster.local.LocalCluster;
 import idem.cluster.local.LocalNode;

@@ -2,6 +2,7 @@ package idem.cli;
 
 import idem.cli.dashboard.Lookout;
 import idem.cli.dashboard.LoopbackServer;
+import idem.cli.report.Json;
 import idem.cluster.client.ClusterClient;
 import java.time.Duration;
 import picocli.CommandLine.Command;

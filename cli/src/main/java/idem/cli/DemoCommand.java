@@ -1,5 +1,6 @@
 package idem.cli;
 
+import idem.cli.report.StatusReport;
 import idem.cluster.client.ClusterClient;
 import idem.cluster.ledger.NodeRecord;
 import idem.cluster.local.LocalCluster;

@@ -1,6 +1,8 @@
 package idem.cli;
 
 import idem.api.InvalidInputException;
+import idem.cli.report.Json;
+import idem.cli.report.RefusalReport;
 import idem.cluster.client.ClusterException;
 import idem.reference.RunAbortedException;
 import idem.verifier.BadProgramException;

@@ -1,5 +1,6 @@
 package idem.cli;
 
+import idem.cli.report.Json;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Spec;

@@ -1,6 +1,8 @@
 package idem.cli;
 
 import idem.cli.manifest.Manifest;
+import idem.cli.report.Json;
+import idem.cli.report.StatusReport;
 import idem.cluster.client.ClusterClient;
 import idem.cluster.protocol.RunStatus;
 import idem.engine.run.SavedResult;

@@ -1,5 +1,8 @@
 package idem.cli;
 
+import idem.cli.report.Ending;
+import idem.cli.report.Json;
+import idem.cli.report.StatusReport;
 import idem.cluster.client.ClusterClient;
 import idem.cluster.client.Inspection;
 import idem.cluster.ledger.NodeRecord;

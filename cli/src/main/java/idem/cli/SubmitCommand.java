@@ -1,5 +1,6 @@
 package idem.cli;
 
+import idem.cli.report.Json;
 import idem.cluster.client.ClusterClient;
 import java.io.IOException;
 import org.jspecify.annotations.Nullable;

@@ -1,6 +1,7 @@
 package idem.cli;
 
 import idem.cli.manifest.Manifest;
+import idem.cli.report.ProgressBar;
 import idem.cluster.client.ClusterClient;
 import idem.cluster.protocol.RunStatus;
 import idem.engine.run.Phase;

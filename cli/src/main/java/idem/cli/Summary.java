@@ -1,5 +1,6 @@
 package idem.cli;
 
+import idem.cli.report.Json;
 import idem.verifier.outcome.Outcome;
 import java.io.PrintWriter;
 import java.util.Locale;

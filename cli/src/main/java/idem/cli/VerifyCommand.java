@@ -5,6 +5,7 @@ import idem.cli.manifest.Divergence;
 import idem.cli.manifest.Hashes;
 import idem.cli.manifest.Manifest;
 import idem.cli.manifest.Provenance;
+import idem.cli.report.Json;
 import idem.cluster.store.Sha256;
 import idem.reference.Reference;
 import idem.verifier.FolderInput;

@@ -1,4 +1,4 @@
-package idem.cli;
+package idem.cli.report;
 
 import idem.verifier.refusal.Refusal;
 import idem.verifier.refusal.RefusalCode;
@@ -8,7 +8,7 @@ import java.util.List;
 import java.util.Map;
 
 /** Shows why a program was refused. */
-final class RefusalReport {
+public final class RefusalReport {
     /** A mistake in a loop of the wiring is made for thousands of objects, and would bury every other. */
     private static final int SHOWN_PER_LINE = 3;
 
@@ -16,7 +16,7 @@ final class RefusalReport {
 
     private RefusalReport() {}
 
-    static void print(List<Refusal> refusals, PrintWriter err) {
+    public static void print(List<Refusal> refusals, PrintWriter err) {
         Map<Site, Integer> counts = new HashMap<>();
         int shown = 0;
         for (Refusal refusal : refusals) {
@@ -32,7 +32,7 @@ final class RefusalReport {
                         + (hidden == 0 ? "" : ", of which " + hidden + " repeat those above (--json lists all)"));
     }
 
-    static Json json(List<Refusal> refusals) {
+    public static Json json(List<Refusal> refusals) {
         return new Json()
                 .put("accepted", false)
                 .put("refusals", refusals.stream().map(RefusalReport::json).toList());

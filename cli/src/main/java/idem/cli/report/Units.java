@@ -1,4 +1,4 @@
-package idem.cli;
+package idem.cli.report;
 
 import java.util.Locale;
 

@@ -1,4 +1,4 @@
-package idem.cli;
+package idem.cli.report;
 
 import idem.cluster.client.RunInspection;
 import idem.engine.insight.ClassView;
@@ -10,7 +10,7 @@ import java.util.ArrayList;
 import java.util.List;
 
 /** What a running run is doing, for people and for scripts. Its length does not grow with the run's. */
-record RunReport(RunInspection run) {
+public record RunReport(RunInspection run) {
     private static final int MOST_GROUPS = 10;
     private static final int MOST_OBJECTS = 5;
 
@@ -65,7 +65,7 @@ record RunReport(RunInspection run) {
                                 .toList());
     }
 
-    static Json json(Effort effort) {
+    public static Json json(Effort effort) {
         return new Json()
                 .put("objects", effort.objects())
                 .put("messages", effort.messages())

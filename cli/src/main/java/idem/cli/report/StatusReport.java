@@ -1,4 +1,4 @@
-package idem.cli;
+package idem.cli.report;
 
 import idem.cluster.client.Inspection;
 import idem.cluster.client.RunInspection;
@@ -16,11 +16,11 @@ import java.util.stream.Stream;
  *
  * @param runs those to report on
  */
-record StatusReport(Inspection inspection, List<RunStatus> runs) {
+public record StatusReport(Inspection inspection, List<RunStatus> runs) {
     private static final int MOST_NODES_LISTED = 12;
     private static final int MOST_STOPPED_RUNS_LISTED = 10;
 
-    String text() {
+    public String text() {
         ClusterStatus status = inspection.status();
         List<NodeReport> nodes = nodes().filter(
                         report -> !report.node().standing().isRetired())
@@ -45,7 +45,7 @@ record StatusReport(Inspection inspection, List<RunStatus> runs) {
         return lines.stream().map(Table::printable).collect(Collectors.joining(System.lineSeparator()));
     }
 
-    Json json() {
+    public Json json() {
         return new Json()
                 .put("leader", inspection.status().leader().address())
                 .put("settled", inspection.status().settled())
@@ -53,7 +53,7 @@ record StatusReport(Inspection inspection, List<RunStatus> runs) {
                 .put("runs", runs.stream().map(this::jsonInDetail).toList());
     }
 
-    static String line(RunStatus run) {
+    public static String line(RunStatus run) {
         String progress = run.phase() == Phase.RUNNING
                 ? String.format(
                         Locale.ROOT,
@@ -73,7 +73,7 @@ record StatusReport(Inspection inspection, List<RunStatus> runs) {
                 run.error().isEmpty() ? "" : ": " + run.error());
     }
 
-    static Json json(RunStatus run) {
+    public static Json json(RunStatus run) {
         return new Json()
                 .put("run", run.id())
                 .put("name", run.origin().name())
@@ -86,7 +86,7 @@ record StatusReport(Inspection inspection, List<RunStatus> runs) {
                 .put("error", run.error());
     }
 
-    static String word(Enum<?> constant) {
+    public static String word(Enum<?> constant) {
         return constant.name().toLowerCase(Locale.ROOT);
     }
 

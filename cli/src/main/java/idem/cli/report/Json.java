@@ -1,4 +1,4 @@
-package idem.cli;
+package idem.cli.report;
 
 import java.util.Collection;
 import java.util.HexFormat;
@@ -7,11 +7,11 @@ import java.util.StringJoiner;
 import org.jspecify.annotations.Nullable;
 
 /** A JSON object that prints on one line, in ASCII, with its members in the order put. */
-final class Json {
+public final class Json {
     private final StringJoiner members = new StringJoiner(",", "{", "}");
 
     /** Adds null, a boolean, a number, a {@code Json}, a collection or map of such, or anything else as its text. */
-    Json put(String name, @Nullable Object value) {
+    public Json put(String name, @Nullable Object value) {
         members.add(quote(name) + ":" + encode(value));
         return this;
     }

@@ -1,4 +1,4 @@
-package idem.cli;
+package idem.cli.report;
 
 import idem.cluster.client.RunInspection;
 import idem.cluster.ledger.NodeRecord;

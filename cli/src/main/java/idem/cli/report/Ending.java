@@ -1,4 +1,4 @@
-package idem.cli;
+package idem.cli.report;
 
 import idem.verifier.outcome.Failure;
 import idem.verifier.outcome.Outcome;
@@ -8,11 +8,11 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /** How a finished run ended, in a few lines however many of its objects halted or were left waiting. */
-record Ending(Outcome outcome) {
+public record Ending(Outcome outcome) {
     private static final int MOST_OF_A_KIND = 5;
 
     /** Returns lines to append to the run's own. */
-    String text() {
+    public String text() {
         String totals = "objects: " + Units.count(outcome.objects()) + ", requests: " + Units.count(outcome.requests())
                 + ", receipt: " + outcome.receipt();
         return Stream.concat(troubles().stream().map(trouble -> "! " + trouble), Stream.of(totals))
@@ -31,7 +31,7 @@ record Ending(Outcome outcome) {
                 .toList();
     }
 
-    Json json() {
+    public Json json() {
         return new Json()
                 .put("objects", outcome.objects())
                 .put("requests", outcome.requests())

@@ -1,4 +1,4 @@
-package idem.cli;
+package idem.cli.report;
 
 import idem.cluster.protocol.RunStatus;
 import idem.engine.run.Phase;
@@ -10,7 +10,7 @@ import java.util.concurrent.TimeUnit;
  * One line that is redrawn while a run goes on, and only on a terminal. Nobody knows how much a program has left to do,
  * so the bar sweeps, and it moves only when requests are being served.
  */
-final class ProgressBar implements AutoCloseable {
+public final class ProgressBar implements AutoCloseable {
     private static final int WIDTH = 12;
     private static final int SLIDER = 3;
     private static final long REDRAW_NS = TimeUnit.MILLISECONDS.toNanos(100);
@@ -27,13 +27,13 @@ final class ProgressBar implements AutoCloseable {
     private long requests;
     private int step;
 
-    ProgressBar(PrintWriter err, long startNs) {
+    public ProgressBar(PrintWriter err, long startNs) {
         this.err = err;
         this.startNs = startNs;
         this.drawnNs = startNs;
     }
 
-    void show(RunStatus status) {
+    public void show(RunStatus status) {
         long nowNs = System.nanoTime();
         if (nowNs - drawnNs < REDRAW_NS || status.phase() != Phase.RUNNING) {
             return;

@@ -1,4 +1,4 @@
-package idem.cli;
+package idem.cli.report;
 
 import idem.cluster.client.Inspection;
 import idem.cluster.ledger.NodeRecord;
