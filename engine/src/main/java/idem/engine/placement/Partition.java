@@ -16,9 +16,8 @@ import java.util.PriorityQueue;
  *
  * @param shards at least as many as were wanted, of which some may be empty
  * @param shardOf by object
- * @param weights by shard: an estimate of its work, in no unit
  */
-public record Partition(int shards, int[] shardOf, long[] weights) {
+public record Partition(int shards, int[] shardOf) {
     /** A cut may move by a shard's weight divided by this, to fall between subtrees. */
     private static final int SLACK_DIVISOR = 16;
 
@@ -42,11 +41,7 @@ public record Partition(int shards, int[] shardOf, long[] weights) {
                     .toArray();
             cut(graph, new Walk(ordinary, walk.depths()), shardOf, wantedShards);
         }
-        long[] weights = new long[shards];
-        for (int object = 0; object < shardOf.length; object++) {
-            weights[shardOf[object]] += graph.weight(object);
-        }
-        return new Partition(shards, shardOf, weights);
+        return new Partition(shards, shardOf);
     }
 
     /** Puts each hub, heaviest first, in the lightest of up to {@code most} new shards, and returns how many it made. */

@@ -27,9 +27,13 @@ class PartitionTest {
                 .sum();
     }
 
-    private static void assertEven(Partition partition, int wanted) {
-        LongSummaryStatistics weights =
-                Arrays.stream(partition.weights(), 0, wanted).summaryStatistics();
+    private static void assertEven(List<int[]> senders, Partition partition, int wanted) {
+        Graph graph = new Graph(senders);
+        long[] byShard = new long[partition.shards()];
+        for (int object = 0; object < graph.size(); object++) {
+            byShard[partition.shardOf()[object]] += graph.weight(object);
+        }
+        LongSummaryStatistics weights = Arrays.stream(byShard, 0, wanted).summaryStatistics();
         assertThat((double) weights.getMax()).isLessThan(1.15 * weights.getAverage());
         assertThat(weights.getMin()).isPositive();
     }
@@ -50,7 +54,7 @@ class PartitionTest {
         Partition partition = Partition.of(graph, wanted);
 
         int[] shardOf = partition.shardOf();
-        assertEven(partition, wanted);
+        assertEven(graph, partition, wanted);
         assertThat(Arrays.stream(shardOf, firstWorker, firstCollector).max()).hasValue(wanted - 1);
         assertThat(Arrays.stream(shardOf, firstCollector, shardOf.length).min().orElseThrow())
                 .isGreaterThanOrEqualTo(wanted);
@@ -62,7 +66,7 @@ class PartitionTest {
         Random random = new Random(1);
         List<int[]> graph = graph(10_000, i -> i < 1000 ? new int[0] : new int[] {random.nextInt(1000)});
         Partition partition = Partition.of(graph, 16);
-        assertEven(partition, 16);
+        assertEven(graph, partition, 16);
         assertThat(referencesCut(graph, partition)).isZero();
     }
 
@@ -70,7 +74,7 @@ class PartitionTest {
     void aLongRingIsCutOncePerShard() {
         List<int[]> ring = graph(400_000, i -> new int[] {(i + 1) % 400_000});
         Partition partition = Partition.of(ring, 100);
-        assertEven(partition, 100);
+        assertEven(ring, partition, 100);
         assertThat(referencesCut(ring, partition)).isEqualTo(100);
     }
 
@@ -84,15 +88,15 @@ class PartitionTest {
         Partition partition = Partition.of(grid, 10);
         assertThat(partition.shards()).isEqualTo(10);
         assertThat(partition.shardOf()).isSorted();
-        assertEven(partition, 10);
+        assertEven(grid, partition, 10);
     }
 
     @Test
     void aDenseGraphHasNoHubs() {
-        Partition partition =
-                Partition.of(graph(200, _ -> IntStream.range(-1, 200).toArray()), 8);
+        List<int[]> dense = graph(200, _ -> IntStream.range(-1, 200).toArray());
+        Partition partition = Partition.of(dense, 8);
         assertThat(partition.shards()).isEqualTo(8);
-        assertEven(partition, 8);
+        assertEven(dense, partition, 8);
     }
 
     @Test
@@ -109,7 +113,6 @@ class PartitionTest {
                                     .toArray()),
                     wanted);
             assertThat(partition.shards()).isGreaterThanOrEqualTo(wanted);
-            assertThat(partition.weights()).hasSize(partition.shards());
             assertThat(Arrays.stream(partition.shardOf())).hasSize(size).allMatch(shard -> shard < partition.shards());
         }
     }
