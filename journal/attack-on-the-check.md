@@ -49,6 +49,23 @@ No hole was found in the graph rules.
   `DescriptiveStatistics`, which name the clock and reflection.
 - `%tA` of a `DayOfWeek` throws, and `new AssertionError(throwable)` keeps no cause, in every run alike.
 - The rule on static state rests on a table of what the JDK does. A second round of 26 attempts found three more routes,
-  and a third of 40 found two (a key shown to a comparator, and a program's own `TemporalAdjuster`). All are closed, but
-  a fourth round might well find another.
+  and a third of 40 found two (a key shown to a comparator, and a program's own `TemporalAdjuster`). [A fourth](#a-fourth-round-on-static-state) found more.
+  All are closed, but a fifth might well find another.
 - Hand-assembled bytecode was reviewed by reading only. That reserved the name of the lambdas' factory method.
+
+## A fourth round on static state
+
+A later reader wrote 155 programs, nearly all of which try to change a constant. In most of those that got through, the change
+is made inside the JDK, where no call of the program's shows it. Only the first row is likely to be written by mistake.
+
+| what was accepted | how it was closed |
+| --- | --- |
+| `forEach(STATISTICS)`: summary statistics and streams' builders are consumers, and consumers were taken to be lambdas | no constant may lead to one (`Consumables`) |
+| A static stream, iterator or spliterator that a lambda returned, and the JDK then drained | the same |
+| A key or a list that the JDK passed on to another method, which the program's subclass overrides | such methods receive whatever was looked up or read |
+| A static array that a list returned from `toArray`, and `sort` then sorted; a static entry that a map listed, and `replaceAll` then set | both count as changes |
+| By reading: a `Random` held as `Serializable`, and cast to `RandomGenerator`; a static `DateTimeException`, taken for a value because of its package | both are followed |
+| Not static state: a formatter quotes what a query throws, so a bad cast there showed the address of the class loader | the quotation is reworded like any exception |
+
+The first two are judged on the constants themselves, once they exist, since a declared type can hide them. The price is that
+static statistics are refused even if they are only read.

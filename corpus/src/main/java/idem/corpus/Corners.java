@@ -54,6 +54,20 @@ final class Corners {
         }
     }
 
+    @Gives("Text '2020-01-01' could not be parsed: java.lang.ClassCastException: ")
+    public static final class BadCastInAQuery extends Scenario {
+
+        @Override
+        public Object compute() {
+            Object notText = this;
+            try {
+                return DateTimeFormatter.ISO_DATE.parse("2020-01-01", _ -> (String) notText);
+            } catch (DateTimeException e) {
+                return e.getMessage() + e.getCause();
+            }
+        }
+    }
+
     public static final class BadPattern extends Scenario {
 
         @Override

@@ -25,7 +25,7 @@ public final class Corpus {
 
     /** {@return the scenarios that the check refuses, each annotated with {@link Refused}} */
     public static List<Class<? extends Scenario>> refused() {
-        return within(OutsideWorld.class, MutableStatics.class, BadWaits.class, Disguises.class);
+        return within(OutsideWorld.class, MutableStatics.class, BadWaits.class, Disguises.class, Detours.class);
     }
 
     private static List<Class<? extends Scenario>> within(Class<?>... themes) {

@@ -35,7 +35,7 @@ final class JdkEffects {
     }
 
     static boolean isImmutable(String type) {
-        return is("immutable", type) && !is("function", type);
+        return is("immutable", type) && !is("function", type) && !type.endsWith("Exception");
     }
 
     static boolean activatesItsLastArgument(Method callee) {

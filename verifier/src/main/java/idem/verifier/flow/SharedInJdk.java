@@ -21,12 +21,16 @@ import org.objectweb.asm.tree.MethodInsnNode;
 final class SharedInJdk {
     private static final String STREAM = "java/util/stream/Stream";
 
-    /** The place of what the JDK does not keep, but may compare, and so show to the program's comparisons. */
+    /** The place of what the JDK does not keep, but may compare or look up, and so show to the program's own methods. */
     private static final Object COMPARED = new Object();
+
+    /** The place of the containers that the JDK is given to read, and may pass on to a method that the program overrides. */
+    private static final Object READ = new Object();
 
     private static final Set<String> COMPARISONS = Set.of("compare", "compareTo", "equals");
 
     private final Map<Site, List<Method>> handed = new HashMap<>();
+    private final boolean programListsEntries;
     private final Flow<Shared> flow;
     private final SharedTypes types;
     private final BiConsumer<Site, Shared> onChange;
@@ -38,6 +42,8 @@ final class SharedInJdk {
                         .add(callback.method());
             }
         }
+        this.programListsEntries = graph.callbacks.stream()
+                .anyMatch(callback -> callback.method().node().name.equals("entrySet"));
         this.flow = flow;
         this.types = types;
         this.onChange = onChange;
@@ -52,6 +58,14 @@ final class SharedInJdk {
         MethodInsnNode call = (MethodInsnNode) site.instruction();
         if (JdkEffects.is("element", Type.getReturnType(call.desc).getInternalName()) && !call.name.equals("clone")) {
             flow.link(Body.HEAP, call);
+        }
+        if (programListsEntries && call.name.equals("replaceAll") && call.desc.contains("BiFunction")) {
+            // It sets the value of each entry that the map lists, wherever the map got them.
+            flow.watch(Body.HEAP, shared -> {
+                if (types.mayBe(shared, "java/util/Map$Entry")) {
+                    onChange.accept(site, shared);
+                }
+            });
         }
         List<Type> operands = Body.operandTypes(call);
         int firstArgument = call.getOpcode() == Opcodes.INVOKESTATIC ? 0 : 1;
@@ -78,8 +92,15 @@ final class SharedInJdk {
         flow.watch(method, shared -> giveBack(method, shared));
         Site site = callback.handedAt();
         if (COMPARISONS.contains(method.node().name)
+                || (types.isContainer(method.owner().name) && JdkEffects.is("keeps-nothing", method.node().name))
                 || (site != null && ((MethodInsnNode) site.instruction()).owner.equals("java/util/Comparator"))) {
             flow.body(method).parameters().stream().skip(1).forEach(parameter -> flow.link(COMPARED, parameter));
+        }
+        Type[] parameters = Type.getArgumentTypes(method.node().desc);
+        for (int i = 0; i < parameters.length; i++) {
+            if (JdkEffects.is("view", parameters[i].getInternalName())) {
+                flow.link(READ, flow.body(method).parameters().get(i + 1));
+            }
         }
         boolean supplies =
                 method.node().desc.startsWith("()") || method.node().desc.startsWith("(I)");
@@ -96,16 +117,19 @@ final class SharedInJdk {
         }
     }
 
-    /** The JDK may unpack what a callback returns, and a collection's inherited methods write through its views. */
+    /** The JDK may unpack what a callback returns, and a collection's inherited methods write through its views, and sort its array. */
     private void giveBack(Method callback, Shared shared) {
         flow.add(Body.HEAP, shared);
         String result = Type.getReturnType(callback.node().desc).getInternalName();
         if (JdkEffects.is("view", result) || result.startsWith("[")) {
             scatter(shared);
         }
-        if (JdkEffects.is("view", result)
-                && types.isContainer(callback.owner().name)
-                && Hierarchy.isPlatform(shared.type())) {
+        boolean isWrittenThrough = JdkEffects.is("view", result)
+                ? Hierarchy.isPlatform(shared.type())
+                : callback.node().name.equals("toArray")
+                        && callback.node().desc.startsWith("()")
+                        && types.mayBe(shared, result);
+        if (isWrittenThrough && types.isContainer(callback.owner().name)) {
             onChange.accept(flow.body(callback).sites().getLast(), shared);
         }
     }
@@ -154,6 +178,9 @@ final class SharedInJdk {
             onChange.accept(site, shared);
         }
         String parameter = Type.getArgumentTypes(callee.node().desc)[argument].getInternalName();
+        if (JdkEffects.is("view", parameter)) {
+            flow.add(READ, shared);
+        }
         boolean isElement = JdkEffects.is("element", parameter) && !name.equals("arraycopy");
         if (JdkEffects.is("keeps-nothing", callee.owner().name) || JdkEffects.is("keeps-nothing", name)) {
             compare(shared);

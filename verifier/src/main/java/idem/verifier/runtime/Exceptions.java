@@ -107,14 +107,24 @@ public final class Exceptions {
         } else if (type == PatternSyntaxException.class) {
             return new BadPatternException((PatternSyntaxException) thrown);
         } else if (type == DateTimeException.class || type == DateTimeParseException.class) {
-            return withoutParsedFields(thrown);
+            return reworded(thrown);
         }
         return null;
     }
 
-    private static @Nullable Throwable withoutParsedFields(Throwable thrown) {
-        Matcher fields = PARSED_FIELDS.matcher(String.valueOf(thrown.getMessage()));
-        if (!fields.find()) {
+    /** A formatter wraps whatever a program's query throws, unseen by any handler, and ends its message with that one's. */
+    private static @Nullable Throwable reworded(Throwable thrown) {
+        String message = String.valueOf(thrown.getMessage());
+        Throwable cause = thrown.getCause();
+        Throwable settledCause = cause == null ? null : replacement(cause);
+        if (cause != null && settledCause != null) {
+            String quoted = String.valueOf(cause.getMessage());
+            if (message.endsWith(quoted)) {
+                message = message.substring(0, message.length() - quoted.length()) + settledCause.getMessage();
+            }
+        }
+        Matcher fields = PARSED_FIELDS.matcher(message);
+        if (!fields.find() && settledCause == null) {
             return null;
         }
         return thrown instanceof DateTimeParseException parsing

@@ -46,6 +46,7 @@ public record WiringRun(List<Node> nodes, List<WiringRequest> requests, List<Ref
         input.requireAllRead();
         refuseStaticLeaks(statics, findings);
         Pollution.refuse(statics, findings);
+        Consumables.refuse(statics, findings);
         return new WiringRun(wiring.nodes(), activity.requests(), findings.refusals());
     }
 

@@ -12,11 +12,16 @@ import idem.verifier.Verifier;
 import idem.verifier.refusal.Refusal;
 import idem.verifier.refusal.RefusalCode;
 import idem.verifier.refusal.RefusedException;
+import java.util.IntSummaryStatistics;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Random;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class CodeCheckTest {
     @ParameterizedTest
@@ -84,6 +89,41 @@ class CodeCheckTest {
     @Test
     void refusesAConstantThatIsNotOfItsType() {
         assertThat(refusalsOf(UncheckedCast.class)).map(Refusal::code).containsExactly(RefusalCode.STATIC_STATE);
+    }
+
+    public static final class CountingConsumer extends Scenario {
+        static final IntSummaryStatistics SEEN = new IntSummaryStatistics();
+
+        @Override
+        public Object compute() {
+            IntStream.of(1).forEach(SEEN);
+            return SEEN.toString();
+        }
+    }
+
+    public static final class DrainedStream extends Scenario {
+        static final Stream<Integer> ONCE = Stream.of(1, 2);
+
+        @Override
+        public Object compute() {
+            return Stream.of(1).flatMap(_ -> ONCE).toList();
+        }
+    }
+
+    public static final class DrainedIterator extends Scenario {
+        static final Iterator<String> ONCE = List.of("a", "b").iterator();
+
+        @Override
+        public Object compute() {
+            Iterable<String> words = () -> ONCE;
+            return String.join(",", words);
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(classes = {CountingConsumer.class, DrainedStream.class, DrainedIterator.class})
+    void refusesAConstantThatTheJdkChangesByUsingIt(Class<? extends Scenario> scenario) {
+        assertThat(refusalsOf(scenario)).map(Refusal::code).containsExactly(RefusalCode.STATIC_STATE);
     }
 
     @Test
