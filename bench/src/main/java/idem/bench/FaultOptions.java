@@ -7,6 +7,7 @@ import idem.bench.faults.StandardFaults;
 import idem.bench.jobs.Job;
 import idem.cluster.local.NodeOptions;
 import idem.cluster.net.Faults;
+import java.time.Duration;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.ArgGroup;
@@ -43,6 +44,16 @@ final class FaultOptions {
 
         @Option(names = "--after", required = true, paramLabel = "RESULT", description = "Do so once this is saved.")
         private String result = "";
+
+        @Option(
+                names = "--commit-age",
+                paramLabel = "MS",
+                description = "But first wait for a later commit that gets this old before the next.")
+        private @Nullable Long commitAgeMs;
+
+        Schedule schedule() {
+            return new LoseObjects(objects, result, commitAgeMs == null ? null : Duration.ofMillis(commitAgeMs));
+        }
     }
 
     boolean areStandard() {
@@ -55,7 +66,7 @@ final class FaultOptions {
         }
         long drawn = faultSeed == null ? seed : faultSeed;
         return switch (kind) {
-            case NONE -> loss == null ? Schedule.NONE : new LoseObjects(loss.objects, loss.result);
+            case NONE -> loss == null ? Schedule.NONE : loss.schedule();
             case STANDARD -> new StandardFaults(job, drawn);
             case RANDOM -> new RandomFaults(job, drawn, rounds);
         };

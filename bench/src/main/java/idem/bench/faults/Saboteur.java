@@ -88,6 +88,12 @@ public final class Saboteur {
                 .toList();
     }
 
+    long committedEpoch() {
+        return client.watch(run, history.all(Event.Saved.class).size(), Duration.ZERO)
+                .status()
+                .committedEpoch();
+    }
+
     void copyDisk(LocalNode node) throws IOException, InterruptedException {
         targets.get(node.index()).copyDisk();
     }
