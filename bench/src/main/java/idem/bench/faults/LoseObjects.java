@@ -12,7 +12,8 @@ import org.jspecify.annotations.Nullable;
  * @param commitAge if set, the kill waits until the latest commit is just this old. A commit that is followed sooner by
  *     another doesn't count, so an age near the usual gap between commits picks out the worst moments.
  */
-public record LoseObjects(List<String> objects, String afterResult, @Nullable Duration commitAge) implements Schedule {
+public record LoseObjects(
+        List<String> objects, String afterResult, @Nullable Duration commitAge) implements Schedule {
     private static final Duration POLL = Duration.ofMillis(10);
 
     public LoseObjects(List<String> objects, String afterResult) {

@@ -44,6 +44,7 @@ public final class RunHost implements AutoCloseable {
     private final CompletableFuture<byte[]> planFetch;
     private final CompletableFuture<Surroundings> world;
     private final Relay relay;
+    private final Bundler bundler;
     private final Launcher launcher;
     private final Reporter reporter;
     private final Inspector inspector;
@@ -91,17 +92,11 @@ public final class RunHost implements AutoCloseable {
         relay = new Relay(network, new RelaySurroundings());
         reporter = new Reporter(node, network, nanoClock);
         inspector = new Inspector(nanoClock);
+        bundler = new Bundler(blobs);
         planFetch = blobs.get(plan);
         world = planFetch.thenApplyAsync(
                 bytes -> new Surroundings(
-                        loader.apply(bytes),
-                        switchboard,
-                        blobs,
-                        new Bundler(blobs),
-                        relay,
-                        slabs,
-                        nanoClock,
-                        settings.tuning()),
+                        loader.apply(bytes), switchboard, blobs, bundler, relay, slabs, nanoClock, settings.tuning()),
                 workers);
         launcher = new Launcher(world, blobs, nanoClock);
     }
@@ -209,11 +204,14 @@ public final class RunHost implements AutoCloseable {
         Map<Integer, Owner> changes = view.ownersAfter(known);
         var next = new Outlook(view.standing(), changes.isEmpty() ? outlook.owners() : ownersAfter(changes));
         changes.keySet().forEach(this::dismiss);
-        // Shards must see the outlook before any packet that is let through because of it.
-        runners.values().forEach(runner -> runner.send(shard -> shard.see(next)));
         List<Direction.Start> mine = view.starts().stream()
                 .filter(start -> changes.containsKey(start.shard()))
                 .toList();
+        if (view.standing().epoch() > known) {
+            bundler.open(view.standing().epoch(), runners.size() + mine.size());
+        }
+        // Shards must see the outlook before any packet that is let through because of it.
+        runners.values().forEach(runner -> runner.send(shard -> shard.see(next)));
         for (Direction.Start start : mine) {
             int incarnation = next.owners().get(start.shard()).incarnation();
             runners.put(start.shard(), new ShardRunner(incarnation, rota.newSeat(), oversight));

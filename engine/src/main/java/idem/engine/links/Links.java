@@ -56,16 +56,6 @@ public final class Links {
         return owners.get(peer).node();
     }
 
-    /** Counts the shards that this one's node owns, itself included. */
-    public int shardsHere() {
-        int node = nodeOf(shard);
-        int count = 0;
-        for (Owner owner : owners) {
-            count += owner.node() == node ? 1 : 0;
-        }
-        return count;
-    }
-
     public void send(int receiver, Batch batch) {
         remoteBatches += nodeOf(receiver) == nodeOf(shard) ? 0 : 1;
         to(receiver).send(batch, nanoClock.getAsLong());

@@ -23,7 +23,7 @@ public final class Bundler {
     private final List<Part> waiting = new ArrayList<>();
     private int waitingBytes;
     private int openEpoch;
-    private int shardsHeard;
+    private int shardsAwaited;
 
     private record Part(byte[] content, CompletableFuture<Layer> stored) {}
 
@@ -31,23 +31,25 @@ public final class Bundler {
         this.blobs = blobs;
     }
 
+    /** Begins an epoch in which the node has so many {@code shards}. Call it before any of them hears of the epoch. */
+    public synchronized void open(int epoch, int shards) {
+        openEpoch = epoch;
+        shardsAwaited = shards;
+        waiting.clear();
+        waitingBytes = 0;
+    }
+
     /**
-     * Stores all of one shard's layers for an epoch, in which its node has {@code shardsHere}. A blob is given up only
-     * once all its layers are cancelled: a shard that has yet to hear of the epoch's end would take that for a failure.
+     * Stores all of one shard's layers for an epoch. A blob is given up only once all its layers are cancelled: a shard
+     * that has yet to hear of the epoch's end would take that for a failure.
      */
-    synchronized List<CompletableFuture<Layer>> store(int epoch, int shardsHere, List<byte[]> contents) {
+    synchronized List<CompletableFuture<Layer>> store(int epoch, List<byte[]> contents) {
         List<Part> parts = contents.stream()
                 .map(content -> new Part(content, new CompletableFuture<>()))
                 .toList();
-        if (epoch > openEpoch) {
-            openEpoch = epoch;
-            shardsHeard = 0;
-            waiting.clear();
-            waitingBytes = 0;
-        }
         if (epoch == openEpoch) {
             parts.forEach(this::add);
-            if (++shardsHeard == shardsHere) {
+            if (--shardsAwaited == 0) {
                 flush();
             }
         }

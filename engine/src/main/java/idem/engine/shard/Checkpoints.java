@@ -78,8 +78,7 @@ final class Checkpoints {
                 (long) image.length + (survivors == null ? 0 : survivors.length),
                 top.length - image.length,
                 unsealed.snapshotNs());
-        storing = world.bundler()
-                .store(epoch, links.shardsHere(), survivors == null ? List.of(top) : List.of(survivors, top));
+        storing = world.bundler().store(epoch, survivors == null ? List.of(top) : List.of(survivors, top));
         unsealed = null;
         var _ = CompletableFuture.allOf(storing.toArray(CompletableFuture<?>[]::new))
                 .whenComplete((_, failure) -> driver.post(() -> {

@@ -20,12 +20,13 @@ class BundlerTest {
     @Test
     void smallLayersShareBlobsOfBoundedSizeAndEachCanBeCutOutAgain() {
         int shards = 30;
+        bundler.open(1, shards);
         List<byte[]> contents = new ArrayList<>();
         List<CompletableFuture<Layer>> layers = new ArrayList<>();
         for (int shard = 0; shard < shards; shard++) {
             List<byte[]> own = List.of(bytes(shard == 7 ? 3 << 20 : 50_000), bytes(shard));
             contents.addAll(own);
-            layers.addAll(bundler.store(1, shards, own));
+            layers.addAll(bundler.store(1, own));
         }
         assertThat(puts.contents).hasSize(3);
         for (int i = 0; i < puts.contents.size(); i++) {
@@ -41,11 +42,13 @@ class BundlerTest {
 
     @Test
     void anAbandonedEpochLeavesNothingInTheNext() {
-        var _ = bundler.store(1, 2, List.of(bytes(1)));
-        var layers = bundler.store(2, 2, List.of(bytes(10)));
-        var _ = bundler.store(1, 2, List.of(bytes(100)));
+        bundler.open(1, 2);
+        var _ = bundler.store(1, List.of(bytes(1)));
+        bundler.open(2, 2);
+        var layers = bundler.store(2, List.of(bytes(10)));
+        var _ = bundler.store(1, List.of(bytes(100)));
         assertThat(puts.contents).isEmpty();
-        var others = bundler.store(2, 2, List.of(bytes(1_000)));
+        var others = bundler.store(2, List.of(bytes(1_000)));
         assertThat(puts.contents).singleElement().matches(blob -> blob.length == 1_010);
 
         layers.getFirst().cancel(false);
