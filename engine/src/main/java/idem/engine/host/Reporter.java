@@ -2,6 +2,7 @@ package idem.engine.host;
 
 import idem.engine.ports.Network;
 import idem.engine.run.Direction;
+import idem.engine.run.Exposure;
 import idem.engine.run.Progress;
 import idem.engine.run.Report;
 import java.util.Collection;
@@ -105,8 +106,18 @@ final class Reporter {
                         crowded,
                         unreachable,
                         progress,
+                        exposureOf(runners),
                         stored)
                 .toPacket());
+    }
+
+    /** A shard that has yet to hear of a commit would overstate its part. */
+    private Exposure exposureOf(Collection<ShardRunner> runners) {
+        Exposure exposure = Exposure.NONE;
+        for (ShardRunner runner : runners) {
+            exposure = exposure.plus(runner.isYetToTrim(standing.epoch()) ? 0 : runner.exposureNs());
+        }
+        return exposure;
     }
 
     private boolean isIdle(Collection<ShardRunner> runners) {

@@ -49,6 +49,7 @@ final class ShardRunner implements Driver {
     private volatile int accountedEpoch;
     private volatile long activity;
     private volatile long polls;
+    private volatile long exposureNs;
     private volatile Progress progress = new Progress(0, 0);
 
     /** The host, as its runners see it. They call it from any thread. */
@@ -122,6 +123,10 @@ final class ShardRunner implements Driver {
 
     long polls() {
         return polls;
+    }
+
+    long exposureNs() {
+        return exposureNs;
     }
 
     long activity() {
@@ -212,6 +217,7 @@ final class ShardRunner implements Driver {
             event.accept(running);
         }
         account(running.backlogBytes());
+        exposureNs = running.exposureNs();
         accountedEpoch = running.epoch();
         paused = overseer.isBacklogFull();
         running.advance(!paused);

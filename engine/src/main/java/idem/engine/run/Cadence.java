@@ -1,43 +1,94 @@
 package idem.engine.run;
 
+import java.util.HashMap;
+import java.util.Map;
+
 /**
- * Decides when a busy run takes its next checkpoints, and may move shards. Checkpoints hold the run up, but without them a lost shard has more to
- * replay, and no shard can move.
+ * Decides when a busy run takes its next checkpoints, and may move shards. Checkpoints hold the run up, but without
+ * them a lost shard has more to replay, and no shard can move.
  *
- * <p>What they cost is taken to be how long they took. Sizes say little: on a small machine most of it goes on packets,
- * files and code that is run too seldom to be compiled.
+ * <p>A loss costs most just before a commit, when all is replayed since the snapshots of the commit before:
+ *
+ * <pre>
+ * call     commit          call     commit
+ *   |--took--|-----rest-----|--took--|
+ *   |---------- replayed ------------|
+ * </pre>
+ *
+ * So hosts keep saying how long a replay would take, and the call comes early enough for its commit to bound that. Only
+ * checkpoints that are too dear for it come later.
  */
 final class Cadence {
-    private static final long LEAST_REST_NS = 1_500_000_000;
+    /** With about a second to find a loss and restore a shard, this keeps a recovery under three. */
+    private static final long MOST_REPLAY_NS = 1_700_000_000;
+
+    private static final long RECOVERY_NS = 2_500_000_000L;
+    private static final long USUAL_LEAST_REST_NS = 1_500_000_000;
     private static final long RESTS_PER_CHECKPOINT = 20;
-    private static final long MOST_REPLAY_NS = 1_500_000_000;
+    private static final long LEAST_RESTS_PER_STALL = 5;
 
     /** Moves stall a run for up to a second, so they must have time to earn that back. */
     private static final long LEAST_BALANCING_GAP_NS = 7_000_000_000L;
 
     private final long beganNs;
+    private final Map<Integer, Long> replayDueNsByNode = new HashMap<>();
     private long balancingDueNs;
     private long calledNs;
-    private long dueNs;
+    private long committedCallNs;
+    private long tookNs;
+    private long earliestNs;
+    private long latestNs;
+    private boolean putOff;
 
     Cadence(long nowNs) {
         beganNs = nowNs;
         calledNs = nowNs;
-        balancingDueNs = nowNs + 2 * LEAST_REST_NS;
-        dueNs = nowNs + LEAST_REST_NS;
+        committedCallNs = nowNs;
+        balancingDueNs = nowNs + 2 * USUAL_LEAST_REST_NS;
+        earliestNs = nowNs + USUAL_LEAST_REST_NS;
+        latestNs = earliestNs;
     }
 
     void called(long nowNs) {
         calledNs = nowNs;
     }
 
-    /** Hears that all the checkpoints are stored, and what share of a core the busiest shard had used. */
-    void completed(long nowNs, double busiest) {
-        long tookNs = nowNs - calledNs;
-        long affordableNs = Math.min(RESTS_PER_CHECKPOINT * tookNs, (long) (MOST_REPLAY_NS / busiest));
+    /**
+     * Hears that all the checkpoints are stored. They held the run up for the longest snapshot, or, where cores are
+     * scarce, for all the time that they took. Sizes say little: on a small machine most of that goes on packets, files
+     * and code that is run too seldom to be compiled.
+     *
+     * @param busiestNode the share of its cores that the busiest node's shards had used
+     */
+    void completed(long nowNs, long longestSnapshotNs, double busiestNode) {
+        tookNs = nowNs - calledNs;
+        committedCallNs = calledNs;
+        putOff = false;
+        replayDueNsByNode.clear();
+        long stallNs = Math.max(longestSnapshotNs, (long) (busiestNode * tookNs));
         // Loads are measured from one checkpoint to the next, so the first few come sooner.
-        long restNs = Math.min(Math.max(tookNs, affordableNs), calledNs - beganNs);
-        dueNs = nowNs + Math.max(LEAST_REST_NS, restNs);
+        long longestRestNs = Math.max(USUAL_LEAST_REST_NS, Math.min(RESTS_PER_CHECKPOINT * tookNs, calledNs - beganNs));
+        long leastRestNs = Math.min(LEAST_RESTS_PER_STALL * stallNs, Math.max(USUAL_LEAST_REST_NS, tookNs));
+        earliestNs = nowNs + Math.min(leastRestNs, longestRestNs);
+        latestNs = nowNs + longestRestNs;
+    }
+
+    /** Hears how long the replay would take if {@code node} were lost now, and expects that to grow as it has. */
+    void heard(long nowNs, int node, long replayNs) {
+        double growth = Math.min(1, (double) replayNs / Math.max(1, nowNs - committedCallNs));
+        double leftNs = (MOST_REPLAY_NS - replayNs) / growth - tookNs;
+        replayDueNsByNode.put(node, nowNs + (long) Math.min(leftNs, latestNs - nowNs));
+    }
+
+    /**
+     * Hears that shards were lost. A checkpoint would hold up their replay, and store all that was sent to them again.
+     * But it is put off only once, or a series of faults could undo all progress.
+     */
+    void lost(long nowNs) {
+        if (!putOff) {
+            putOff = true;
+            earliestNs = nowNs + RECOVERY_NS;
+        }
     }
 
     void balanced(long nowNs) {
@@ -49,6 +100,7 @@ final class Cadence {
     }
 
     boolean isDue(long nowNs) {
-        return nowNs - dueNs >= 0;
+        return nowNs - earliestNs >= 0
+                && (nowNs - latestNs >= 0 || replayDueNsByNode.values().stream().anyMatch(dueNs -> nowNs - dueNs >= 0));
     }
 }

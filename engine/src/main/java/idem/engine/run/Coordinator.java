@@ -6,6 +6,7 @@ import idem.engine.ports.Network;
 import idem.engine.wire.RecordCodec;
 import idem.verifier.outcome.Outcome;
 import java.lang.System.Logger.Level;
+import java.util.DoubleSummaryStatistics;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -40,6 +41,7 @@ public final class Coordinator {
     private final Cadence cadence;
     private final Ending ending = new Ending();
     private List<Member> live = List.of();
+    private int liveCores;
     private @Nullable Known known;
     private Stillness stillness = Stillness.UNKNOWN;
     private boolean checkpointWanted;
@@ -69,6 +71,7 @@ public final class Coordinator {
             live = List.copyOf(members);
             coresByNode.clear();
             live.forEach(member -> coresByNode.put(member.node(), member.cores()));
+            liveCores = live.stream().mapToInt(Member::cores).sum();
             statuses.keySet().retainAll(coresByNode.keySet());
             remindedNs.keySet().retainAll(coresByNode.keySet());
         }
@@ -116,10 +119,18 @@ public final class Coordinator {
             callForCheckpoints(now);
         } else if (status.epoch() < epoch || (status.epoch() == epoch && checkpointWanted && !status.checkpointing())) {
             remind(now, node, status.epoch());
+        } else if (status.epoch() == epoch && !checkpointWanted) {
+            cadence.heard(nanoClock.getAsLong(), node, status.exposure().replayNs(coresAfterLosing(node)));
         }
         if (now.epoch.isComplete()) {
             decide(now);
         }
+    }
+
+    /** A lone node must replay its own shards, once it is back. */
+    private int coresAfterLosing(int node) {
+        int own = coresByNode.getOrDefault(node, 1);
+        return liveCores > own ? liveCores - own : own;
     }
 
     /** A report that crossed an announcement looks stale too, and answering each would swamp a leader that is behind. */
@@ -206,8 +217,9 @@ public final class Coordinator {
             stillness = stillness.then(epoch, now.epoch.census());
             now.loads.measure(checkpoints, now.state.course());
             placementReviewed = false;
-            LOG.log(Level.DEBUG, () -> now.epoch.describe(coresByNode));
-            cadence.completed(nanoClock.getAsLong(), now.epoch.busiest());
+            DoubleSummaryStatistics busy = now.epoch.busyShares(coresByNode);
+            LOG.log(Level.DEBUG, () -> now.epoch.describe(busy));
+            cadence.completed(nanoClock.getAsLong(), now.epoch.longestSnapshotNs(), busy.getMax());
         }
         RunCommand.Verdict verdict = stillness.verdict();
         RunCommand command = verdict == RunCommand.Verdict.ENDED
@@ -233,6 +245,9 @@ public final class Coordinator {
 
     private void reassign(Known now, RunCommand.Cause cause, List<Integer> shards) {
         Course course = now.state.course();
+        if (cause == RunCommand.Cause.LOST_NODE) {
+            cadence.lost(nanoClock.getAsLong());
+        }
         move(course, cause, Placement.place(shards, course, now.loads, admitted()));
     }
 

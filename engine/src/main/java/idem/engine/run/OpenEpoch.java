@@ -61,32 +61,37 @@ final class OpenEpoch {
         return checkpoints.values().stream().map(Report.Checkpoint::census).reduce(Census.NOTHING, Census::plus);
     }
 
-    /** Sums up the complete epoch, for the log. */
-    String describe(Map<Integer, Integer> coresByNode) {
+    /** Returns the shares of their cores that the nodes' shards used. */
+    DoubleSummaryStatistics busyShares(Map<Integer, Integer> coresByNode) {
         Map<Integer, Double> shares = new HashMap<>();
-        long bytes = 0;
         for (Report.Checkpoint checkpoint : checkpoints.values()) {
             int node = course.shards().get(checkpoint.shard()).owner().node();
             shares.merge(node, checkpoint.usage().load() / coresByNode.getOrDefault(node, 1), Double::sum);
-            bytes += checkpoint.layer().bytes();
         }
-        DoubleSummaryStatistics share =
-                shares.values().stream().mapToDouble(each -> each).summaryStatistics();
-        return String.format(
-                Locale.ROOT,
-                "epoch %d stored %d KiB; nodes were busy %.2f to %.2f of the time, %.2f on average",
-                number(),
-                bytes >> 10,
-                share.getMin(),
-                share.getMax(),
-                share.getAverage());
+        return shares.values().stream().mapToDouble(each -> each).summaryStatistics();
     }
 
-    /** Returns the share of a core that the busiest shard used. */
-    double busiest() {
+    long longestSnapshotNs() {
         return checkpoints.values().stream()
-                .mapToDouble(checkpoint -> checkpoint.usage().load())
+                .mapToLong(checkpoint -> checkpoint.usage().snapshotNs())
                 .max()
                 .orElse(0);
+    }
+
+    /** Sums up the complete epoch, for the log. */
+    String describe(DoubleSummaryStatistics busy) {
+        long bytes = checkpoints.values().stream()
+                .mapToLong(checkpoint -> checkpoint.layer().bytes())
+                .sum();
+        return String.format(
+                Locale.ROOT,
+                "epoch %d stored %d KiB, with snapshots of up to %d ms; nodes were busy %.2f to %.2f of the time, %.2f on"
+                        + " average",
+                number(),
+                bytes >> 10,
+                longestSnapshotNs() / 1_000_000,
+                busy.getMin(),
+                busy.getMax(),
+                busy.getAverage());
     }
 }

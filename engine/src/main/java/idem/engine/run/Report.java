@@ -29,6 +29,7 @@ public sealed interface Report {
             boolean crowded,
             List<Integer> unreachable,
             Progress progress,
+            Exposure exposure,
             List<Checkpoint> checkpoints)
             implements Report {}
 
@@ -50,6 +51,7 @@ public sealed interface Report {
      *
      * @param load the share of one core that it used since its last checkpoint
      * @param stepsPerSecond how often it started or resumed a request, over the same time
+     * @param snapshotNs how long this checkpoint kept it from running
      */
-    record Usage(double load, double stepsPerSecond) {}
+    record Usage(double load, double stepsPerSecond, long snapshotNs) {}
 }

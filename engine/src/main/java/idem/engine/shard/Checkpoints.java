@@ -29,7 +29,7 @@ final class Checkpoints {
     private List<CompletableFuture<Layer>> storing = List.of();
     private @Nullable Stored stored;
 
-    record Taken(int epoch, Image image, Census census, Report.Usage usage, long snapshotNs) {}
+    record Taken(int epoch, Image image, Census census, Report.Usage usage) {}
 
     private record Stored(int epoch, RunCommand.NewLayer layer, ImageChain chain) {}
 
@@ -77,7 +77,7 @@ final class Checkpoints {
         driver.wrote(
                 (long) image.length + (survivors == null ? 0 : survivors.length),
                 top.length - image.length,
-                unsealed.snapshotNs());
+                usage.snapshotNs());
         storing = world.bundler().store(epoch, survivors == null ? List.of(top) : List.of(survivors, top));
         unsealed = null;
         var _ = CompletableFuture.allOf(storing.toArray(CompletableFuture<?>[]::new))

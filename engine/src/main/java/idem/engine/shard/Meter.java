@@ -2,7 +2,7 @@ package idem.engine.shard;
 
 import idem.engine.run.Report;
 
-/** Measures what a shard costs its node, for the coordinator to place it by. */
+/** Measures what a shard costs its node, for the coordinator to place it and to time its checkpoints by. */
 final class Meter {
     /** About what other threads and the kernel spend on a packet. A collector with many senders costs mostly this. */
     private static final long PACKET_NS = 20_000;
@@ -13,6 +13,8 @@ final class Meter {
     private Reading older = new Reading(0, 0, 0);
     private Reading newer = older;
     private long busyNs;
+    private long checkpointedCostNs;
+    private long committedCostNs;
 
     private record Reading(long atNs, long costNs, long steps) {}
 
@@ -25,15 +27,31 @@ final class Meter {
         busyNs += ns;
     }
 
-    /** Returns the usage since an earlier reading, given the shard's totals of {@code steps} and {@code packets}. */
-    Report.Usage read(long nowNs, long steps, long packets) {
-        var now = new Reading(nowNs, busyNs + PACKET_NS * packets, steps);
+    /** Returns the usage up to a checkpoint, given the shard's totals of {@code steps} and {@code packets}. */
+    Report.Usage checkpoint(long nowNs, long snapshotNs, long steps, long packets) {
+        checkpointedCostNs = costNs(packets);
+        var now = new Reading(nowNs, checkpointedCostNs, steps);
         if (nowNs - newer.atNs >= LEAST_WINDOW_NS) {
             older = newer;
             newer = now;
         }
         double elapsedNs = (double) Math.max(1, nowNs - older.atNs);
         return new Report.Usage(
-                (double) (now.costNs - older.costNs) / elapsedNs, (double) (now.steps - older.steps) * 1e9 / elapsedNs);
+                (double) (now.costNs - older.costNs) / elapsedNs,
+                (double) (now.steps - older.steps) * 1e9 / elapsedNs,
+                snapshotNs);
+    }
+
+    void commit() {
+        committedCostNs = checkpointedCostNs;
+    }
+
+    /** Returns what the shard has cost since its committed checkpoint. */
+    long exposureNs(long packets) {
+        return costNs(packets) - committedCostNs;
+    }
+
+    private long costNs(long packets) {
+        return busyNs + PACKET_NS * packets;
     }
 }

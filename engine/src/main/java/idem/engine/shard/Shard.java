@@ -154,6 +154,7 @@ public final class Shard {
                 subscriptions.commit(next.committed(), futures);
                 sweeper.commit();
                 population.commit();
+                meter.commit();
             }
             links.follow(outlook.owners());
             post.allowSlack(next.slackWords());
@@ -238,6 +239,11 @@ public final class Shard {
         return links.logBytes() + subscriptions.backlogBytes() + population.backlogBytes() + results.backlogBytes();
     }
 
+    /** Estimates how long a replay from the committed checkpoint would take. */
+    public long exposureNs() {
+        return meter.exposureNs(remotePackets());
+    }
+
     public Progress progress() {
         return new Progress(population.size(), population.requestsServed());
     }
@@ -289,9 +295,13 @@ public final class Shard {
         var census =
                 new Census(activity(), population.awake() + results.unsaved(), population.held(), post.imbalance());
         long endNs = world.nanoClock().getAsLong();
-        Report.Usage usage = meter.read(endNs, server.steps(), packetsReceived + links.remoteBatches());
+        Report.Usage usage = meter.checkpoint(endNs, endNs - startNs, server.steps(), remotePackets());
         enteredNs = endNs;
-        checkpoints.taken(new Checkpoints.Taken(epoch, image, census, usage, endNs - startNs));
+        checkpoints.taken(new Checkpoints.Taken(epoch, image, census, usage));
+    }
+
+    private long remotePackets() {
+        return packetsReceived + links.remoteBatches();
     }
 
     private void pin(int epoch) {

@@ -2,39 +2,101 @@ package idem.engine.run;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.function.LongUnaryOperator;
 import org.junit.jupiter.api.Test;
 
 class CadenceTest {
     private static final long MS = 1_000_000;
+    private static final long REPORT_GAP_MS = 500;
+
+    private final Cadence cadence = new Cadence(0);
+    private long nowMs = 60_000;
+    private long calledMs;
 
     @Test
     void restsTwentyTimesAsLongAsTheCheckpointsTook() {
-        assertThat(restMs(60_000, 300, 0.1)).isEqualTo(6_000);
+        checkpoint(300, 10, 0.8);
+        assertThat(restMs(sinceMs -> sinceMs / 10)).isEqualTo(6_000);
     }
 
     @Test
-    void leavesTheBusiestShardLittleToReplay() {
-        assertThat(restMs(60_000, 300, 0.5)).isEqualTo(3_000);
+    void restsAsLongWhenNothingIsAtStake() {
+        checkpoint(300, 10, 0.8);
+        assertThat(restMs(_ -> 0)).isEqualTo(6_000);
     }
 
     @Test
-    void neverSpendsMoreThanHalfTheTimeOnCheckpoints() {
-        assertThat(restMs(60_000, 4_000, 1)).isEqualTo(4_000);
+    void boundsTheReplayUpToTheNextCommit() {
+        checkpoint(300, 10, 0.8);
+        assertThat((300 + restMs(sinceMs -> sinceMs / 2) + 300) / 2).isEqualTo(1_700);
+    }
+
+    @Test
+    void takesCheapCheckpointsAsOftenAsABusyShardNeeds() {
+        checkpoint(500, 100, 0.17);
+        assertThat(500 + restMs(sinceMs -> sinceMs) + 500).isEqualTo(1_700);
+    }
+
+    @Test
+    void followsAShardThatBecomesBusyWithinAReportAndACheckpoint() {
+        checkpoint(500, 100, 0.01);
+        LongUnaryOperator replayMs = sinceMs -> Math.max(0, sinceMs - 4_000);
+        assertThat(replayMs.applyAsLong(500 + restMs(replayMs) + 500)).isBetween(1_700L, 1_700 + REPORT_GAP_MS + 500);
+    }
+
+    @Test
+    void leavesAShardWithLongSnapshotsTimeToWork() {
+        checkpoint(900, 250, 0.1);
+        assertThat(restMs(sinceMs -> sinceMs)).isEqualTo(1_250);
+    }
+
+    @Test
+    void neverSpendsMoreThanHalfOfBusyNodesTimeOnCheckpoints() {
+        checkpoint(4_000, 10, 0.8);
+        assertThat(restMs(sinceMs -> sinceMs)).isEqualTo(4_000);
     }
 
     @Test
     void measuresAYoungRunAgainSoon() {
-        assertThat(restMs(2_500, 1_000, 0.1)).isEqualTo(2_500);
+        nowMs = 2_500;
+        checkpoint(1_000, 10, 0.8);
+        assertThat(restMs(sinceMs -> sinceMs / 10)).isEqualTo(2_500);
     }
 
-    private static long restMs(long calledMs, long tookMs, double busiest) {
-        var cadence = new Cadence(0);
-        cadence.called(calledMs * MS);
-        cadence.completed((calledMs + tookMs) * MS, busiest);
-        long restMs = 0;
-        while (!cadence.isDue((calledMs + tookMs + restMs) * MS)) {
-            restMs++;
+    @Test
+    void letsAReplayFinishButOnlyOnceBetweenCommits() {
+        for (int commit = 0; commit < 2; commit++) {
+            checkpoint(500, 100, 0.17);
+            cadence.lost(nowMs * MS);
+            nowMs += 2_000;
+            cadence.lost(nowMs * MS);
+            assertThat(restMs(sinceMs -> sinceMs)).isEqualTo(500);
         }
-        return restMs;
+    }
+
+    @Test
+    void aReplayIsAsLongAsItsLongestShardOrItsShareOfTheCores() {
+        Exposure exposure = Exposure.NONE.plus(300).plus(500).plus(400);
+        assertThat(exposure.replayNs(8)).isEqualTo(500);
+        assertThat(exposure.replayNs(2)).isEqualTo(600);
+    }
+
+    private void checkpoint(long tookMs, long snapshotMs, double busiestNode) {
+        calledMs = nowMs;
+        cadence.called(calledMs * MS);
+        nowMs += tookMs;
+        cadence.completed(nowMs * MS, snapshotMs * MS, busiestNode);
+    }
+
+    /** Waits for the next call, while a host reports its replay as a function of the time since the last. */
+    private long restMs(LongUnaryOperator replayMs) {
+        for (long restMs = 0; ; restMs++, nowMs++) {
+            if (restMs % REPORT_GAP_MS == 0) {
+                cadence.heard(nowMs * MS, 1, replayMs.applyAsLong(nowMs - calledMs) * MS);
+            }
+            if (cadence.isDue(nowMs * MS)) {
+                return restMs;
+            }
+        }
     }
 }
