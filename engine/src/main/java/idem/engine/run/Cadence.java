@@ -25,7 +25,7 @@ final class Cadence {
     private static final long RECOVERY_NS = 2_500_000_000L;
     private static final long USUAL_LEAST_REST_NS = 1_500_000_000;
     private static final long RESTS_PER_CHECKPOINT = 20;
-    private static final long LEAST_RESTS_PER_STALL = 5;
+    private static final long LEAST_RESTS_PER_STALL = 3;
 
     /** Moves stall a run for up to a second, so they must have time to earn that back. */
     private static final long LEAST_BALANCING_GAP_NS = 7_000_000_000L;
@@ -65,7 +65,7 @@ final class Cadence {
         committedCallNs = calledNs;
         putOff = false;
         replayDueNsByNode.clear();
-        long stallNs = Math.max(longestSnapshotNs, (long) (busiestNode * tookNs));
+        long stallNs = Math.max(longestSnapshotNs, (long) (busiestNode * (double) tookNs));
         // Loads are measured from one checkpoint to the next, so the first few come sooner.
         long longestRestNs = Math.max(USUAL_LEAST_REST_NS, Math.min(RESTS_PER_CHECKPOINT * tookNs, calledNs - beganNs));
         long leastRestNs = Math.min(LEAST_RESTS_PER_STALL * stallNs, Math.max(USUAL_LEAST_REST_NS, tookNs));
@@ -75,9 +75,9 @@ final class Cadence {
 
     /** Hears how long the replay would take if {@code node} were lost now, and expects that to grow as it has. */
     void heard(long nowNs, int node, long replayNs) {
-        double growth = Math.min(1, (double) replayNs / Math.max(1, nowNs - committedCallNs));
-        double leftNs = (MOST_REPLAY_NS - replayNs) / growth - tookNs;
-        replayDueNsByNode.put(node, nowNs + (long) Math.min(leftNs, latestNs - nowNs));
+        double growth = Math.min(1, (double) replayNs / (double) Math.max(1, nowNs - committedCallNs));
+        double leftNs = (double) (MOST_REPLAY_NS - replayNs) / growth - (double) tookNs;
+        replayDueNsByNode.put(node, nowNs + (long) Math.min(leftNs, (double) (latestNs - nowNs)));
     }
 
     /**

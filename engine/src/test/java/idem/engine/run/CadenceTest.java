@@ -46,8 +46,8 @@ class CadenceTest {
 
     @Test
     void leavesAShardWithLongSnapshotsTimeToWork() {
-        checkpoint(900, 250, 0.1);
-        assertThat(restMs(sinceMs -> sinceMs)).isEqualTo(1_250);
+        checkpoint(900, 400, 0.1);
+        assertThat(restMs(sinceMs -> sinceMs)).isEqualTo(1_200);
     }
 
     @Test
