@@ -1,6 +1,6 @@
 # A restart closes a voter's seat
 
-**Problem.** Raft trusts a voter's disk. The design's trials with plain Ratis lost a committed entry to a voter that
+**Problem.** Raft trusts a voter's disk. Early trials with plain Ratis lost a committed entry to a voter that
 came back with an old disk, and began a new history on two wiped ones. A process can't tell that its disk is old.
 
 **Options.** All but the last were rejected by reasoning or by reading Ratis's source, not by measurement.
