@@ -1,20 +1,21 @@
 package idem.cluster.node;
 
 import com.sun.management.ThreadMXBean;
+import idem.engine.ports.Threads;
 import java.lang.management.ManagementFactory;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.Executor;
+import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.LongAdder;
 
 /** One run's share of the node's pool. It counts what the run allocates, and can keep the run off the cores. */
-final class RunWorkers implements Executor {
+final class RunWorkers implements Threads {
     private static final ThreadMXBean THREADS = (ThreadMXBean) ManagementFactory.getThreadMXBean();
 
-    private final Executor pool;
+    private final ThreadPoolExecutor pool;
     /** For each thread that is running a task, how much it had allocated when it began. */
     private final Map<Thread, Long> running = new ConcurrentHashMap<>();
 
@@ -25,7 +26,7 @@ final class RunWorkers implements Executor {
     private volatile boolean held;
     private volatile boolean starved;
 
-    RunWorkers(Executor pool) {
+    RunWorkers(ThreadPoolExecutor pool) {
         this.pool = pool;
     }
 
@@ -33,6 +34,11 @@ final class RunWorkers implements Executor {
     public void execute(Runnable task) {
         unfinished.incrementAndGet();
         pool.execute(() -> run(task));
+    }
+
+    @Override
+    public boolean areWanted() {
+        return held || !pool.getQueue().isEmpty();
     }
 
     /** Says whether a task is on a core, or waiting for one. */

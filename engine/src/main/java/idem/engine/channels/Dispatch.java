@@ -59,6 +59,10 @@ public final class Dispatch {
         });
     }
 
+    public boolean isEmpty() {
+        return bundles.isEmpty();
+    }
+
     /** Sends all that has been gathered. No entry may be open. */
     public void flush() {
         if (bundles.isEmpty()) {

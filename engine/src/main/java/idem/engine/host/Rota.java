@@ -1,8 +1,8 @@
 package idem.engine.host;
 
+import idem.engine.ports.Threads;
 import java.util.PriorityQueue;
 import java.util.Queue;
-import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.LongSupplier;
 
@@ -14,7 +14,7 @@ final class Rota {
     /** How far ahead of the busy shards one may get by having been idle. */
     private static final long MOST_CREDIT_NS = 20_000_000;
 
-    private final Executor workers;
+    private final Threads workers;
     private final LongSupplier nanoClock;
     private final Queue<Turn> waiting = new PriorityQueue<>();
     private final Runnable serveNext = this::serveNext;
@@ -29,13 +29,13 @@ final class Rota {
         }
     }
 
-    Rota(Executor workers, LongSupplier nanoClock) {
+    Rota(Threads workers, LongSupplier nanoClock) {
         this.nanoClock = nanoClock;
         this.workers = workers;
     }
 
-    /** Returns an executor for one shard. */
-    Executor newSeat() {
+    /** Returns the workers as one shard sees them. */
+    Threads newSeat() {
         return new Seat();
     }
 
@@ -53,7 +53,7 @@ final class Rota {
         }
     }
 
-    private final class Seat implements Executor {
+    private final class Seat implements Threads {
         final AtomicLong usedNs = new AtomicLong();
 
         @Override
@@ -67,6 +67,11 @@ final class Rota {
                 waiting.add(new Turn(rankNs, tickets++, this, task));
             }
             workers.execute(serveNext);
+        }
+
+        @Override
+        public boolean areWanted() {
+            return workers.areWanted();
         }
     }
 }

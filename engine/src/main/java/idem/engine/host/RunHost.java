@@ -9,6 +9,7 @@ import idem.engine.plan.LoadedProgram;
 import idem.engine.ports.BlobRef;
 import idem.engine.ports.Blobs;
 import idem.engine.ports.Network;
+import idem.engine.ports.Threads;
 import idem.engine.run.Direction;
 import idem.engine.run.Owner;
 import idem.engine.run.Report;
@@ -24,7 +25,6 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Function;
 import java.util.function.LongSupplier;
@@ -66,7 +66,7 @@ public final class RunHost implements AutoCloseable {
             BlobRef plan,
             Network network,
             Blobs blobs,
-            Executor workers,
+            Threads workers,
             LongSupplier nanoClock,
             HostSettings settings) {
         this(node, plan, network, blobs, workers, nanoClock, settings, LoadedProgram::new);
@@ -78,7 +78,7 @@ public final class RunHost implements AutoCloseable {
             BlobRef plan,
             Network network,
             Blobs blobs,
-            Executor workers,
+            Threads workers,
             LongSupplier nanoClock,
             HostSettings settings,
             Function<byte[], LoadedProgram> loader) {
@@ -170,8 +170,6 @@ public final class RunHost implements AutoCloseable {
                 shardsStarted,
                 "shards_restored",
                 shardsRestored,
-                "program_polls",
-                runners.values().stream().mapToLong(ShardRunner::polls).sum(),
                 "backlog_bytes",
                 backlogBytes.get(),
                 "future_values_received",

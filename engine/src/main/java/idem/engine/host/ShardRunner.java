@@ -2,6 +2,7 @@ package idem.engine.host;
 
 import idem.engine.insight.Occupation;
 import idem.engine.insight.Silence;
+import idem.engine.ports.Threads;
 import idem.engine.run.Progress;
 import idem.engine.run.Report;
 import idem.engine.shard.Dismissal;
@@ -10,7 +11,6 @@ import idem.engine.shard.Shard;
 import idem.verifier.runtime.Exceptions;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
-import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -24,11 +24,16 @@ final class ShardRunner implements Driver {
     /** A shard whose senders never stop must still get to run its objects. */
     private static final int EVENTS_PER_SLICE = 4096;
 
+    /** A long method earns one more slice in a row for every so many that it has computed, up to a limit. */
+    private static final int SLICES_PER_EXTRA = 8;
+
+    private static final int MOST_EXTRA_SLICES = 63;
+
     private static final int TICKS_BETWEEN_TIMERS = 5;
     private static final int SLICES_BETWEEN_COUNTS = 8;
 
     private final int incarnation;
-    private final Executor workers;
+    private final Threads workers;
     private final Overseer overseer;
     private final Queue<Consumer<Shard>> events = new ConcurrentLinkedQueue<>();
 
@@ -48,7 +53,6 @@ final class ShardRunner implements Driver {
     private volatile boolean idle;
     private volatile int accountedEpoch;
     private volatile long activity;
-    private volatile long polls;
     private volatile long exposureNs;
     private volatile Progress progress = new Progress(0, 0);
 
@@ -68,7 +72,7 @@ final class ShardRunner implements Driver {
         void fail(String why);
     }
 
-    ShardRunner(int incarnation, Executor workers, Overseer overseer) {
+    ShardRunner(int incarnation, Threads workers, Overseer overseer) {
         this.incarnation = incarnation;
         this.workers = workers;
         this.overseer = overseer;
@@ -119,10 +123,6 @@ final class ShardRunner implements Driver {
 
     boolean isIdle() {
         return idle;
-    }
-
-    long polls() {
-        return polls;
     }
 
     long exposureNs() {
@@ -190,7 +190,7 @@ final class ShardRunner implements Driver {
         Shard running = shard;
         if (running != null && !dismissed) {
             worker = Thread.currentThread();
-            guarded(() -> advance(running));
+            guarded(() -> takeTurn(running));
             worker = null;
         }
         if (dismissed || running == null) {
@@ -205,6 +205,18 @@ final class ShardRunner implements Driver {
         } else {
             overseer.quiet(this);
         }
+    }
+
+    /** A long method keeps a worker that nobody else wants, or it would wait for one again after every slice. */
+    private void takeTurn(Shard running) {
+        advance(running);
+        for (int extra = 0; extra < extraSlices(running) && !paused && !dismissed && !workers.areWanted(); extra++) {
+            advance(running);
+        }
+    }
+
+    private static long extraSlices(Shard running) {
+        return Math.min(running.computingSlices() / SLICES_PER_EXTRA, MOST_EXTRA_SLICES);
     }
 
     private void advance(Shard running) {
@@ -229,7 +241,6 @@ final class ShardRunner implements Driver {
             progress = running.progress();
         }
         activity = now;
-        polls = running.polls();
     }
 
     private void account(long bytes) {

@@ -46,7 +46,6 @@ public final class Server {
     private Strand strand = Strand.current();
     private long steps;
     private long firstStepOfSlice;
-    private long polls;
     private boolean outOfTime;
 
     /**
@@ -66,11 +65,6 @@ public final class Server {
     /** Counts the times that a request was started or resumed. */
     public long steps() {
         return steps;
-    }
-
-    /** Counts the times that a program's own code has run for long enough to ask whether it should yield. */
-    public long polls() {
-        return polls;
     }
 
     /** Runs objects until none can move or the slice is over. An error is the machine's failure, and ends the shard. */
@@ -98,7 +92,6 @@ public final class Server {
     }
 
     private boolean shouldYield() {
-        polls++;
         outOfTime |= sliceOver.getAsBoolean();
         return outOfTime || services.running().heldBy != null;
     }

@@ -66,6 +66,7 @@ public final class Shard {
     private long enteredNs;
     private long sliceEndNs;
     private long packetsReceived;
+    private long computingSlices;
 
     /** Makes an empty shard, which must then be given a state by {@link #start} or {@link #restore}. */
     public Shard(int index, Outlook outlook, Surroundings world, Driver driver) {
@@ -191,7 +192,10 @@ public final class Shard {
             links.flush();
             sliceEndNs = world.nanoClock().getAsLong() + world.tuning().sliceNs();
             stage = Occupation.Stage.OBJECTS;
+            long stepsBefore = server.steps();
             server.runSlice(world.tuning().pollQuantum());
+            boolean onlyComputed = server.steps() == stepsBefore + 1 && isRunnable() && dispatch.isEmpty();
+            computingSlices = onlyComputed ? computingSlices + 1 : 0;
         }
         stage = Occupation.Stage.MESSAGES;
         dispatch.flush();
@@ -230,8 +234,9 @@ public final class Shard {
         return server.steps() + arrivals.segments() + subscriptions.activity();
     }
 
-    public long polls() {
-        return server.polls();
+    /** Counts the latest slices that each went wholly on one unfinished method, and sent nothing. */
+    public long computingSlices() {
+        return computingSlices;
     }
 
     /** Estimates the memory that only a commit, or the saving of results, can free. */

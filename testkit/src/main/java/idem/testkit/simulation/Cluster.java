@@ -24,8 +24,6 @@ final class Cluster {
     /** The numbers of the nodes that any leader has ever given up. */
     final Set<Integer> suspected = new HashSet<>();
 
-    /** Whether a {@link Pace} may hurry a long method, which changes the schedule. */
-    boolean hurries;
     /** Whether a worker that is woken gets the core at once, before whoever woke it goes on. */
     boolean eager;
 

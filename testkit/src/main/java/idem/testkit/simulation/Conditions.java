@@ -29,13 +29,10 @@ record Conditions(
         long suspicionNs,
         int faults,
         long faultGapNs) {
-    static final long LEAST_CLOCK_STEP_NS = MS / 20;
-    static final long LEAST_WORKER_DELAY_NS = 10 * MS;
-
     private static final List<Integer> SHARD_COUNTS = List.of(1, 3, 3, 3, 7, 7, 7, 12);
 
     static Conditions draw(Dice dice) {
-        long clockStepNs = dice.scale(LEAST_CLOCK_STEP_NS, 10 * MS);
+        long clockStepNs = dice.scale(MS / 20, 10 * MS);
         var tuning = new Tuning(
                 dice.oneIn(8) ? 0 : clockStepNs * dice.scale(1, 30),
                 (int) dice.scale(8, 512),
@@ -47,7 +44,7 @@ record Conditions(
                 dice.pick(SHARD_COUNTS),
                 new HostSettings(1, backlogBytes, tuning),
                 clockStepNs,
-                dice.scale(LEAST_WORKER_DELAY_NS, 400 * MS),
+                dice.scale(10 * MS, 400 * MS),
                 dice.scale(MS, 100 * MS),
                 dice.scale(MS, 100 * MS),
                 dice.scale(100 * MS, SECOND),

@@ -2,6 +2,7 @@ package idem.testkit.simulation;
 
 import idem.engine.host.RunHost;
 import idem.engine.ports.Network;
+import idem.engine.ports.Threads;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -10,7 +11,7 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** One life of one process: a production host, with the clock, workers and network that it is handed. */
-final class Node implements Network {
+final class Node implements Network, Threads {
     static final long TICK_NS = 20 * Timeline.MS;
 
     final int number;
@@ -24,7 +25,6 @@ final class Node implements Network {
     private final Cluster cluster;
     private final Timeline timeline;
     private final Dice dice;
-    private final Pace pace;
     private final Deque<Runnable> tasks = new ArrayDeque<>();
     private final List<Runnable> heldUp = new ArrayList<>();
     /** Like {@link System#nanoTime}, each process's clock starts anywhere. */
@@ -43,7 +43,6 @@ final class Node implements Network {
         this.cluster = cluster;
         timeline = cluster.timeline;
         dice = cluster.dice;
-        pace = new Pace(cluster);
         cores = dice.between(1, 3);
         originNs = dice.anyLong();
         blobs = new NodeBlobs(this, cluster);
@@ -52,7 +51,7 @@ final class Node implements Network {
                 cluster.log.state().plan(),
                 this,
                 blobs,
-                this::execute,
+                this,
                 this::nanoTime,
                 cluster.conditions.settings(),
                 _ -> cluster.layout.loadedOn(number));
@@ -71,7 +70,7 @@ final class Node implements Network {
     }
 
     long nanoTime() {
-        clockNs = Math.max(clockNs, timeline.nowNs()) + (working ? dice.upTo(pace.clockStepNs()) : 1);
+        clockNs = Math.max(clockNs, timeline.nowNs()) + (working ? dice.upTo(cluster.conditions.clockStepNs()) : 1);
         return originNs + clockNs;
     }
 
@@ -128,11 +127,16 @@ final class Node implements Network {
             host.connectionReset(leader.node.number);
         }
         host.tick();
-        pace.watch(host);
         post(TICK_NS, this::tick);
     }
 
-    private void execute(Runnable task) {
+    @Override
+    public boolean areWanted() {
+        return !tasks.isEmpty();
+    }
+
+    @Override
+    public void execute(Runnable task) {
         if (cluster.eager && !working) {
             run(task);
             return;
@@ -146,7 +150,7 @@ final class Node implements Network {
 
     private void awaitWorker() {
         long aheadNs = Math.max(0, clockNs - timeline.nowNs());
-        post(aheadNs + dice.upTo(pace.workerDelayNs()), this::work);
+        post(aheadNs + dice.upTo(cluster.conditions.workerDelayNs()), this::work);
     }
 
     private void work() {

@@ -50,19 +50,8 @@ public final class Simulation {
      * exception, whose stack trace would otherwise make the schedule depend on who called.
      */
     public static Verdict run(Subject subject, long seed) {
-        Verdict verdict = run(subject, seed, false);
-        return verdict.isOnlyStuck() && run(subject, seed, true).passed()
-                ? verdict.remarking("; it ends if its long loops are hurried, so this schedule may only be too slow")
-                : verdict;
-    }
-
-    static Verdict run(Subject subject, long seed, boolean hurried) {
         return CompletableFuture.supplyAsync(
-                        () -> {
-                            var simulation = new Simulation(subject, Conditions.draw(new Dice(seed)), seed);
-                            simulation.cluster.hurries = hurried;
-                            return simulation.finish();
-                        },
+                        () -> new Simulation(subject, Conditions.draw(new Dice(seed)), seed).finish(),
                         task -> new StrandThread(task, "schedule").start())
                 .join();
     }
@@ -76,10 +65,6 @@ public final class Simulation {
             cluster.timeline.step();
         }
         return false;
-    }
-
-    boolean isStuck() {
-        return seen.phase() == Phase.RUNNING && watchdog.isStuck();
     }
 
     Verdict finish() {

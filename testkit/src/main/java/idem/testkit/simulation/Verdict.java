@@ -11,15 +11,4 @@ public record Verdict(long seed, List<Violation> violations, Coverage coverage, 
     public boolean passed() {
         return violations.isEmpty();
     }
-
-    boolean isOnlyStuck() {
-        return violations.size() == 1 && violations.getFirst().promise() == Violation.Promise.PROGRESS;
-    }
-
-    Verdict remarking(String remark) {
-        List<Violation> remarked = violations.stream()
-                .map(violation -> new Violation(violation.promise(), violation.detail() + remark))
-                .toList();
-        return new Verdict(seed, remarked, coverage, trace);
-    }
 }

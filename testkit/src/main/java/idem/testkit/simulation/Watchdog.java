@@ -2,7 +2,7 @@ package idem.testkit.simulation;
 
 /** Decides that a run is stuck: for a long time no fault has struck, and it has got no further than it had been. */
 final class Watchdog {
-    static final long PATIENCE_NS = 600 * Timeline.SECOND;
+    private static final long PATIENCE_NS = 600 * Timeline.SECOND;
     private static final long LOOK_EVERY_NS = 5 * Timeline.SECOND;
 
     private final Cluster cluster;

@@ -22,9 +22,8 @@ class LongMethodTest {
                 367250707400846L
             })
     void aSlowNodeGetsThroughALongMethod(long seed) {
-        Verdict hurried = Simulation.run(FANOUT.subject(), seed, true);
-        assertThat(hurried.violations()).isEmpty();
-        assertThat(hurried.coverage().of("runs finished")).isOne();
-        assertThat(LongMethod.atItsOwnPace(FANOUT.subject(), seed)).isEmpty();
+        Verdict verdict = Simulation.run(FANOUT.subject(), seed);
+        assertThat(verdict.violations()).isEmpty();
+        assertThat(verdict.coverage().of("runs finished")).isOne();
     }
 }

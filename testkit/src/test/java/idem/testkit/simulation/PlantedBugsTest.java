@@ -99,8 +99,6 @@ class PlantedBugsTest {
         Patch forgetful = Patch.argument("idem/engine/frames/Strand", "saveWord", 1, "putBack");
         String verdict = PatchedIdem.run(List.of(forgetful), "runTheSlowestMethod");
         assertThat(verdict).matches(".*the run is stuck .* after 10 minutes");
-        assertThat(PatchedIdem.<String>run(List.of(forgetful), "runALongMethodAtItsOwnPace"))
-                .contains("repeats its turns");
     }
 
     @Test

@@ -3,7 +3,6 @@ package idem.testkit.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.fail;
 
-import java.util.List;
 import java.util.Locale;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
@@ -30,12 +29,8 @@ class SchedulesTest {
         long firstSeed = Integer.toUnsignedLong(workload.toString().hashCode()) * 100_000;
         Campaign campaign = Campaign.run(workload.subject(), firstSeed, SCHEDULES_EACH, THREADS);
         campaign.coverage().counts().forEach(TOTAL::add);
-        List<Verdict> failures = campaign.failures().stream()
-                .filter(verdict -> !LongMethod.explains(workload, verdict))
-                .toList();
-        if (!failures.isEmpty()) {
-            fail(new Campaign(failures, campaign.coverage())
-                    .describeFailure(seed -> "./idem simulate " + workload + " --seed " + seed));
+        if (!campaign.failures().isEmpty()) {
+            fail(campaign.describeFailure(seed -> "./idem simulate " + workload + " --seed " + seed));
         }
     }
 

@@ -70,13 +70,8 @@ public final class Trials {
 
     /** Runs the schedule in which one method takes longest, and says how it went and for how many whole minutes. */
     public static String runTheSlowestMethod() {
-        Verdict verdict = Simulation.run(Workload.example("fanout").subject(), LongMethodTest.SLOWEST_SEED, true);
+        Verdict verdict = Simulation.run(Workload.example("fanout").subject(), LongMethodTest.SLOWEST_SEED);
         return describe(verdict) + " after " + verdict.coverage().of("virtual seconds") / 60 + " minutes";
-    }
-
-    public static String runALongMethodAtItsOwnPace() {
-        return LongMethod.atItsOwnPace(Workload.example("fanout").subject(), LongMethodTest.SLOWEST_SEED)
-                .orElse("nothing was wrong");
     }
 
     /** Runs random schedules of some tangles, and returns how often each place called {@link Hooks#reach}. */

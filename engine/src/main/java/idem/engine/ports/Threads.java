@@ -1,0 +1,9 @@
+package idem.engine.ports;
+
+import java.util.concurrent.Executor;
+
+/** The threads on which one run's shards take turns, perhaps with those of other runs. Nothing here blocks. */
+public interface Threads extends Executor {
+    /** Says whether a task that could go on should give its thread back now. */
+    boolean areWanted();
+}
