@@ -152,6 +152,7 @@ class RoutingTest {
         }
     }
 
+    /** What has been sent counts against the corner only if the sender isn't far ahead of it, and drops nothing itself. */
     @Test
     void aCornerHoldsOnlySoMuchForAPausedReceiverAndBothEndsHearOfTheRest() throws Exception {
         try (Mesh mesh = new Mesh(4, true)) {
@@ -160,15 +161,23 @@ class RoutingTest {
             CountDownLatch resume = pause(mesh, 3);
             mesh.node(3).transport().onMessage(Service.HOST, (_, _, _) -> {});
             byte[] body = new byte[1 << 20];
-            for (long sent = 0; corner.transport().counters().get("net.framesDropped") == 0; sent += body.length) {
-                assertThat(sent).isLessThan(Runtime.getRuntime().maxMemory() / 6);
+            long heapBytes = Runtime.getRuntime().maxMemory();
+            for (long sent = 0; count(corner, "net.framesDropped") == 0; sent += body.length) {
+                assertThat(sent).isLessThan(heapBytes / 8);
+                long dueBytes = sent - heapBytes / 48;
+                Mesh.await(() -> count(corner, "net.bytesReceived") > dueBytes);
                 mesh.node(0).send(mesh.node(3), 1, body);
                 Thread.sleep(1);
             }
+            assertThat(count(mesh.node(0), "net.framesDropped")).isZero();
             resume.countDown();
             Mesh.await(() -> mesh.node(0).resets().contains(mesh.node(3).address()));
             Mesh.await(() -> mesh.node(3).resets().contains(mesh.node(0).address()));
         }
+    }
+
+    private static long count(End node, String counter) {
+        return node.transport().counters().get(counter);
     }
 
     private static CompletableFuture<Boolean> ask(Mesh mesh, int from, int to) {
