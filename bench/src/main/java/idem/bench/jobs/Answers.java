@@ -1,30 +1,48 @@
 package idem.bench.jobs;
 
+import idem.api.Program;
+import idem.cluster.net.Build;
+import idem.cluster.store.Sha256;
 import idem.engine.wire.RecordCodec;
 import idem.reference.Reference;
 import idem.verifier.FolderInput;
+import idem.verifier.Verifier;
 import idem.verifier.outcome.Outcome;
 import idem.verifier.program.CheckedProgram;
 import idem.workloads.Expected;
 import idem.workloads.PlainLoop;
 import idem.workloads.Size;
 import java.io.IOException;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Collectors;
 
-/** Works out right answers without the engine, and keeps each in a folder, under a hash of all that it depends on. */
-public record Answers(Path folder) {
+/**
+ * Works out right answers without the engine, and keeps each in a folder, under a hash of all that it depends on.
+ *
+ * @param referenceBuild names the code that makes the reference's answers, whose receipts another build may hash otherwise
+ * @param plainBuild names the plain loop's code alone, so that its answers, which are dear, outlast other changes
+ */
+public record Answers(Path folder, String referenceBuild, String plainBuild) {
     private static final List<String> MAIN_JOB_METHODS =
             List.of("Peril.event", "Region.strike", "Policy.assess", "Book.claim");
     private static final RecordCodec<Answer> CODEC = RecordCodec.of(Answer.class);
 
     private interface Judge {
         Answer decide() throws IOException;
+    }
+
+    public Answers(Path folder) {
+        this(
+                folder,
+                Build.hashOfModules(Program.class, Verifier.class, Reference.class) + "-" + Runtime.version(),
+                Build.hashOfModules(PlainLoop.class));
     }
 
     public static Answers inUsersCache() {
@@ -49,7 +67,7 @@ public record Answers(Path folder) {
 
     public Answer ofReference(Job job) throws IOException {
         CheckedProgram program = job.check();
-        String key = Expected.sha256Of(program.classes()) + "-" + Expected.sha256Of(filesIn(job.input()));
+        String key = referenceBuild + "-" + hashOf(program.classes()) + "-" + hashOf(filesIn(job.input()));
         return kept(job.name() + "-" + key, () -> {
             Map<String, byte[]> results = new ConcurrentHashMap<>();
             Outcome outcome = Reference.run(program, results::put);
@@ -64,8 +82,17 @@ public record Answers(Path folder) {
         return files.files().stream().collect(Collectors.toMap(name -> name, files::bytes));
     }
 
-    private static String plainKey(Path input) {
-        return "plain-" + Expected.sha256Of(filesIn(input));
+    private String plainKey(Path input) {
+        return "plain-" + plainBuild + "-" + hashOf(filesIn(input));
+    }
+
+    /** A program sees the files' names and where each ends, so those count too. */
+    private static String hashOf(Map<String, byte[]> files) {
+        var listing = new StringBuilder();
+        new TreeMap<>(files)
+                .forEach((name, bytes) ->
+                        listing.append(Sha256.of(bytes)).append(name).append('\n'));
+        return Sha256.of(listing.toString().getBytes(StandardCharsets.UTF_8));
     }
 
     private static Answer from(PlainLoop.Answer plain) {

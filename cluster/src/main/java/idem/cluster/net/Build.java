@@ -43,6 +43,16 @@ public final class Build {
         return "Idem " + IDEM + " on JDK " + JDK;
     }
 
+    /** Hashes the whole of each module that holds one of {@code types}. */
+    public static String hashOfModules(Class<?>... types) {
+        List<Path> places = Stream.of(types).map(Build::placeOf).toList();
+        try {
+            return hashOf(places);
+        } catch (IOException e) {
+            throw new UncheckedIOException("can't read Idem's own code in " + places + "; install it again", e);
+        }
+    }
+
     /** Adds up the files' hashes, so that their order does not matter. */
     static String hashOf(List<Path> jarsOrFolders) throws IOException {
         long sum = 0;
@@ -53,12 +63,11 @@ public final class Build {
     }
 
     private static String identify() {
-        List<Path> places =
-                List.of(placeOf(Program.class), placeOf(Verifier.class), placeOf(RunState.class), placeOf(Build.class));
+        String hash = hashOfModules(Program.class, Verifier.class, RunState.class, Build.class);
         try (InputStream version = Objects.requireNonNull(Build.class.getResourceAsStream("version"))) {
-            return new String(version.readAllBytes(), StandardCharsets.UTF_8).strip() + "+" + hashOf(places);
+            return new String(version.readAllBytes(), StandardCharsets.UTF_8).strip() + "+" + hash;
         } catch (IOException e) {
-            throw new UncheckedIOException("can't read Idem's own code in " + places + "; install it again", e);
+            throw new UncheckedIOException("can't read Idem's version; install it again", e);
         }
     }
 
