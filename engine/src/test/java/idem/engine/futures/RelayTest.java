@@ -1,0 +1,141 @@
+package idem.engine.futures;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import idem.engine.ports.Network;
+import idem.engine.wire.PacketKind;
+import idem.engine.wire.WordCursor;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
+import java.util.Queue;
+import java.util.function.Predicate;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+/** Relays on enough nodes to make a tree. Shard n is on node n, and is home to the futures of object n. */
+class RelayTest {
+    private static final int NODES = 97;
+    private static final int HOME = 0;
+    private static final FutureName NAME = new FutureName(HOME, 5);
+
+    /** The 96 subscribers make 32 branches of three, so this node passes values on to the next two. */
+    private static final int MIDDLE = 1;
+
+    private final Queue<Packet> inFlight = new ArrayDeque<>();
+    private final List<Delivery> deliveries = new ArrayList<>();
+    private final List<Relay> relays = IntStream.range(0, NODES)
+            .mapToObj(Node::new)
+            .map(node -> new Relay(node, node))
+            .toList();
+
+    private record Packet(int from, int to, byte[] bytes) {}
+
+    private record Delivery(int shard, List<FutureName> names, int firstWord) {}
+
+    @Test
+    void aValueThatIsLostBelowTheHomeIsSentAgainToThatNodeAlone() {
+        spreadToAll(packet -> packet.from() == MIDDLE);
+        assertThat(deliveries).hasSize(NODES - 3).noneMatch(delivery -> delivery.shard() == 2);
+
+        deliveries.clear();
+        relays.get(MIDDLE).connectionReset(2);
+        assertThat(inFlight).extracting(Packet::to).containsExactly(2);
+        carry(_ -> false);
+        assertThat(deliveries).containsExactly(new Delivery(2, List.of(NAME), 42));
+    }
+
+    @Test
+    void aValueThatIsSentAgainReachesAWholeBranchOnce() {
+        spreadToAll(packet -> packet.to() == MIDDLE);
+        deliveries.clear();
+        for (int resets = 0; resets < 2; resets++) {
+            relays.get(HOME).connectionReset(MIDDLE);
+            carry(_ -> false);
+            assertThat(deliveries).extracting(Delivery::shard).containsExactlyInAnyOrder(1, 2, 3);
+        }
+    }
+
+    @Test
+    void aNodeSubscribesAgainToWhatItStillLacksFromThatHome() {
+        Relay relay = relays.get(7);
+        var satisfied = new FutureName(HOME, 6);
+        relay.changeWants(7, List.of(), List.of(NAME, satisfied, new FutureName(9, 1)));
+        relay.changeWants(7, List.of(satisfied), List.of());
+        inFlight.clear();
+
+        relay.connectionReset(HOME);
+        assertThat(inFlight).extracting(Packet::to).containsExactly(HOME);
+        byte[] packet = inFlight.remove().bytes();
+        assertThat(PacketKind.of(packet)).isEqualTo(PacketKind.SUBSCRIPTION);
+        WordCursor names = new WordCursor(packet).seek(2);
+        assertThat(FutureName.read(names)).isEqualTo(NAME);
+        assertThat(names.hasMore()).isFalse();
+    }
+
+    @Test
+    void onlyTheLatestSendsAreKeptForAReset() {
+        for (int number = 0; number < 1_000; number++) {
+            relays.get(HOME).spread(parcelOf(new FutureName(HOME, number)), List.of(1));
+        }
+        List<byte[]> sent = inFlight.stream().map(Packet::bytes).toList();
+        inFlight.clear();
+
+        relays.get(HOME).connectionReset(1);
+        assertThat(inFlight).extracting(Packet::bytes).containsExactlyElementsOf(sent.subList(1_000 - 256, 1_000));
+    }
+
+    private void spreadToAll(Predicate<Packet> lost) {
+        List<Integer> subscribers = IntStream.range(1, NODES).boxed().toList();
+        subscribers.forEach(node -> relays.get(node).changeWants(node, List.of(), List.of(NAME)));
+        inFlight.clear();
+        relays.get(HOME).spread(parcelOf(NAME), subscribers);
+        carry(lost);
+    }
+
+    private void carry(Predicate<Packet> lost) {
+        for (Packet packet; (packet = inFlight.poll()) != null; ) {
+            if (!lost.test(packet)) {
+                relays.get(packet.to()).receive(packet.bytes());
+            }
+        }
+    }
+
+    private static Parcel parcelOf(FutureName name) {
+        return new Parcel(List.of(name), Parcel.FOR_EVER, new int[] {42});
+    }
+
+    private final class Node implements Network, Relay.Surroundings {
+        private final int number;
+
+        Node(int number) {
+            this.number = number;
+        }
+
+        @Override
+        public void toHost(int node, byte[] packet) {
+            inFlight.add(new Packet(number, node, packet));
+        }
+
+        @Override
+        public void toCoordinator(byte[] packet) {
+            throw new AssertionError("a relay has nothing to tell the coordinator");
+        }
+
+        @Override
+        public int homeShard(FutureName name) {
+            return (int) name.caller();
+        }
+
+        @Override
+        public int nodeOf(int shard) {
+            return shard;
+        }
+
+        @Override
+        public void deliver(Parcel parcel, BitSet shards) {
+            shards.stream().forEach(shard -> deliveries.add(new Delivery(shard, parcel.names(), parcel.contents()[0])));
+        }
+    }
+}
