@@ -2,6 +2,7 @@ package idem.testkit.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -25,5 +26,10 @@ class LongMethodTest {
         Verdict verdict = Simulation.run(FANOUT.subject(), seed);
         assertThat(verdict.violations()).isEmpty();
         assertThat(verdict.coverage().of("runs finished")).isOne();
+    }
+
+    @Test
+    void soDoesOneWithTheSlowestWorkersAndTheShortestSlices() {
+        assertThat(Trials.loopAtTheSlowestPace()).isEmpty();
     }
 }

@@ -102,6 +102,24 @@ class PlantedBugsTest {
     }
 
     @Test
+    void aLoopThatIsHalfAsFast() throws Exception {
+        List<String> violations = PatchedIdem.run(List.of(slowerLoops(2)), "loopAtTheSlowestPace");
+        assertThat(violations).singleElement().asString().contains("the run is stuck");
+    }
+
+    @Test
+    void aLoopThatIsTwelveTimesAsSlow() throws Exception {
+        assertCaught("fanout", "PROGRESS", "the run is stuck", slowerLoops(12));
+    }
+
+    @Test
+    void aLongMethodThatWaitsForAWorkerAfterEverySlice() throws Exception {
+        Patch givesWay = Patch.result("idem/engine/host/Rota$Seat", "areWanted", new InsnNode(Opcodes.ICONST_1));
+        List<String> violations = PatchedIdem.run(List.of(givesWay), "loopAtTheSlowestPace");
+        assertThat(violations).singleElement().asString().contains("the run is stuck");
+    }
+
+    @Test
     void schedulesReachTheRarePathsOfRecovery() throws Exception {
         List<Patch> probes = List.of(
                 probe("idem/engine/serving/Population", "retire", "children collected"),
@@ -113,6 +131,17 @@ class PlantedBugsTest {
         Map<String, Long> reached = PatchedIdem.run(probes, "reach");
         System.out.println(reached);
         assertThat(reached.values()).hasSize(probes.size()).allMatch(count -> count >= 10);
+    }
+
+    /** Virtual time passes when a loop looks at the clock, so one that looks more often is slower. */
+    private static Patch slowerLoops(int times) {
+        return Patch.prologue(
+                "idem/engine/frames/Strand",
+                "setQuantum",
+                new VarInsnNode(Opcodes.ILOAD, 1),
+                new LdcInsnNode(times),
+                new InsnNode(Opcodes.IDIV),
+                new VarInsnNode(Opcodes.ISTORE, 1));
     }
 
     private static Patch probe(String owner, String method, String place) {

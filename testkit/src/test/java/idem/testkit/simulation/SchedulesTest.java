@@ -10,10 +10,14 @@ import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
-/** Random schedules of faults. The properties {@code idem.tangles} and {@code idem.schedules} make a longer search. */
+/**
+ * Random schedules of faults. The properties {@code idem.tangles} and {@code idem.schedules} make a longer search, and
+ * {@code idem.skip} passes over each program's first seeds, for a fresh one.
+ */
 class SchedulesTest {
     private static final int TANGLES = Integer.getInteger("idem.tangles", 14);
     private static final int SCHEDULES_EACH = Integer.getInteger("idem.schedules", 50);
+    private static final int SKIPPED_EACH = Integer.getInteger("idem.skip", 0);
     private static final int THREADS = Math.min(10, Runtime.getRuntime().availableProcessors());
     private static final Coverage TOTAL = new Coverage();
 
@@ -26,7 +30,7 @@ class SchedulesTest {
     @ParameterizedTest
     @MethodSource("workloads")
     void everyScheduleKeepsEveryPromise(Workload workload) {
-        long firstSeed = Integer.toUnsignedLong(workload.toString().hashCode()) * 100_000;
+        long firstSeed = Integer.toUnsignedLong(workload.toString().hashCode()) * 100_000 + SKIPPED_EACH;
         Campaign campaign = Campaign.run(workload.subject(), firstSeed, SCHEDULES_EACH, THREADS);
         campaign.coverage().counts().forEach(TOTAL::add);
         if (!campaign.failures().isEmpty()) {

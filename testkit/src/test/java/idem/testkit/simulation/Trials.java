@@ -1,10 +1,14 @@
 package idem.testkit.simulation;
 
+import static idem.testkit.simulation.Timeline.MS;
+import static idem.testkit.simulation.Timeline.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import idem.api.Program;
 import idem.api.Publisher;
 import idem.api.Wiring;
+import idem.engine.host.HostSettings;
+import idem.engine.shard.Tuning;
 import idem.examples.stencil.Stencil;
 import java.util.ArrayList;
 import java.util.List;
@@ -54,7 +58,7 @@ public final class Trials {
         cluster.spoilDisk(wiped, true);
         cluster.boot(wiped);
         cluster.boot(behind);
-        cluster.timeline.after(20 * Timeline.SECOND, () -> cluster.boot(current));
+        cluster.timeline.after(20 * SECOND, () -> cluster.boot(current));
         return describe(script.finish());
     }
 
@@ -68,10 +72,17 @@ public final class Trials {
         return describe(script.finish());
     }
 
-    /** Runs the schedule in which one method takes longest, and says how it went and for how many whole minutes. */
+    /** Runs a schedule in which one method takes long, and says how it went and for how many whole minutes. */
     public static String runTheSlowestMethod() {
         Verdict verdict = Simulation.run(Workload.example("fanout").subject(), LongMethodTest.SLOWEST_SEED);
         return describe(verdict) + " after " + verdict.coverage().of("virtual seconds") / 60 + " minutes";
+    }
+
+    /** Runs {@code fanout} with the tuning and the delays at the slow end of all that a schedule can draw. */
+    public static List<String> loopAtTheSlowestPace() {
+        var settings = new HostSettings(1, 1 << 30, new Tuning(0, 8, 1 << 20, false));
+        var slowest = new Conditions(3, 12, settings, 10 * MS, 400 * MS, 100 * MS, 100 * MS, SECOND, 0, 0);
+        return describe(new Script(Workload.example("fanout"), slowest).finish());
     }
 
     /** Runs random schedules of some tangles, and returns how often each place called {@link Hooks#reach}. */
