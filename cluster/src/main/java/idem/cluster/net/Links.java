@@ -27,6 +27,7 @@ final class Links {
     private final Handlers handlers = new Handlers();
     private final Counters counters = new Counters();
     private final DistinctLog log = new DistinctLog();
+    private final long heapBytes;
     private final AtomicLong queuedBytes = new AtomicLong();
     private final Map<Route, Connection> routes = new ConcurrentHashMap<>();
     private final Map<Route, Long> failedDialsNs = new ConcurrentHashMap<>();
@@ -37,7 +38,8 @@ final class Links {
     private volatile Faults faults = Faults.NONE;
     private volatile boolean closed;
 
-    Links(ClusterConfig config, Peer self, Sockets sockets) {
+    Links(ClusterConfig config, Peer self, Sockets sockets, long heapBytes) {
+        this.heapBytes = heapBytes;
         this.config = config;
         this.self = self;
         this.sockets = sockets;
@@ -178,7 +180,7 @@ final class Links {
     }
 
     private Connection create(EventLoop loop, @Nullable Route route) {
-        Connection connection = new Connection(this, loop, route, new Outbox(queuedBytes));
+        Connection connection = new Connection(this, loop, route, new Outbox(queuedBytes, heapBytes));
         open.add(connection);
         return connection;
     }

@@ -15,8 +15,6 @@ import org.jspecify.annotations.Nullable;
  */
 final class Outbox {
     private static final int BUFFER_BYTES = 128 << 10;
-    private static final long NODE_LIMIT_BYTES = Runtime.getRuntime().maxMemory() / 3;
-    private static final long LINK_LIMIT_BYTES = NODE_LIMIT_BYTES / 2;
     /** A link with less than this waiting is healthy, and is not made to pay for others that are stuck. */
     private static final long GUARANTEED_BYTES = 64 << 10;
 
@@ -24,6 +22,8 @@ final class Outbox {
 
     private final Queue<Waiting> frames = new ArrayDeque<>();
     private final AtomicLong nodeBytes;
+    private final long nodeLimitBytes;
+    private final long linkLimitBytes;
     private long bytes;
     private boolean overflowed;
     private boolean closed;
@@ -31,8 +31,10 @@ final class Outbox {
     private @Nullable Frame current;
     private int written;
 
-    Outbox(AtomicLong nodeBytes) {
+    Outbox(AtomicLong nodeBytes, long heapBytes) {
         this.nodeBytes = nodeBytes;
+        nodeLimitBytes = heapBytes / 3;
+        linkLimitBytes = nodeLimitBytes / 2;
     }
 
     /** Queues a frame that may leave at {@code dueNs}, after those before it. Returns false if it is dropped instead. */
@@ -42,8 +44,8 @@ final class Outbox {
         }
         // Answers get more room: one that is dropped leaves its caller waiting for a timeout.
         boolean isAnswer = frame.kind() == Frame.Kind.REPLY || frame.kind() == Frame.Kind.FAILURE;
-        boolean full = isOver(LINK_LIMIT_BYTES, NODE_LIMIT_BYTES);
-        if (full && !(isAnswer && bytes < 2 * LINK_LIMIT_BYTES)) {
+        boolean full = isOver(linkLimitBytes, nodeLimitBytes);
+        if (full && !(isAnswer && bytes < 2 * linkLimitBytes)) {
             overflowed = true;
             return false;
         }
@@ -59,7 +61,7 @@ final class Outbox {
 
     /** Other nodes' frames may take only half the room, so that they never crowd out this node's own. */
     synchronized boolean hasRoomForOthers() {
-        return !isOver(LINK_LIMIT_BYTES / 2, NODE_LIMIT_BYTES / 2);
+        return !isOver(linkLimitBytes / 2, nodeLimitBytes / 2);
     }
 
     /** Returns the next bytes to write, or null if none are due. */
@@ -108,8 +110,8 @@ final class Outbox {
         account(-bytes);
     }
 
-    private boolean isOver(long linkLimitBytes, long nodeLimitBytes) {
-        return bytes > linkLimitBytes || (bytes > GUARANTEED_BYTES && nodeBytes.get() > nodeLimitBytes);
+    private boolean isOver(long mostOnLink, long mostOnNode) {
+        return bytes > mostOnLink || (bytes > GUARANTEED_BYTES && nodeBytes.get() > mostOnNode);
     }
 
     private synchronized int sizeHint() {

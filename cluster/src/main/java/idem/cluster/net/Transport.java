@@ -24,18 +24,25 @@ public final class Transport implements AutoCloseable {
     /** Carries what this process sends to itself, so that a handler never runs inside its sender's call. */
     private final EventLoop ownLoop;
 
-    private Transport(ClusterConfig config, @Nullable Address address, int threads) throws IOException {
+    private Transport(ClusterConfig config, @Nullable Address address, int threads, long heapBytes) throws IOException {
         self = new Peer(address, ThreadLocalRandom.current().nextLong());
         sockets = new Sockets(config.credentials(), threads);
-        links = new Links(config, self, sockets);
+        links = new Links(config, self, sockets, heapBytes);
         ownLoop = sockets.nextLoop();
     }
 
     /** Opens a node's port. Until a service has a handler, its messages are dropped and its requests fail. */
     public static Transport listen(ClusterConfig config, Address address, int threads, boolean allowFaults)
             throws IOException {
+        return listen(
+                config, address, threads, allowFaults, Runtime.getRuntime().maxMemory());
+    }
+
+    /** Opens a node's port, with queues that suit a heap of {@code heapBytes}. */
+    static Transport listen(ClusterConfig config, Address address, int threads, boolean allowFaults, long heapBytes)
+            throws IOException {
         config.checkAllowed(address);
-        Transport transport = new Transport(config, address, threads);
+        Transport transport = new Transport(config, address, threads, heapBytes);
         transport.onRequest(Service.PING, (_, body) -> CompletableFuture.completedFuture(body));
         if (allowFaults) {
             FaultInjection.serve(transport.links, transport.ownLoop);
@@ -51,7 +58,7 @@ public final class Transport implements AutoCloseable {
 
     /** Makes an end that has no port, and so hears only the answers to its own requests. */
     public static Transport client(ClusterConfig config) throws IOException {
-        return new Transport(config, null, 1);
+        return new Transport(config, null, 1, Runtime.getRuntime().maxMemory());
     }
 
     public Peer self() {

@@ -42,7 +42,10 @@ final class Ends implements AutoCloseable {
     }
 
     End node(ClusterConfig config, Address address, boolean allowFaults) throws IOException {
-        Transport transport = Transport.listen(config, address, 1, allowFaults);
+        return adopt(Transport.listen(config, address, 1, allowFaults), address);
+    }
+
+    End adopt(Transport transport, Address address) {
         transports.add(transport);
         End end = new End(
                 transport,

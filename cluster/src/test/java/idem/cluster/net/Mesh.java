@@ -28,9 +28,15 @@ final class Mesh implements AutoCloseable {
     private final Transport client;
     private final List<End> nodes = new ArrayList<>();
     private final Map<Integer, Set<Address>> cutTo = new ConcurrentHashMap<>();
+    private final long heapBytes;
     private int round;
 
     Mesh(int size, boolean large) throws IOException {
+        this(size, large, Runtime.getRuntime().maxMemory());
+    }
+
+    Mesh(int size, boolean large, long heapBytes) throws IOException {
+        this.heapBytes = heapBytes;
         // Tests run side by side, and a port looks free to the others until its node starts.
         synchronized (Mesh.class) {
             config = ClusterConfig.onLoopback(FreePorts.onLoopback(size));
@@ -120,7 +126,7 @@ final class Mesh implements AutoCloseable {
     }
 
     private End start(Address address) throws IOException {
-        End end = ends.node(config, address, true);
+        End end = ends.adopt(Transport.listen(config, address, 1, true, heapBytes), address);
         end.transport().follow(grid);
         end.transport().onRequest(Service.BLOBS, (_, body) -> CompletableFuture.completedFuture(body));
         return end;

@@ -152,16 +152,19 @@ class RoutingTest {
         }
     }
 
-    /** What has been sent counts against the corner only if the sender isn't far ahead of it, and drops nothing itself. */
+    /**
+     * What has been sent is what the corner holds only if the sender is not far ahead of it, and the corner's connection
+     * has not yet timed out, which empties its queue. A twelfth of a large heap takes too long to fill.
+     */
     @Test
     void aCornerHoldsOnlySoMuchForAPausedReceiverAndBothEndsHearOfTheRest() throws Exception {
-        try (Mesh mesh = new Mesh(4, true)) {
+        long heapBytes = 768 << 20;
+        try (Mesh mesh = new Mesh(4, true, heapBytes)) {
             mesh.exchange(mesh.all());
             End corner = mesh.node(mesh.cornerOf(0, 3));
             CountDownLatch resume = pause(mesh, 3);
             mesh.node(3).transport().onMessage(Service.HOST, (_, _, _) -> {});
             byte[] body = new byte[1 << 20];
-            long heapBytes = Runtime.getRuntime().maxMemory();
             for (long sent = 0; count(corner, "net.framesDropped") == 0; sent += body.length) {
                 assertThat(sent).isLessThan(heapBytes / 8);
                 long dueBytes = sent - heapBytes / 48;
