@@ -44,7 +44,7 @@ It read every change to the runtime, the fault tests and the simulator since `4d
 
 | Change | Verdict | Now |
 | --- | --- | --- |
-| The first watchdog came back, and the simulator hurried long loops. | Looser: it changed the timing of the schedules that had failed, and of some that had passed. | [Every schedule is judged at its own pace](the-price-of-a-loop.md#a-review). |
+| The first watchdog came back, and the simulator hurried long loops. | Looser: it changed the timing of the schedules that had failed, and of some that had passed. | [Every schedule is judged at its own pace](the-price-of-a-loop.md). |
 | A frame's header grew by a byte. | It disarmed a test without touching it. The audit's greeting without a certificate fell a byte short, so no node could have answered. | The greeting is whole, with bytes to spare. |
 | Plans and small packs came to be deflated. | That disarmed another: the audit knew an initial state by the names in it. | It inflates them first. |
 | `DiskUseTest` deals further faults until enough have cost a recovery. | As strict: the first ten are the same, and so is every bound. | Kept. |
@@ -71,7 +71,7 @@ worse bug beside it. It also judged three changed tests.
 
 | Change | Verdict | Now |
 | --- | --- | --- |
-| `LongMethod` excuses a stuck schedule of `fanout`. | The watchdog and the schedules' timing are those of `9276028`, and that test was wrong where a right engine needs over 10 minutes. But the excuse was looser than it had to be: it did not look at those 10 minutes. | [It accounts for the whole silence](the-price-of-a-loop.md#a-review). The six slow seeds pass, and the planted bug fails. |
+| `LongMethod` excuses a stuck schedule of `fanout`. | The watchdog and the schedules' timing are those of `9276028`, and that test was wrong where a right engine needs over 10 minutes. But the excuse was looser than it had to be: it did not look at those 10 minutes. | [It accounts for the whole silence](the-price-of-a-loop.md). The six slow seeds pass, and the planted bug fails. |
 | `DiskUseTest` deals further faults until enough have cost a recovery. | As strict on disk use, but it asked for six recoveries in 20 faults, not in 10, and never checked its reason: that some victims run no shard. | The ten faults are back, and cost seven. Each must cost one recovery if its victim ran a shard, and otherwise none. |
 | `BundlerTest` expects a shared blob to be given up when its last layer is, not its first. | Stricter. The old assertion demanded the bug. The new one still demands the cancellation, and that the neighbour is unharmed until then. | Kept. |
 

@@ -30,12 +30,13 @@ The seeds are of the generator and the mix as they then stood. None of these los
 The last two were suspected from reading the code, and the generator was then taught to reach them: 3,000 or so earlier
 schedules could not have. What `tangle` does not do is still the search's blind spot.
 
-## False alarms
+The watchdog also called 6 of 1,000 schedules of `fanout` stuck in the middle of one long method. That was long taken for a
+false alarm, but [the engine could do better](the-price-of-a-loop.md).
 
-- The watchdog called 6 of 1,000 schedules of `fanout` stuck in the middle of one long method. It was loosened three times
-  and is now as it was at first; [the fault was in the model's price for a loop](the-price-of-a-loop.md).
-- One seed gave two traces when the test started it from two places. A checkpoint can hold a caught exception, whose stack
-  trace names the simulator's callers, so each schedule now gets a thread of its own.
+## A false alarm
+
+One seed gave two traces when the test started it from two places. A checkpoint can hold a caught exception, whose stack
+trace names the simulator's callers, so each schedule now gets a thread of its own.
 
 ## Coverage
 
@@ -47,7 +48,7 @@ children collected, 11,609 futures forgotten, 142 values given in answer to a pi
 After the four fixes, 100,000 schedules (the 8 examples and 92 tangles, 1,000 each) took 557 s on 10 threads. They
 committed 1.29 million epochs, recovered 261,315 times from a lost node and 5,785 times from a lost checkpoint, and
 restored 552,428 shards. 98,522 finished with the reference's answer, 1,472 stopped rightly because their program had been
-destroyed, and 6 were the watchdog's false alarms above, which pass now.
+destroyed, and 6 were the stuck ones above, which pass now.
 
 At commit `d36c2e2`, **100,000 schedules passed and none failed** (the 8 examples and 192 tangles, 500 each; 411 s on 10
 threads): 98,490 finished, and 1,510 stopped rightly. Both searches ran `SchedulesTest`'s workloads and seeds from a plain

@@ -1,59 +1,46 @@
-# The simulator's price for a loop
+# The price of a loop
 
-**Problem.** The watchdog allows 10 virtual minutes without a new request. Six of `fanout`'s first 1,000 schedules broke
-that inside one method of 100,000 turns. The watchdog was then made to excuse up to 40 minutes of turning loops, which is
-looser than a fault test may become, and schedule 367250707400114 failed even so: it needs 51.
+**Problem.** The simulator's watchdog allows 10 virtual minutes without a new request. About 5 in 1,000 schedules of
+`fanout` broke that inside one method of 100,000 turns; 367250707400114 needed 51 minutes.
 
-**Was the engine at fault?** No. In that schedule the last recovery is over within 20 s. From then on no shard is started
-again, an epoch commits every 4.5 s, and the loop advances by 2.35 polls a second, steadily, with no poll repeated.
-Snapshots take 0.7% of its node's time.
+**Why.** Nothing was lost or repeated. That schedule drew a quantum of 14 turns, a slice of one or two polls, and a wait of
+up to 398 ms for a worker. The shard gave its worker back after every slice, whether or not anything else wanted it, and
+then waited for it again. So a turn cost 30 ms, nearly all of it with the node's only worker idle.
 
-The time is the model's. The schedule drew a quantum of 14 turns, a slice of one or two polls, and a wait of up to 398 ms
-before every task, which is charged even when the worker has just finished another and the next is queued. So a turn costs
-30 ms, nearly all of it with the node's only worker idle. A real worker takes the next task at once.
+**The wrong guess** was that no engine could do better, and that the test was therefore at fault. Independent reviews found
+each of three remedies looser than the first watchdog:
 
-**Options.** The first three were rejected by reasoning.
+| Remedy | Why it was looser |
+| --- | --- |
+| Excuse up to 40 minutes in which loops turn. | A livelock can turn loops. And the slowest schedule still failed. |
+| Speed up a node that has only looped for five minutes. | It changed the timing of schedules that had failed, and speed can cure a livelock. |
+| Excuse a stuck schedule that passes when sped up, repeats no turn, and gets an even share of a worker. | It never showed that a right engine needs so long. With 12 shards, a loop twelve times as slow would pass. |
 
-- *Favour the busy shard over those that only checkpoint.* With the worker to itself it would still wait about 15 minutes.
-- *Lengthen slices in the engine while no other shard waits.* It would save microseconds on a real node, and in the
-  simulator no fault could then strike in the middle of a method.
-- *Drop the wait between queued tasks, or end all slowness some time after the last fault.* The first changes every schedule,
-  and brings back the mix that [was too tame](simulated-schedules.md). The second would cure, and so hide, a livelock that
-  needs slow workers.
-- *Chosen: hurry only the loop* (`Pace`). After five minutes in which no request was served and a node started no shard,
-  that node runs at the fastest pace that a schedule can draw, for as long as the program's loops turn on it.
+**Chosen: fix the engine.** A shard that has done nothing but compute in one method keeps its worker for further slices, for
+as long as no other task waits and the memory guard does not object (`ShardRunner.takeTurn`, `Threads.areWanted`). It earns
+one more for every eight that it has computed, up to 64 in a row. Between any two it still suspends the method, takes its
+events and may checkpoint, so on a real node nothing waits longer than it did. The gain there is a hand-over every 4 ms, and
+was not measured.
 
-The watchdog is again the first version, to the letter.
+The watchdog, the schedules' timing and their seeds are again the first version's, and no schedule is excused.
 
-**Measured** on `SchedulesTest`'s workloads and seeds, with 1,000 of `fanout`'s, so 2,050 in all:
+Two simpler fixes were rejected by reasoning, since the simulator runs a task whole. Lengthening the slice itself would
+suspend methods less often, which is what the tests of frames rely on. Letting every busy shard keep its worker would let
+fewer faults strike in the middle of any program.
 
-| | Stuck | Hurried | Same trace as with hurrying switched off |
-| --- | --- | --- | --- |
-| without `Pace` | 6 | | |
-| with it | 0 | 19, all `fanout`'s, which end after 306 to 373 s | the other 2,031 |
+**Measured** on `SchedulesTest`'s seeds, just before and just after the change:
 
-`LongMethodTest` keeps the six. A planted bug that makes a suspended loop lose its work is called stuck after 10 minutes.
+| | Before | After |
+| --- | --- | --- |
+| Stuck, of `fanout`'s first 1,000 | 5 | 0 |
+| Recoveries from a lost node in each of those, on average | 3.1 | 2.7 |
+| Longest whole run, of its first 12,500 | | 361 s |
+| Schedules of the other 21 programs whose trace changed, of 1,050 | | 9 |
 
-**What it gave up.** A bug that only made a long loop some tens of times slower, and nothing else, would then pass in those
-schedules. By reasoning, so would it under any change that lets the six pass.
+**It bites.** With every delay at its greatest, the shortest slices, three nodes and 12 shards, a run takes 400 to 470 s.
+There `PlantedBugsTest` has the watchdog catch a loop that is half as fast, and a shard that never keeps its worker. Random
+schedules catch a loop that is twelve times as slow, and a suspended loop that loses its work is stuck after 10 minutes.
 
-## A review
-
-An independent review found this looser than the first version. `Pace` changed the timing of every schedule with a long
-loop, 13 that had passed among them, and speed can cure a livelock. The first version was wrong all the same: a schedule
-such as 367250707400009, with one worker, a wait of 149 ms a task and slices of about two polls, needs some 15 minutes from
-any engine that keeps to its tuning.
-
-So every schedule is again judged at its own pace, and stuck means failed. Naming the six as exceptions was tried and
-dropped, since any change to the engine redraws which seeds are slow: 3 of the first 1,000 now are, and only one of those
-is among the six. Instead `SchedulesTest` excuses a stuck schedule of `fanout` only if both of these hold:
-
-- Hurried, it satisfies the watchdog and every checker.
-- At its own pace, run on past the limit, it ends and keeps every promise. Meanwhile its loop makes no more polls than
-  100,000 turns need, and by each minute at least as many as an even share of one worker gives at the model's prices.
-
-The second rules out a cure by speed, and bounds how slow the loop may be. The planted bug fails both.
-
-A later review found that the polls were counted only from the moment that the watchdog gave up. So an engine that stood
-still for nine minutes and then looped for two, or that did its loop twice, could have been excused. They are now counted
-over the whole silence. An even share is still generous: with 12 shards, a loop may get a twelfth of its worker.
+**What is left.** With those same extremes and all 12 shards on one node, 3 runs of 6 were still stuck, mostly because each
+slice reads the clock several times, at 5 ms a reading. By the odds of the draws that is far rarer than one schedule in a
+million. If a search meets it, it fails.
