@@ -1,5 +1,6 @@
 package idem.cluster.control;
 
+import idem.cluster.net.Address;
 import idem.cluster.protocol.Calls;
 import idem.cluster.protocol.Reply;
 import idem.cluster.protocol.Request;
@@ -7,6 +8,7 @@ import idem.cluster.protocol.Seat;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
@@ -54,11 +56,14 @@ final class Reopening {
         floor.ifPresent(voter.fence()::lowerTo);
         if (floor.isEmpty() && waited && !complained) {
             complained = true;
+            List<Address> silent = survey.silent();
             LOG.warn(
                     "{}: the control group has no leader, and too few of its disks have answered to be sure of what"
-                            + " it saved; start the nodes at {}",
+                            + " it saved; {}",
                     voter.seat().address(),
-                    survey.silent());
+                    silent.isEmpty()
+                            ? "every voter's node is up, so give back their data folders to those that lost them"
+                            : "start the nodes at " + silent);
         }
     }
 }

@@ -16,20 +16,6 @@ final class FailureDetector {
 
     private static final long UNSEATED_GRACE_MS = 600;
 
-    /** A new leader must greet every node, and on one core that takes seconds if they are many. */
-    private static final long MEETING_MS_PER_NODE = 50;
-
-    private static final long MOST_MEETING_MS = 3_000;
-    private static final int FEW_NODES = 16;
-
-    /** If more than this many nodes, and most of all, fall silent together, the leader doubts its own hearing. */
-    private static final int CHORUS = 4;
-
-    /** Telling hundreds of nodes about a new run deafens a small leader for seconds, and their shards would crush the rest. */
-    private static final int MULTITUDE = 100;
-
-    private static final long MULTITUDE_MS = 12_000;
-
     private static final class Watch {
         long heardAtMs;
         long gapMs;
@@ -45,7 +31,6 @@ final class FailureDetector {
     private final AwakeClock clock;
     private final Patience patience = new Patience();
     private final Map<Integer, Watch> byNode = new HashMap<>();
-    private long meetingMs;
 
     FailureDetector(AwakeClock clock) {
         this.clock = clock;
@@ -60,6 +45,13 @@ final class FailureDetector {
         watch.alive = true;
     }
 
+    /** Takes a sign of life that falls short of a heartbeat. It puts off a suspicion, but does not undo one. */
+    void stirred(NodeRecord node) {
+        if (watch(node).alive) {
+            heard(node);
+        }
+    }
+
     /** The election that unseated the last leader has already waited for it, so it gets little more time. */
     void unseated(NodeRecord node) {
         watch(node).deadlineMs = clock.millis() + UNSEATED_GRACE_MS;
@@ -71,9 +63,6 @@ final class FailureDetector {
 
     /** Lists the entries that would bring the roster into line with what has been heard. */
     List<Entry> verdicts(Roster roster) {
-        meetingMs = Math.min(
-                MOST_MEETING_MS,
-                MEETING_MS_PER_NODE * Math.max(0, roster.disks().size() - FEW_NODES));
         judge(roster.disks().stream()
                 .filter(node -> !node.standing().isRetired())
                 .map(this::watch)
@@ -102,13 +91,11 @@ final class FailureDetector {
         long nowMs = clock.millis();
         long holdMs = Heartbeats.holdMs(alive.size());
         long allowedMs = patience.review(
-                alive.stream().mapToLong(watch -> watch.gapMs - holdMs).toArray(), nowMs);
-        int silent = silentFor(allowedMs, alive).size();
-        if (silent > Math.max(MULTITUDE, alive.size() / 4)) {
-            allowedMs = Math.max(2 * allowedMs, MULTITUDE_MS);
-        } else if (silent > Math.max(CHORUS, alive.size() / 2)) {
-            allowedMs *= 2;
-        }
+                alive.stream().mapToLong(watch -> watch.gapMs - holdMs).toArray(),
+                alive.stream()
+                        .mapToLong(watch -> nowMs - watch.heardAtMs - holdMs)
+                        .toArray(),
+                nowMs);
         // Nodes that were cut off together were last heard up to a hold apart, and one recovery should serve for all.
         if (!silentFor(holdMs + allowedMs, alive).isEmpty()) {
             silentFor(allowedMs, alive).forEach(watch -> watch.alive = false);
@@ -121,8 +108,8 @@ final class FailureDetector {
         return watches.stream().filter(watch -> watch.heardAtMs <= beforeMs).toList();
     }
 
-    /** A node that this leader has not met keeps its recorded standing, and has a little longer than usual to speak. */
+    /** A node that this leader has not met keeps its recorded standing, and counts as just heard. */
     private Watch watch(NodeRecord node) {
-        return byNode.computeIfAbsent(node.node(), _ -> new Watch(clock.millis() + meetingMs, node.isLive()));
+        return byNode.computeIfAbsent(node.node(), _ -> new Watch(clock.millis(), node.isLive()));
     }
 }

@@ -64,6 +64,7 @@ public final class Leadership implements Catalogue {
         return switch (request) {
             case Request.Join join -> membership.join(join);
             case Request.Heartbeat heartbeat -> membership.heartbeat(heartbeat);
+            case Request.Swamped swamped -> membership.swamped(swamped);
             case Request.Submit submit -> runs.submit(submit);
             case Request.Watch watch -> runs.watch(watch);
             case Request.Cancel cancel -> runs.cancel(cancel.run());

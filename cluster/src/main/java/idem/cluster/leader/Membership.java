@@ -11,6 +11,7 @@ import idem.cluster.protocol.Request;
 import java.time.Duration;
 import java.util.List;
 import java.util.Locale;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
@@ -91,11 +92,8 @@ final class Membership {
     }
 
     CompletableFuture<Reply> heartbeat(Request.Heartbeat heartbeat) {
-        List<NodeRecord> disks = term.ledger().roster().disks();
-        NodeRecord node = heartbeat.disk() < disks.size() ? disks.get(heartbeat.disk()) : null;
-        if (node == null
-                || node.who().life() != heartbeat.life()
-                || node.standing().isRetired()) {
+        NodeRecord node = member(heartbeat.disk(), heartbeat.life()).orElse(null);
+        if (node == null) {
             return CompletableFuture.completedFuture(new Reply.Stranger());
         }
         if (heartbeat.answered()) {
@@ -105,8 +103,19 @@ final class Membership {
         return heartbeats.hold(heartbeat);
     }
 
+    CompletableFuture<Reply> swamped(Request.Swamped swamped) {
+        member(swamped.disk(), swamped.life()).ifPresent(detector::stirred);
+        return CompletableFuture.completedFuture(new Reply.Done());
+    }
+
     void close() {
         heartbeats.close();
+    }
+
+    private Optional<NodeRecord> member(int disk, long life) {
+        List<NodeRecord> disks = term.ledger().roster().disks();
+        return Optional.ofNullable(disk < disks.size() ? disks.get(disk) : null)
+                .filter(node -> node.who().life() == life && !node.standing().isRetired());
     }
 
     private Stream<Address> addresses(Predicate<NodeRecord> which) {
@@ -115,6 +124,7 @@ final class Membership {
 
     /** If nobody listens there, the transport says so, which ends that node's grace. */
     private void announceTo(Address address) {
-        var _ = calls.send(address, new Request.Announce(term.leader()), CALL_TIMEOUT);
+        var _ = calls.send(address, new Request.Announce(term.leader()), CALL_TIMEOUT)
+                .thenRunAsync(() -> term.ledger().roster().at(address).ifPresent(detector::stirred), term.thread());
     }
 }

@@ -44,6 +44,9 @@ public final class Attendance implements AutoCloseable {
     /** A leader that has answered before is more often slow than gone, and its successor would make itself known. */
     private static final Duration HEARTBEAT_TIMEOUT = Duration.ofSeconds(8);
 
+    /** Longer than the leader holds any heartbeat, and well short of the silence that it allows. */
+    private static final Duration OVERDUE = Duration.ofMillis(1300);
+
     private static final Duration FIRST_PAUSE = Duration.ofMillis(25);
     private static final Duration LONGEST_PAUSE = Duration.ofMillis(500);
 
@@ -169,8 +172,11 @@ public final class Attendance implements AutoCloseable {
                 ? new Request.Join(who, history)
                 : new Request.Heartbeat(
                         self.disk(), who.life(), version, answered, seats.held(), seats.serving(target.term()));
-        switch (await(calls.send(target.address(), request, answered ? HEARTBEAT_TIMEOUT : TIMEOUT))
-                .orElse(null)) {
+        CompletableFuture<Reply> reply = calls.send(target.address(), request, answered ? HEARTBEAT_TIMEOUT : TIMEOUT);
+        if (answered && self != null) {
+            excuseWhileSwamped(target, new Request.Swamped(self.disk(), who.life()), reply);
+        }
+        switch (await(reply).orElse(null)) {
             case Reply.Joined joined -> {
                 leader = target;
                 listener.joined(joined.self(), joined.history());
@@ -196,6 +202,16 @@ public final class Attendance implements AutoCloseable {
             case null, default -> {}
         }
         return false;
+    }
+
+    /** It ends with the heartbeat's timeout, so a node that hears all but the leader is still found out. */
+    private void excuseWhileSwamped(Leader target, Request.Swamped excuse, CompletableFuture<Reply> reply) {
+        while (!reply.isDone() && !closed && announced.get() == null) {
+            var _ = await(reply.copy().orTimeout(OVERDUE.toNanos(), TimeUnit.NANOSECONDS));
+            if (!reply.isDone() && calls.isSwamped()) {
+                var _ = calls.send(target.address(), excuse, TIMEOUT);
+            }
+        }
     }
 
     private CompletableFuture<Reply> askLeader(Request.ForLeader request) {

@@ -125,7 +125,9 @@ final class Connection extends ChannelInboundHandlerAdapter {
     public void channelRead(ChannelHandlerContext context, Object message) throws IOException {
         ByteBuf in = (ByteBuf) message;
         try {
-            links.counters().bytesReceived.add(in.readableBytes());
+            if (!isCutOff()) {
+                links.counters().bytesReceived.add(in.readableBytes());
+            }
             while (in.isReadable() && failure == null) {
                 Peer from = peer;
                 Frame frame = reader.next(in, from == null ? Hello.MAX_BYTES : MAX_BODY_BYTES);
@@ -208,13 +210,13 @@ final class Connection extends ChannelInboundHandlerAdapter {
     }
 
     private void receive(Peer from, Frame frame) throws ProtocolException {
-        Route source = route;
-        if (source != null && links.faults().cutFrom().contains(source.address())) {
+        if (isCutOff()) {
             return;
         }
         if (frame.kind() == Frame.Kind.HELLO || frame.kind() == Frame.Kind.TURNED_AWAY) {
             throw new ProtocolException("a greeting came twice");
         }
+        Route source = route;
         Envelope envelope = frame.envelope();
         Router router = links.router();
         if (envelope == null) {
@@ -224,6 +226,11 @@ final class Connection extends ChannelInboundHandlerAdapter {
         } else {
             throw new ProtocolException("a routed frame came to or from a client");
         }
+    }
+
+    private boolean isCutOff() {
+        Route source = route;
+        return source != null && links.faults().cutFrom().contains(source.address());
     }
 
     private boolean isPaced() {

@@ -21,6 +21,7 @@ public final class Transport implements AutoCloseable {
     private final Peer self;
     private final Sockets sockets;
     private final Links links;
+    private final Inflow inflow;
     /** Carries what this process sends to itself, so that a handler never runs inside its sender's call. */
     private final EventLoop ownLoop;
 
@@ -28,6 +29,7 @@ public final class Transport implements AutoCloseable {
         self = new Peer(address, ThreadLocalRandom.current().nextLong());
         sockets = new Sockets(config.credentials(), threads);
         links = new Links(config, self, sockets, heapBytes);
+        inflow = new Inflow(links.counters().bytesReceived::sum);
         ownLoop = sockets.nextLoop();
     }
 
@@ -117,6 +119,11 @@ public final class Transport implements AutoCloseable {
             links.to(new Route(to, service.lane())).call(service, body, answer);
         }
         return answer.orTimeout(timeout.toNanos(), TimeUnit.NANOSECONDS);
+    }
+
+    /** Says whether so much has lately been arriving that any one answer may be waiting behind it. */
+    public boolean isSwamped() {
+        return inflow.isHeavy();
     }
 
     public Map<String, Long> counters() {

@@ -36,6 +36,11 @@ final class RunNetwork implements Network {
     }
 
     @Override
+    public boolean isSwamped() {
+        return transport.isSwamped();
+    }
+
+    @Override
     public void toCoordinator(byte[] packet) {
         Leader leader = attendance.lastLeader();
         if (leader != null) {

@@ -53,6 +53,9 @@ public sealed interface Request {
             int disk, long life, long version, boolean answered, List<String> heldSeats, List<String> servingSeats)
             implements ForLeader {}
 
+    /** Says that a node's next heartbeat is late because the answer to its last is probably queued behind other data. */
+    record Swamped(int disk, long life) implements ForLeader {}
+
     record Submit(String token, Origin origin, RunState state) implements ForLeader {}
 
     /** Waits until a run has more than {@code knownResults} results, or has stopped, or the time is up. */

@@ -131,6 +131,11 @@ public final class BlobStore implements AutoCloseable {
         }
 
         @Override
+        public long fetchedBytes() {
+            return disks.window().fetchedBytes();
+        }
+
+        @Override
         public boolean isFullyHeld(int epoch, BlobRef checkpoint) {
             return layers.seemsSound(epoch, checkpoint)
                     && !shortOfCopies.contains(checkpoint)

@@ -41,6 +41,7 @@ final class Disks {
 
     private final Transport transport;
     private final DiskDirectory directory;
+    private final FetchWindow window = new FetchWindow();
     private final Map<Integer, Long> answeredNs = new ConcurrentHashMap<>();
     private final Map<Integer, Long> shunnedNs = new ConcurrentHashMap<>();
     private volatile View view = new View(List.of(), List.of(), Set.of(), Map.of(), 1, 1);
@@ -52,6 +53,10 @@ final class Disks {
 
     DiskDirectory directory() {
         return directory;
+    }
+
+    FetchWindow window() {
+        return window;
     }
 
     /** Never fails: whatever goes wrong, the answer is {@link BlobAnswer.Silence}. */

@@ -21,9 +21,9 @@ import org.jspecify.annotations.Nullable;
  * Fetches one blob, and blocks its virtual thread until it has it or knows that it is gone.
  *
  * <p>Each piece is asked of the holder that gave the last. If no answer comes soon, the next holder is asked as well.
+ * All of a process's fetches share one {@link FetchWindow}.
  */
 final class Get {
-    private static final long HEDGE_AFTER_NS = TimeUnit.MILLISECONDS.toNanos(250);
     private static final long RETRY_AFTER_MS = 100;
     private static final long CONTROL_TIMEOUT_S = 2;
     private static final int ROUNDS_PER_QUESTION = 4;
@@ -105,11 +105,10 @@ final class Get {
 
         byte[] await() throws InterruptedException {
             for (int round = 1; ; round++) {
-                for (int id : List.copyOf(holders)) {
-                    byte[] piece = tryHolder(id);
-                    if (piece != null) {
-                        return piece;
-                    }
+                // A piece that no holder gave at once must not keep others out of the window.
+                byte[] piece = round == 1 ? tryHoldersInTurn() : tryHolders();
+                if (piece != null) {
+                    return piece;
                 }
                 boolean allLost = holders.stream()
                         .allMatch(
@@ -124,6 +123,37 @@ final class Get {
             }
         }
 
+        private byte @Nullable [] tryHoldersInTurn() throws InterruptedException {
+            int bytes = Math.min(BlobRequest.PIECE_BYTES, blob.size() - offset);
+            disks.window().enter(bytes);
+            try {
+                return tryHolders();
+            } finally {
+                disks.window().leave(bytes);
+            }
+        }
+
+        private byte @Nullable [] tryHolders() throws InterruptedException {
+            for (int id : List.copyOf(holders)) {
+                byte[] piece = tryHolder(id);
+                if (piece != null) {
+                    return piece;
+                }
+            }
+            return null;
+        }
+
+        private void ask(Disk disk) {
+            long askedNs = System.nanoTime();
+            var _ = disks.ask(disk, new BlobRequest.Read(blob.sha256(), blob.size(), offset), Disks.LONG_TIMEOUT)
+                    .thenAccept(answer -> {
+                        if (answer instanceof BlobAnswer.Piece(byte[] bytes)) {
+                            disks.window().arrived(bytes.length, System.nanoTime() - askedNs);
+                        }
+                        replies.add(new Reply(disk.id(), answer));
+                    });
+        }
+
         /** Asks one more holder, and takes a piece from any that has been asked. */
         private byte @Nullable [] tryHolder(int id) throws InterruptedException {
             Disk disk = disks.find(id);
@@ -132,10 +162,9 @@ final class Get {
             }
             if (pending.add(id)) {
                 missing.remove(id);
-                var _ = disks.ask(disk, new BlobRequest.Read(blob.sha256(), blob.size(), offset), Disks.LONG_TIMEOUT)
-                        .thenAccept(answer -> replies.add(new Reply(id, answer)));
+                ask(disk);
             }
-            long deadlineNs = System.nanoTime() + HEDGE_AFTER_NS;
+            long deadlineNs = System.nanoTime() + disks.window().hedgeAfterNs();
             while (pending.contains(id)) {
                 Reply reply = replies.poll(deadlineNs - System.nanoTime(), TimeUnit.NANOSECONDS);
                 if (reply == null) {

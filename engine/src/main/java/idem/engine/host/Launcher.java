@@ -19,20 +19,23 @@ import java.util.function.LongSupplier;
 
 /** Fetches the state that a node's new shards start from. The host calls it under its own lock. */
 final class Launcher {
-    /** A checkpoint can be recomputed, so one that stays out of reach for this long is given up for lost. */
+    /** A checkpoint can be recomputed, so one is given up for lost once nothing has been fetched for this long. */
     private static final long PATIENCE_NS = 30_000_000_000L;
-
-    private static final long PATIENCE_NS_PER_BYTE = 200;
 
     private final CompletableFuture<Surroundings> world;
     private final Blobs blobs;
     private final LongSupplier nanoClock;
     private final Map<Integer, Fetch> fetches = new HashMap<>();
     private final Map<BlobRef, CompletableFuture<byte[]>> packFetches = new HashMap<>();
+    private long fetchedBytes;
 
     private record Fetch(int incarnation, long deadlineNs, List<CompletableFuture<byte[]>> layers) {
         boolean isLost(long nowNs) {
             return nowNs - deadlineNs > 0 || layers.stream().anyMatch(CompletableFuture::isCompletedExceptionally);
+        }
+
+        Fetch renewedAt(long nowNs) {
+            return new Fetch(incarnation, nowNs + PATIENCE_NS, layers);
         }
 
         boolean isFetched() {
@@ -49,9 +52,7 @@ final class Launcher {
     void restore(int index, ShardRunner runner, Outlook outlook, List<Layer> checkpoint) {
         List<CompletableFuture<byte[]>> layers =
                 checkpoint.stream().map(layer -> blobs.get(layer.blob())).toList();
-        long bytes = checkpoint.stream().mapToLong(layer -> layer.blob().size()).sum();
-        long deadlineNs = nanoClock.getAsLong() + PATIENCE_NS + PATIENCE_NS_PER_BYTE * bytes;
-        fetches.put(index, new Fetch(runner.incarnation(), deadlineNs, layers));
+        fetches.put(index, new Fetch(runner.incarnation(), nanoClock.getAsLong() + PATIENCE_NS, layers));
         var _ = world.thenAcceptBoth(
                 CompletableFuture.allOf(layers.toArray(CompletableFuture<?>[]::new)),
                 (surroundings, _) -> runner.launch(() -> {
@@ -105,6 +106,11 @@ final class Launcher {
     List<Report> losses() {
         long nowNs = nanoClock.getAsLong();
         fetches.values().removeIf(Fetch::isFetched);
+        long before = fetchedBytes;
+        fetchedBytes = blobs.fetchedBytes();
+        if (fetchedBytes > before) {
+            fetches.replaceAll((_, fetch) -> fetch.renewedAt(nowNs));
+        }
         List<Report> losses = new ArrayList<>();
         fetches.forEach((index, fetch) -> {
             if (fetch.isLost(nowNs)) {

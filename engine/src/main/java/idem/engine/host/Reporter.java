@@ -11,22 +11,22 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.LongSupplier;
 
-/** Decides when a host tells the coordinator how its shards stand. The host calls it under its own lock. */
+/**
+ * Decides when a host tells the coordinator how its shards stand. The host calls it under its own lock.
+ *
+ * <p>What is urgent goes at once, and other news a gap after the last report. Reports without news come ever more seldom
+ * in a large cluster, since they only make up for losses and show progress.
+ */
 final class Reporter {
-    private static final long ROUTINE_NS = 500_000_000;
+    private static final long LEAST_ROUTINE_NS = 500_000_000;
+    private static final int MOST_GAPS_BETWEEN_REPORTS = 5;
 
-    /** A run whose objects wait on the network is not idle, so a node must have been quiet for a while to say so. */
-    private static final long QUIET_NS = 40_000_000;
+    /**
+     * A run whose objects wait on the network is not idle, so a node must have been quiet for a while to say so. The more
+     * nodes there are, the longer they wait for each other, so it is at least the gap between reports.
+     */
+    private static final long LEAST_QUIET_NS = 40_000_000;
 
-    /** All shards' findings are megabytes, so hosts send them in turns, one report's gap apart, and repeat them seldom. */
-    private static final int FINDINGS_TURNS = 8;
-
-    private static final int GAPS_BETWEEN_FINDINGS = 20;
-
-    /** Below this gap between reports, the cluster is so small that all can send at once. */
-    private static final long CROWDED_GAP_NS = 50_000_000;
-
-    private final int node;
     private final Network network;
     private final LongSupplier nanoClock;
     private final Map<Integer, Report.Checkpoint> checkpoints = new TreeMap<>();
@@ -34,12 +34,13 @@ final class Reporter {
     private long reportedNs;
     private boolean reportedIdle;
     private boolean reportedCrowded;
-    private long findingsDueNs;
+    private List<Integer> reportedUnreachable = List.of();
+    private volatile boolean doubted;
+    private int gaps = 1;
     private long activity;
     private long activeNs;
 
-    Reporter(int node, Network network, LongSupplier nanoClock) {
-        this.node = node;
+    Reporter(Network network, LongSupplier nanoClock) {
         this.network = network;
         this.nanoClock = nanoClock;
         activeNs = nanoClock.getAsLong();
@@ -51,10 +52,6 @@ final class Reporter {
             checkpoints.clear();
             reportedIdle = false;
             reportedCrowded = false;
-        }
-        if (next.ended() && !standing.ended()) {
-            long turn = next.reportGapNs() < CROWDED_GAP_NS ? 0 : node % FINDINGS_TURNS;
-            findingsDueNs = nanoClock.getAsLong() + turn * next.reportGapNs();
         }
         standing = next;
     }
@@ -68,25 +65,24 @@ final class Reporter {
         return checkpoints.size() == shards;
     }
 
-    /** Says whether the run has ended, and the shards are to send their findings now. */
-    boolean takeTurnForFindings() {
-        long nowNs = nanoClock.getAsLong();
-        if (!standing.ended() || nowNs - findingsDueNs < 0) {
-            return false;
-        }
-        findingsDueNs = nowNs + GAPS_BETWEEN_FINDINGS * standing.reportGapNs();
-        return true;
+    /** Hears that the coordinator may lack this host's last report, or the host its last word. Any thread may call it. */
+    void doubt() {
+        doubted = true;
     }
 
     /** Says whether there is news for the coordinator, or it has heard nothing for too long. */
-    boolean isDue(Collection<ShardRunner> runners, boolean crowded) {
+    boolean isDue(Collection<ShardRunner> runners, boolean crowded, List<Integer> unreachable) {
         long sinceNs = nanoClock.getAsLong() - reportedNs;
-        boolean news = isIdle(runners) != reportedIdle;
-        return (crowded && !reportedCrowded)
-                || sinceNs >= (news ? standing.reportGapNs() : Math.max(ROUTINE_NS, standing.reportGapNs()));
+        boolean news = isIdle(runners) != reportedIdle || doubted || !unreachable.equals(reportedUnreachable);
+        long gapNs = standing.reportGapNs();
+        long routineNs = Math.max(LEAST_ROUTINE_NS, gaps * gapNs);
+        return (crowded && !reportedCrowded) || sinceNs >= (news ? gapNs : routineNs);
     }
 
     void report(Collection<ShardRunner> runners, boolean crowded, List<Integer> unreachable) {
+        doubted = false;
+        gaps = Math.min(gaps + 1, MOST_GAPS_BETWEEN_REPORTS);
+        reportedUnreachable = unreachable;
         reportedNs = nanoClock.getAsLong();
         reportedIdle = isIdle(runners);
         reportedCrowded = crowded;
@@ -104,6 +100,7 @@ final class Reporter {
                         standing.checkpointWanted(),
                         reportedIdle,
                         crowded,
+                        network.isSwamped(),
                         unreachable,
                         progress,
                         exposureOf(runners),
@@ -132,6 +129,6 @@ final class Reporter {
             activity = total;
             activeNs = nowNs;
         }
-        return nowNs - activeNs >= QUIET_NS;
+        return nowNs - activeNs >= Math.max(LEAST_QUIET_NS, standing.reportGapNs());
     }
 }

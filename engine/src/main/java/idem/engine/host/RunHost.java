@@ -90,7 +90,7 @@ public final class RunHost implements AutoCloseable {
         switchboard = new Switchboard(node, network, silences, runners);
         this.settings = settings;
         relay = new Relay(network, new RelaySurroundings());
-        reporter = new Reporter(node, network, nanoClock);
+        reporter = new Reporter(network, nanoClock);
         inspector = new Inspector(nanoClock);
         bundler = new Bundler(blobs);
         planFetch = blobs.get(plan);
@@ -130,7 +130,7 @@ public final class RunHost implements AutoCloseable {
             }
         }
         inspector.tick(runners.values(), outlook.standing().committed());
-        if (reporter.isDue(runners.values(), isCrowded())) {
+        if (reporter.isDue(runners.values(), isCrowded(), silences.unreachable())) {
             report();
         }
     }
@@ -139,6 +139,7 @@ public final class RunHost implements AutoCloseable {
     public void connectionReset(int peer) {
         runners.values().forEach(runner -> runner.send(shard -> shard.connectionReset(peer)));
         relay.connectionReset(peer);
+        reporter.doubt();
     }
 
     /** Stops running the program here, and has the run failed. */
@@ -186,8 +187,12 @@ public final class RunHost implements AutoCloseable {
                     report();
                 } else if (view.standing().isAfter(outlook.standing())) {
                     adopt(view);
+                } else {
+                    // A new coordinator begins by telling every host what it probably knows.
+                    reporter.doubt();
                 }
             }
+            case Direction.SendFindings wanted -> sendFindings(wanted.shards());
             case Direction.Saved saved -> {
                 ShardRunner runner = runners.get(saved.shard());
                 if (runner != null && runner.incarnation() == saved.incarnation()) {
@@ -199,7 +204,7 @@ public final class RunHost implements AutoCloseable {
 
     private void adopt(Direction.View view) {
         int known = outlook.standing().epoch();
-        Map<Integer, Owner> changes = view.ownersAfter(known);
+        Map<Integer, Owner> changes = view.owners().after(known);
         var next = new Outlook(view.standing(), changes.isEmpty() ? outlook.owners() : ownersAfter(changes));
         changes.keySet().forEach(this::dismiss);
         List<Direction.Start> mine = view.starts().stream()
@@ -226,9 +231,6 @@ public final class RunHost implements AutoCloseable {
         if (view.standing().epoch() > known) {
             blobs.retainCheckpoints(view.retention());
             slabs.dropIdle();
-        }
-        if (view.standing().ended()) {
-            report();
         }
     }
 
@@ -279,14 +281,23 @@ public final class RunHost implements AutoCloseable {
         launcher.losses().forEach(loss -> network.toCoordinator(loss.toPacket()));
         if (failure != null) {
             network.toCoordinator(new Report.Failed(failure).toPacket());
-        } else if (reporter.takeTurnForFindings()) {
-            runners.values()
-                    .forEach(runner -> runner.send(shard -> {
-                        if (!shard.isRunnable()) {
-                            network.toCoordinator(shard.findings().toPacket());
-                        }
-                    }));
         }
+    }
+
+    /** A shard that was restored after the end must first run as far as it can, and will be asked again. */
+    private void sendFindings(List<Integer> shards) {
+        if (!outlook.standing().ended()) {
+            report();
+            return;
+        }
+        shards.stream()
+                .map(runners::get)
+                .filter(Objects::nonNull)
+                .forEach(runner -> runner.send(shard -> {
+                    if (!shard.isRunnable()) {
+                        network.toCoordinator(shard.findings().toPacket());
+                    }
+                }));
     }
 
     /** Just after a commit the backlog is about to shrink, and asking for another would double the checkpoints. */

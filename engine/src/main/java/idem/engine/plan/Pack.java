@@ -1,5 +1,6 @@
 package idem.engine.plan;
 
+import idem.engine.wire.Deflation;
 import idem.engine.wire.RecordCodec;
 import java.nio.ByteBuffer;
 import java.util.List;

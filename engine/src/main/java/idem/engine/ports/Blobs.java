@@ -19,6 +19,11 @@ public interface Blobs {
     /** Fetches and verifies a blob, or fails with {@link BlobGoneException}. */
     CompletableFuture<byte[]> get(BlobRef blob);
 
+    /** Counts the bytes that this node has fetched so far, of whole blobs or not. Its fetches may wait for each other. */
+    default long fetchedBytes() {
+        return 0;
+    }
+
     /** Says whether all of a checkpoint's copies are believed to be on live nodes that stay. If not, the engine writes it anew. */
     boolean isFullyHeld(int epoch, BlobRef checkpoint);
 

@@ -15,6 +15,11 @@ public interface Network {
         toHost(node, packet);
     }
 
+    /** Says whether so much is arriving at this node that packets for it may be seconds late, with nothing broken. */
+    default boolean isSwamped() {
+        return false;
+    }
+
     /** Sends to the run's coordinator, wherever this node believes it to be. */
     void toCoordinator(byte[] packet);
 }

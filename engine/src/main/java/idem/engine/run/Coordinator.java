@@ -159,7 +159,9 @@ public final class Coordinator {
         } else if (!strays.isEmpty()) {
             reassign(now, RunCommand.Cause.PLACEMENT, strays);
         } else if (course.ended()) {
-            if (ending.parts() == course.shards().size()) {
+            if (ending.parts() < course.shards().size()) {
+                ending.ask(course.shards(), network, nanoClock.getAsLong());
+            } else {
                 attempt(() -> blobs.putLasting(RecordCodec.of(Outcome.class).encode(ending.outcome()))
                         .handle((blob, failure) -> blob != null
                                 ? new RunCommand.Finish(blob)

@@ -4,9 +4,7 @@ import idem.engine.ports.BlobRef;
 import idem.engine.ports.Retention;
 import idem.engine.wire.PacketKind;
 import idem.engine.wire.RecordCodec;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.SequencedMap;
 
 /** What the coordinator tells a host. Any of it may be lost; the host's next report prompts it again. */
 public sealed interface Direction {
@@ -19,26 +17,22 @@ public sealed interface Direction {
     /**
      * Brings a host that knows epoch {@code since} up to date.
      *
-     * @param owners shard, node and incarnation of each shard that has had a new owner since then, in shard order. They
-     *     are bare numbers because the first view names every shard to every node.
+     * @param owners those that are new since then
      * @param starts those of them that are now this host's
      * @param packs empty, unless the host must start a shard from the wiring's state
      * @param retention what the host's disk must keep
      */
     record View(
-            int since, Standing standing, int[] owners, List<Start> starts, List<BlobRef> packs, Retention retention)
-            implements Direction {
-        /** Lists, by shard, the owners that are newer than epoch {@code known}. */
-        public SequencedMap<Integer, Owner> ownersAfter(int known) {
-            SequencedMap<Integer, Owner> newer = new LinkedHashMap<>();
-            for (int at = 0; at < owners.length; at += 3) {
-                if (owners[at + 2] > known) {
-                    newer.put(owners[at], new Owner(owners[at + 1], owners[at + 2]));
-                }
-            }
-            return newer;
-        }
-    }
+            int since,
+            Standing standing,
+            NewOwners owners,
+            List<Start> starts,
+            List<BlobRef> packs,
+            Retention retention)
+            implements Direction {}
+
+    /** The run has ended, and the coordinator lacks these shards' parts of the outcome. */
+    record SendFindings(List<Integer> shards) implements Direction {}
 
     /** The results of a shard are saved, up to and including the one named. */
     record Saved(int shard, int incarnation, String last) implements Direction {}

@@ -1,22 +1,53 @@
 package idem.engine.run;
 
+import idem.engine.ports.Network;
 import idem.verifier.outcome.Children;
 import idem.verifier.outcome.Failure;
 import idem.verifier.outcome.History;
 import idem.verifier.outcome.Outcome;
 import idem.verifier.outcome.Wait;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.ToLongFunction;
 
 /** Gathers the shards' parts of the outcome. Every copy of a shard ends the same, so any copy's part will do. */
 final class Ending {
+    /** All the parts together are megabytes, which a small leader can't take at once. */
+    private static final int HOSTS_ASKED_AT_ONCE = 48;
+
+    private static final long ASK_AGAIN_NS = 500_000_000;
+
     private final Map<Integer, Report.Ended> parts = new HashMap<>();
+    private final Map<Integer, Long> askedNs = new HashMap<>();
 
     void hear(Report.Ended part) {
         parts.put(part.shard(), part);
+    }
+
+    /** Asks for the parts that are lacking, first from the hosts that have waited longest for their turn. */
+    void ask(List<ShardRecord> shards, Network network, long nowNs) {
+        Map<Integer, List<Integer>> lackingByNode = new TreeMap<>();
+        for (int shard = 0; shard < shards.size(); shard++) {
+            if (!parts.containsKey(shard)) {
+                lackingByNode
+                        .computeIfAbsent(shards.get(shard).owner().node(), _ -> new ArrayList<>())
+                        .add(shard);
+            }
+        }
+        ToLongFunction<Integer> waitedNs = node -> nowNs - askedNs.getOrDefault(node, nowNs - Long.MAX_VALUE);
+        List<Integer> due = lackingByNode.keySet().stream()
+                .filter(node -> waitedNs.applyAsLong(node) >= ASK_AGAIN_NS)
+                .sorted(Comparator.comparingLong(waitedNs).reversed())
+                .toList();
+        int awaited = lackingByNode.size() - due.size();
+        for (int node : due.subList(0, Math.clamp(HOSTS_ASKED_AT_ONCE - awaited, 0, due.size()))) {
+            askedNs.put(node, nowNs);
+            network.toHost(node, new Direction.SendFindings(lackingByNode.getOrDefault(node, List.of())).toPacket());
+        }
     }
 
     int parts() {

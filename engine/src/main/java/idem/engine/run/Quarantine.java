@@ -1,9 +1,11 @@
 package idem.engine.run;
 
 import idem.engine.ports.Member;
+import java.lang.System.Logger.Level;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -17,23 +19,40 @@ final class Quarantine {
     /** A node that is let back too early costs another stall, so each of its terms is twice the last. */
     private static final long FIRST_TERM_NS = 60_000_000_000L;
 
+    /**
+     * A node that is swamped, as by the state of a shard that it has just been given, hears and is heard late, and the
+     * next one would fare no better. A broken pair soon stalls its run, and then nobody is swamped, unless by another run.
+     */
+    private static final long SWAMPED_GRACE_NS = 30_000_000_000L;
+
+    /** A complaint outlasts its cause until the next report. */
+    private static final long RECOVERY_NS = 3_000_000_000L;
+
+    private static final System.Logger LOG = System.getLogger(Quarantine.class.getName());
+
     private final Map<Integer, Term> terms = new HashMap<>();
+    private final Map<List<Integer>, Complaint> complaints = new HashMap<>();
 
     private record Term(long endNs, long lengthNs) {}
+
+    private record Complaint(long firstNs, long dueNs) {}
 
     /** Sets aside, the worst first, enough of {@code owners} that no complaint is left among the rest. */
     void judge(Map<Integer, Report.Status> statuses, Set<Integer> owners, long nowNs) {
         List<List<Integer>> broken = new ArrayList<>();
         statuses.forEach((node, status) -> status.unreachable().forEach(peer -> broken.add(List.of(node, peer))));
         broken.removeIf(pair -> pair.stream().anyMatch(node -> !owners.contains(node) || holds(node, nowNs)));
+        complaints.keySet().retainAll(new HashSet<>(broken));
+        broken.removeIf(pair -> isExcused(pair, statuses, nowNs));
         while (!broken.isEmpty()) {
-            Map<Integer, Integer> complaints = new TreeMap<>();
-            broken.forEach(pair -> pair.forEach(node -> complaints.merge(node, 1, Integer::sum)));
-            Integer worst = Collections.max(complaints.entrySet(), Map.Entry.comparingByValue())
+            Map<Integer, Integer> counts = new TreeMap<>();
+            broken.forEach(pair -> pair.forEach(node -> counts.merge(node, 1, Integer::sum)));
+            Integer worst = Collections.max(counts.entrySet(), Map.Entry.comparingByValue())
                     .getKey();
             Term last = terms.get(worst);
             long lengthNs = last == null ? FIRST_TERM_NS : 2 * last.lengthNs;
             terms.put(worst, new Term(nowNs + lengthNs, lengthNs));
+            LOG.log(Level.DEBUG, () -> "node " + worst + " is out of touch with other hosts, and is set aside");
             broken.removeIf(pair -> pair.contains(worst));
         }
     }
@@ -46,6 +65,16 @@ final class Quarantine {
         List<Member> admitted =
                 live.stream().filter(member -> !holds(member.node(), nowNs)).toList();
         return admitted.stream().allMatch(Member::draining) ? live : admitted;
+    }
+
+    private boolean isExcused(List<Integer> pair, Map<Integer, Report.Status> statuses, long nowNs) {
+        Complaint complaint = complaints.getOrDefault(pair, new Complaint(nowNs, nowNs));
+        boolean swamped = pair.stream().map(statuses::get).anyMatch(status -> status != null && status.swamped());
+        if (swamped && nowNs - complaint.firstNs < SWAMPED_GRACE_NS) {
+            complaint = new Complaint(complaint.firstNs, nowNs + RECOVERY_NS);
+        }
+        complaints.put(pair, complaint);
+        return nowNs - complaint.dueNs < 0;
     }
 
     private boolean holds(int node, long nowNs) {

@@ -19,6 +19,7 @@ public sealed interface Report {
      * @param checkpointing whether it knows that this epoch's checkpoints are wanted
      * @param idle whether nothing has moved there lately; a hint that it is worth looking for the end
      * @param crowded whether it needs an epoch to commit soon, to free memory
+     * @param swamped whether so much is arriving there that answers may be late
      * @param unreachable the nodes that its shards are waiting for, and that have long been silent
      * @param checkpoints of all its shards once all are stored, and otherwise empty
      */
@@ -27,6 +28,7 @@ public sealed interface Report {
             boolean checkpointing,
             boolean idle,
             boolean crowded,
+            boolean swamped,
             List<Integer> unreachable,
             Progress progress,
             Exposure exposure,
@@ -36,7 +38,7 @@ public sealed interface Report {
     /** Results whose blobs are stored, in the order published. */
     record Published(int shard, int incarnation, List<SavedResult> results) implements Report {}
 
-    /** A shard's part of the outcome; {@code ids} are those of its histories. */
+    /** A shard's part of the outcome, when it is asked for; {@code ids} are those of its histories. */
     record Ended(int shard, int[] ids, Outcome part) implements Report {}
 
     record CheckpointLost(int shard, int incarnation) implements Report {}

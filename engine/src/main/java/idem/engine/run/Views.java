@@ -7,11 +7,10 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.stream.IntStream;
 
 /** Tailors the state of one epoch to each host, so that telling 1,000 hosts about a few moves stays cheap. */
 final class Views {
-    /** The coordinator takes about this many routine reports a second, whatever the size of the cluster. */
+    /** The coordinator takes at most about this many unhurried reports a second, whatever the size of the cluster. */
     private static final long REPORTS_PER_SECOND = 1000;
 
     private static final long LEAST_REPORT_GAP_NS = 20_000_000;
@@ -21,7 +20,7 @@ final class Views {
     private final long reportGapNs;
     private final Map<Integer, Changes> changesBySince = new HashMap<>();
 
-    private record Changes(int[] owners, Map<Integer, List<Direction.Start>> startsByNode) {}
+    private record Changes(NewOwners owners, Map<Integer, List<Direction.Start>> startsByNode) {}
 
     Views(RunState state, List<Member> hosts) {
         this.state = state;
@@ -65,18 +64,17 @@ final class Views {
     }
 
     private Changes changesSince(int since) {
-        IntStream.Builder owners = IntStream.builder();
         Map<Integer, List<Direction.Start>> startsByNode = new HashMap<>();
         List<ShardRecord> shards = state.course().shards();
         for (int shard = 0; shard < shards.size(); shard++) {
             Owner owner = shards.get(shard).owner();
             if (owner.incarnation() > since) {
-                owners.add(shard).add(owner.node()).add(owner.incarnation());
                 startsByNode
                         .computeIfAbsent(owner.node(), _ -> new ArrayList<>())
                         .add(new Direction.Start(shard, shards.get(shard).checkpoint()));
             }
         }
-        return new Changes(owners.build().toArray(), startsByNode);
+        return new Changes(
+                NewOwners.since(since, shards.stream().map(ShardRecord::owner).toList()), startsByNode);
     }
 }

@@ -1,6 +1,5 @@
-package idem.engine.plan;
+package idem.engine.wire;
 
-import idem.engine.wire.MalformedException;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
@@ -9,11 +8,11 @@ import java.util.zip.Deflater;
 import java.util.zip.DeflaterOutputStream;
 import java.util.zip.InflaterInputStream;
 
-/** Shrinks what hundreds of nodes fetch at once. Inflating is native code, and so is quick even on a cold node. */
-final class Deflation {
+/** Shrinks what hundreds of nodes are sent at once. Inflating is native code, and so is quick even on a cold node. */
+public final class Deflation {
     private Deflation() {}
 
-    static byte[] deflate(byte[] bytes) {
+    public static byte[] deflate(byte[] bytes) {
         var deflated = new ByteArrayOutputStream();
         try (var deflater = new Deflater(Deflater.BEST_SPEED);
                 var out = new DeflaterOutputStream(deflated, deflater)) {
@@ -24,11 +23,11 @@ final class Deflation {
         return deflated.toByteArray();
     }
 
-    static byte[] inflate(byte[] deflated) {
+    public static byte[] inflate(byte[] deflated) {
         try (var in = new InflaterInputStream(new ByteArrayInputStream(deflated))) {
             return in.readAllBytes();
         } catch (IOException e) {
-            throw new MalformedException("a blob of the submission can't be inflated", e);
+            throw new MalformedException("a message can't be inflated", e);
         }
     }
 }
