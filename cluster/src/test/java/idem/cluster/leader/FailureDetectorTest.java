@@ -92,6 +92,34 @@ class FailureDetectorTest {
         assertThat(beat(4000, node -> node < 150, _ -> 1000)).hasSize(1);
     }
 
+    @Test
+    void aNewLeaderThatIsSlowToMeetHundredsSuspectsNoneOfThem() {
+        grow(600);
+        heardAtMs.clear();
+        assertThat(beat(12_000, node -> clock.millis() >= 15L * node, _ -> 1000))
+                .isEmpty();
+    }
+
+    @Test
+    void aNewLeaderSoonFindsThoseThatWereCutOffWithTheOldOne() {
+        grow(64);
+        assertThat(beat(2300, node -> node >= 6, _ -> 400))
+                .containsExactly(new Entry.Suspect(List.of(0, 1, 2, 3, 4, 5)));
+    }
+
+    @Test
+    void aLesserSignOfLifePutsOffASuspicionButUndoesNone() {
+        detector.unseated(node());
+        for (int second = 0; second < 5; second++) {
+            detector.stirred(node());
+            run(1000);
+            assertThat(verdicts()).isEmpty();
+        }
+        assertThat(beat(2000, _ -> false, _ -> 400)).hasSize(1);
+        detector.stirred(node());
+        assertThat(verdicts()).isEmpty();
+    }
+
     private void grow(int nodes) {
         for (int node = 1; node < nodes; node++) {
             ledger = ledger.apply(

@@ -8,6 +8,8 @@ import idem.cluster.client.ClusterException;
 import idem.cluster.ledger.NodeRecord;
 import idem.cluster.net.Address;
 import idem.cluster.net.Faults;
+import idem.cluster.net.Label;
+import idem.cluster.net.Service;
 import idem.cluster.net.Transport;
 import idem.cluster.protocol.Calls;
 import idem.cluster.protocol.ClusterStatus;
@@ -70,6 +72,30 @@ class MembershipTest {
                     .map(NodeRecord::node)
                     .containsExactlyInAnyOrderElementsOf(
                             before.live().stream().map(NodeRecord::node).toList());
+        }
+    }
+
+    @Test
+    void aSwampedNodeThatMissesTheLeadersAnswersIsGivenLongerButNotForEver() throws IOException {
+        try (var cluster = new InProcessCluster(root, 3);
+                Transport transport = Transport.client(cluster.config);
+                ScheduledExecutorService timer = Executors.newSingleThreadScheduledExecutor()) {
+            Address leader = cluster.client.status().leader().address();
+            Address swamped = cluster.addresses().stream()
+                    .filter(node -> !node.equals(leader))
+                    .findFirst()
+                    .orElseThrow();
+            byte[] flood = new byte[500_000];
+            var _ = timer.scheduleWithFixedDelay(
+                    () -> transport.send(swamped, Service.BULK_GREETING, new Label(0, 0, 0), flood),
+                    0,
+                    25,
+                    TimeUnit.MILLISECONDS);
+            cluster.setFaults(swamped, Faults.NONE.withCuts(Set.of(), Set.of(leader)));
+
+            long cutNs = System.nanoTime();
+            cluster.awaitStatus(status -> !at(status, swamped).isLive());
+            assertThat(Duration.ofNanos(System.nanoTime() - cutNs)).isGreaterThan(Duration.ofSeconds(5));
         }
     }
 

@@ -13,6 +13,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -70,6 +71,26 @@ class BlobStoreTest {
         assertThat(blobs.get(new BlobRef(blob.sha256(), 100, List.of(1, 2, 3, 4, 5)))
                         .get(20, TimeUnit.SECONDS))
                 .isEqualTo(bytes(100));
+    }
+
+    @Test
+    void aNodeOnASlowLinkAsksForLittleAtOnceAndSeldomTwice() throws Exception {
+        Blobs blobs = start(Shelves.machines(4));
+        List<BlobRef> parts = new ArrayList<>();
+        for (int part = 0; part < 12; part++) {
+            parts.add(blobs.putLasting(bytes(BlobRequest.PIECE_BYTES - part)).get());
+        }
+        eventually(() -> parts.stream().allMatch(part -> shelves.disksWith(part).size() >= 3));
+        List<Integer> holders = List.of(1, 2, 3);
+        holders.forEach(id -> shelves.slow(id, Duration.ofMillis(400)));
+
+        List<CompletableFuture<byte[]>> gets = parts.stream().map(blobs::get).toList();
+        CompletableFuture.anyOf(gets.toArray(CompletableFuture<?>[]::new)).get();
+        assertThat(gets).filteredOn(CompletableFuture::isDone).hasSizeLessThan(6);
+        for (int part = 0; part < 12; part++) {
+            assertThat(gets.get(part).get()).isEqualTo(bytes(BlobRequest.PIECE_BYTES - part));
+        }
+        assertThat(holders.stream().mapToLong(shelves::bytesSentBy).sum()).isLessThan(20L * BlobRequest.PIECE_BYTES);
     }
 
     @Test

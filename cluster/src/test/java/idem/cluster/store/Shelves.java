@@ -3,6 +3,8 @@ package idem.cluster.store;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import idem.cluster.net.ClusterConfig;
+import idem.cluster.net.FaultInjection;
+import idem.cluster.net.Faults;
 import idem.cluster.net.FreePorts;
 import idem.cluster.net.Service;
 import idem.cluster.net.Transport;
@@ -76,7 +78,7 @@ final class Shelves implements DiskDirectory, Catalogue, AutoCloseable {
 
     void start(int id, Duration betweenLayerScrubs) throws IOException {
         starts.merge(id, 1, Integer::sum);
-        transports.put(id, Transport.listen(config, disks.get(id).address(), 1, false));
+        transports.put(id, Transport.listen(config, disks.get(id).address(), 1, true));
         stores.put(id, BlobStore.open(folderOf(id), id, transports.get(id), this, betweenLayerScrubs));
     }
 
@@ -88,6 +90,12 @@ final class Shelves implements DiskDirectory, Catalogue, AutoCloseable {
     /** Makes a node take requests and never answer them. */
     void pause(int id) {
         transports.get(id).onRequest(Service.BLOBS, (_, _) -> new CompletableFuture<>());
+    }
+
+    /** Makes all that a node sends take longer, as a narrow link does. */
+    void slow(int id, Duration delay) {
+        FaultInjection.set(client, disks.get(id).address(), Faults.NONE.withDelay(delay, Duration.ZERO))
+                .join();
     }
 
     BlobStore store(int id) {

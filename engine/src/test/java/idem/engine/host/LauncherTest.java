@@ -1,0 +1,64 @@
+package idem.engine.host;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import idem.engine.ports.BlobRef;
+import idem.engine.ports.Blobs;
+import idem.engine.ports.Retention;
+import idem.engine.run.Layer;
+import idem.engine.run.Report;
+import idem.engine.shard.Outlook;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+
+class LauncherTest {
+    private static final long SECOND = 1_000_000_000;
+
+    private long nowNs;
+    private long fetchedBytes;
+
+    @Test
+    void aCheckpointIsGivenUpOnlyOnceItsBytesHaveStoppedComing() {
+        var launcher = new Launcher(new CompletableFuture<>(), new Trickle(), () -> nowNs);
+        var layer = new Layer(3, new BlobRef("0".repeat(64), 37 << 20, List.of(1, 2, 3)), 0, 37 << 20);
+        launcher.restore(7, new ShardRunner(4, Runnable::run, null), Outlook.UNKNOWN, List.of(layer));
+        for (int second = 0; second < 100; second++) {
+            nowNs += SECOND;
+            fetchedBytes += 300_000;
+            assertThat(launcher.losses()).isEmpty();
+        }
+        nowNs += 31 * SECOND;
+        assertThat(launcher.losses()).containsExactly(new Report.CheckpointLost(7, 4));
+    }
+
+    private final class Trickle implements Blobs {
+        @Override
+        public CompletableFuture<BlobRef> putCheckpoint(int epoch, byte[] content) {
+            throw new UnsupportedOperationException();
+        }
+
+        @Override
+        public CompletableFuture<BlobRef> putLasting(byte[] content) {
+            throw new UnsupportedOperationException();
+        }
+
+        @Override
+        public CompletableFuture<byte[]> get(BlobRef blob) {
+            return new CompletableFuture<>();
+        }
+
+        @Override
+        public long fetchedBytes() {
+            return fetchedBytes;
+        }
+
+        @Override
+        public boolean isFullyHeld(int epoch, BlobRef checkpoint) {
+            return true;
+        }
+
+        @Override
+        public void retainCheckpoints(Retention retention) {}
+    }
+}

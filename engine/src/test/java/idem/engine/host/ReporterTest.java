@@ -1,0 +1,64 @@
+package idem.engine.host;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import idem.engine.ports.Network;
+import idem.engine.run.Direction;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class ReporterTest {
+    private static final long MS = 1_000_000;
+
+    private long nowNs;
+    private int reports;
+    private final Reporter reporter = new Reporter(new Counting(), () -> nowNs);
+
+    @Test
+    void aHostOfASmallClusterReportsTwiceASecond() {
+        settle(20);
+        assertThat(reportsIn(30_000, List.of())).isEqualTo(60);
+    }
+
+    @Test
+    void aHostOfALargeClusterReportsSeldomWithoutNews() {
+        settle(600);
+        assertThat(reportsIn(30_000, List.of())).isEqualTo(10);
+    }
+
+    @Test
+    void aDoubtOrAComplaintIsReportedWithinOneGap() {
+        settle(600);
+        reporter.report(List.of(), false, List.of());
+        reporter.doubt();
+        assertThat(reportsIn(600, List.of())).isEqualTo(1);
+        assertThat(reportsIn(600, List.of(7))).isEqualTo(1);
+        assertThat(reportsIn(2000, List.of(7))).isZero();
+    }
+
+    private void settle(long gapMs) {
+        reporter.see(new Direction.Standing(9, 8, false, 0, false, gapMs * MS));
+        reportsIn(20_000, List.of());
+    }
+
+    private int reportsIn(long millis, List<Integer> unreachable) {
+        reports = 0;
+        for (long ms = 0; ms < millis; ms += 20) {
+            nowNs += 20 * MS;
+            if (reporter.isDue(List.of(), false, unreachable)) {
+                reporter.report(List.of(), false, unreachable);
+            }
+        }
+        return reports;
+    }
+
+    private final class Counting implements Network {
+        @Override
+        public void toHost(int node, byte[] packet) {}
+
+        @Override
+        public void toCoordinator(byte[] packet) {
+            reports++;
+        }
+    }
+}

@@ -1,0 +1,52 @@
+package idem.engine.run;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import idem.engine.ports.Member;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+class QuarantineTest {
+    private static final long SECOND = 1_000_000_000;
+
+    private final Quarantine quarantine = new Quarantine();
+    private final List<Member> live = IntStream.range(0, 3)
+            .mapToObj(node -> new Member(node, node, 1, false, false))
+            .toList();
+    private long nowNs;
+
+    @Test
+    void aNodeThatOthersCannotReachIsSetAsideAtOnce() {
+        assertThat(admittedAfter(1, false, List.of(0))).containsExactly(1, 2);
+    }
+
+    @Test
+    void aSwampedNodeKeepsItsShardsEvenIfTheComplaintsOutlastTheFloodALittle() {
+        assertThat(admittedAfter(20, true, List.of(0))).hasSize(3);
+        assertThat(admittedAfter(2, false, List.of(0))).hasSize(3);
+        assertThat(admittedAfter(5, false, List.of())).hasSize(3);
+        assertThat(admittedAfter(20, true, List.of(0))).hasSize(3);
+    }
+
+    @Test
+    void aFloodIsNoExcuseForEver() {
+        assertThat(admittedAfter(35, true, List.of(0))).containsExactly(1, 2);
+    }
+
+    /** Lets time pass while nodes 1 and 2 complain, and node 0 may be swamped. */
+    private List<Integer> admittedAfter(int seconds, boolean swamped, List<Integer> unreachable) {
+        Report.Status others = status(false, unreachable);
+        for (int i = 0; i < seconds; i++) {
+            nowNs += SECOND;
+            quarantine.judge(Map.of(0, status(swamped, List.of()), 1, others, 2, others), Set.of(0, 1, 2), nowNs);
+        }
+        return quarantine.admitted(live, nowNs).stream().map(Member::node).toList();
+    }
+
+    private static Report.Status status(boolean swamped, List<Integer> unreachable) {
+        return new Report.Status(2, false, false, false, swamped, unreachable, new Progress(0, 0), List.of());
+    }
+}
