@@ -12,11 +12,14 @@ import idem.cluster.protocol.Request;
 import java.time.Duration;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /** Puts requests to whichever node leads, through failovers, until its patience runs out. It is thread-safe. */
 final class LeaderLine {
     private static final Duration ANSWER_TIMEOUT = Duration.ofSeconds(2);
+    private static final Duration OVERDUE = Duration.ofMillis(300);
+    private static final Reply SILENCE = new Reply.Redirect(null);
     private static final Duration PAUSE = Duration.ofMillis(25);
 
     private final ClusterConfig config;
@@ -24,7 +27,7 @@ final class LeaderLine {
     private final Duration patience;
     private final Directory directory = new Directory(this::askLater);
     private final LeaderSearch search;
-    private volatile @Nullable Address leader;
+    private volatile @Nullable Leader leader;
 
     LeaderLine(ClusterConfig config, Calls calls, Duration patience) {
         this.config = config;
@@ -46,9 +49,9 @@ final class LeaderLine {
 
     <R extends Reply> R ask(Request.ForLeader request, Class<R> expected) {
         long deadlineNs = System.nanoTime() + patience.toNanos();
-        Duration timeout = ANSWER_TIMEOUT.plusMillis(request instanceof Request.Watch watch ? watch.waitMillis() : 0);
+        Duration held = Duration.ofMillis(request instanceof Request.Watch watch ? watch.waitMillis() : 0);
         while (true) {
-            Reply reply = attempt(request, timeout);
+            Reply reply = attempt(request, held);
             if (expected.isInstance(reply)) {
                 search.succeeded();
                 return expected.cast(reply);
@@ -60,7 +63,7 @@ final class LeaderLine {
                 throw new ClusterException(reply instanceof Reply.NotYet notYet ? stillNot(notYet) : noLeader());
             }
             if (!(reply instanceof Reply.NotYet)) {
-                leader = null;
+                leader = reply instanceof Reply.Redirect redirect ? redirect.leader() : null;
             }
             pause(PAUSE);
         }
@@ -75,18 +78,31 @@ final class LeaderLine {
         }
     }
 
-    private Reply attempt(Request request, Duration timeout) {
-        Address target = leader;
+    private Reply attempt(Request request, Duration held) {
+        Leader target = leader;
         if (target == null) {
-            target = search.find().join().map(Leader::address).orElse(null);
+            target = search.find().join().orElse(null);
             leader = target;
         }
-        Reply silence = new Reply.Redirect(null);
-        return target == null
-                ? silence
-                : calls.send(target, request, timeout)
-                        .exceptionally(_ -> silence)
-                        .join();
+        if (target == null) {
+            return SILENCE;
+        }
+        CompletableFuture<Reply> reply =
+                calls.send(target.address(), request, held.plus(ANSWER_TIMEOUT)).exceptionally(_ -> SILENCE);
+        // A leader that is paused or cut off has a successor well before the request times out.
+        for (Duration wait = held.plus(OVERDUE); !isDoneWithin(wait, reply); wait = OVERDUE) {
+            long term = target.term();
+            var _ = search.find()
+                    .thenAccept(found -> found.filter(other -> other.term() > term)
+                            .ifPresent(successor -> reply.complete(new Reply.Redirect(successor))));
+        }
+        return reply.join();
+    }
+
+    private static boolean isDoneWithin(Duration time, CompletableFuture<Reply> reply) {
+        return reply.thenApply(_ -> true)
+                .completeOnTimeout(false, time.toNanos(), TimeUnit.NANOSECONDS)
+                .join();
     }
 
     private CompletableFuture<Reply> askLater(Request.ForLeader request) {

@@ -9,9 +9,11 @@ import idem.cluster.protocol.Calls;
 import idem.cluster.protocol.Reply;
 import idem.cluster.protocol.Request;
 import java.time.Duration;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
@@ -32,6 +34,7 @@ final class Membership {
     private final FailureDetector detector;
     private final SeatKeeper seats;
     private final Heartbeats heartbeats;
+    private final Set<Address> missed = new HashSet<>();
     private int pendingVerdicts;
     private long loggedVersion;
     private long calledAtMs;
@@ -63,6 +66,8 @@ final class Membership {
             LOG.info("{} is {}{}", node, standing, node.draining() ? ", and draining" : "");
         }
         loggedVersion = ledger.version();
+        missed.forEach(this::announceTo);
+        missed.clear();
         if (clock.millis() - calledAtMs >= CALL_GAP_MS) {
             calledAtMs = clock.millis();
             addresses(node -> node.standing() == Standing.SUSPECTED).forEach(this::announceTo);
@@ -125,6 +130,17 @@ final class Membership {
     /** If nobody listens there, the transport says so, which ends that node's grace. */
     private void announceTo(Address address) {
         var _ = calls.send(address, new Request.Announce(term.leader()), CALL_TIMEOUT)
-                .thenRunAsync(() -> term.ledger().roster().at(address).ifPresent(detector::stirred), term.thread());
+                .whenCompleteAsync((_, failure) -> announced(address, failure == null), term.thread());
+    }
+
+    /** A live node may be waiting for the last leader, and a connection that broke in a cut fails only when it is used. */
+    private void announced(Address address, boolean reached) {
+        term.ledger().roster().at(address).filter(NodeRecord::isLive).ifPresent(node -> {
+            if (reached) {
+                detector.stirred(node);
+            } else {
+                missed.add(address);
+            }
+        });
     }
 }

@@ -3,9 +3,11 @@ package idem.engine.run;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import idem.engine.ports.Member;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -19,8 +21,8 @@ class QuarantineTest {
     private long nowNs;
 
     @Test
-    void aNodeThatOthersCannotReachIsSetAsideAtOnce() {
-        assertThat(admittedAfter(1, false, List.of(0))).containsExactly(1, 2);
+    void aNodeThatOthersCannotReachIsSoonSetAside() {
+        assertThat(admittedAfter(2, false, List.of(0))).containsExactly(1, 2);
     }
 
     @Test
@@ -34,6 +36,29 @@ class QuarantineTest {
     @Test
     void aFloodIsNoExcuseForEver() {
         assertThat(admittedAfter(35, true, List.of(0))).containsExactly(1, 2);
+    }
+
+    @Test
+    void aCrowdWhoseComplaintsComeAndGoIsLeftAloneButALastingSplitIsNot() {
+        List<Member> crowd = IntStream.range(0, 600)
+                .mapToObj(node -> new Member(node, node, 1, false, false))
+                .toList();
+        for (int second = 0; second < 120; second++) {
+            int shift = second / 20;
+            complain(node -> node % 10 == 0 ? List.of(node + 1 + shift) : List.of());
+        }
+        assertThat(quarantine.admitted(crowd, nowNs)).hasSize(600);
+        for (int second = 0; second < 62; second++) {
+            complain(node -> node < 200 ? List.of(200 + node, 400 + node) : List.of());
+        }
+        assertThat(quarantine.admitted(crowd, nowNs)).hasSize(400).allMatch(member -> member.node() >= 200);
+    }
+
+    private void complain(IntFunction<List<Integer>> unreachable) {
+        Map<Integer, Report.Status> statuses = new HashMap<>();
+        IntStream.range(0, 600).forEach(node -> statuses.put(node, status(false, unreachable.apply(node))));
+        nowNs += SECOND;
+        quarantine.judge(statuses, statuses.keySet(), nowNs);
     }
 
     /** Lets time pass while nodes 1 and 2 complain, and node 0 may be swamped. */
