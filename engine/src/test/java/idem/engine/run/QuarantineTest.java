@@ -72,6 +72,7 @@ class QuarantineTest {
     }
 
     private static Report.Status status(boolean swamped, List<Integer> unreachable) {
-        return new Report.Status(2, false, false, false, swamped, unreachable, new Progress(0, 0), List.of());
+        return new Report.Status(
+                2, false, false, false, swamped, unreachable, new Progress(0, 0), Exposure.NONE, List.of());
     }
 }
