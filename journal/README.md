@@ -59,6 +59,7 @@ describes the code as it was then. For how it is now, read [ARCHITECTURE.md](../
 - [small-machines](small-machines.md): where a period's time goes on one-core VMs.
 - [a-thousand-processes](a-thousand-processes.md): a thousand nodes on one machine.
 - [six-hundred-machines](six-hundred-machines.md): each attempt at `night` on 600 VMs.
+- [slow-is-not-dead](slow-is-not-dead.md): why healthy nodes lost their shards on 600 VMs, and what the leader was spared.
 
 ## Testing
 - [simulated-schedules](simulated-schedules.md): the seeded simulator, and the bugs that it found.

@@ -61,7 +61,7 @@ writes, and its nodes were warm. [The plot](../docs/night.svg) shows every resul
 | Moving the catalogue | In 6 the balancer moved it five times, and the three longest waits, of 8, 12 and 35 s, each followed such a move. In the last, each node that took it was suspected, and handed it back. | The balancer now leaves shards of over 16 MiB where they are. **Not tried on 600.** |
 | The leader's core | In 4 it was idle 17% of the time. Our process had 36%, and the tunnels and the VM's own overheads the rest. | Voters run no shards, and heartbeats are held for up to a second. |
 
-**What would be needed.**
+**What would be needed.** [Some of this has since been done](slow-is-not-dead.md), but not tried on 600 machines.
 
 - Let a node that is fetching a large shard stay in touch. We suspect that its heartbeats and answers queue behind the blob, in the
   tunnels or at the intermediates. Pace the fetch, and have `Quarantine` allow for it. This can be tried on 64 VMs, with `night`'s full
