@@ -37,10 +37,12 @@ fewer faults strike in the middle of any program.
 | Longest whole run, of its first 12,500 | | 361 s |
 | Schedules of the other 21 programs whose trace changed, of 1,050 | | 9 |
 
-**It bites.** With every delay at its greatest, the shortest slices, three nodes and 12 shards, a run takes 400 to 470 s.
+At `9f6d262`, 30,000 fresh schedules of 60 programs passed, and so did those 12,500.
+
+**It bites.** With every delay at its greatest, the shortest slices, three nodes and 12 shards, a run takes 410 to 510 s.
 There `PlantedBugsTest` has the watchdog catch a loop that is half as fast, and a shard that never keeps its worker. Random
 schedules catch a loop that is twelve times as slow, and a suspended loop that loses its work is stuck after 10 minutes.
 
-**What is left.** With those same extremes and all 12 shards on one node, 3 runs of 6 were still stuck, mostly because each
+**What is left.** With those same extremes and all 12 shards on one node, 5 runs of 6 are still stuck, mostly because each
 slice reads the clock several times, at 5 ms a reading. By the odds of the draws that is far rarer than one schedule in a
 million. If a search meets it, it fails.
