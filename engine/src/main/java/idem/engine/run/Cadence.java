@@ -24,7 +24,14 @@ final class Cadence {
 
     private static final long RECOVERY_NS = 2_500_000_000L;
     private static final long USUAL_LEAST_REST_NS = 1_500_000_000;
-    private static final long RESTS_PER_CHECKPOINT = 20;
+
+    /** With little to replay, a rest is so many times the checkpoints' stall, within limits set by the time they took. */
+    private static final long RESTS_PER_STALL = 40;
+
+    private static final long FEWEST_RESTS_PER_CHECKPOINT = 3;
+    private static final long MOST_RESTS_PER_CHECKPOINT = 20;
+
+    /** With much to replay, a rest may shrink to this. */
     private static final long LEAST_RESTS_PER_STALL = 3;
 
     /** Moves stall a run for up to a second, so they must have time to earn that back. */
@@ -66,8 +73,11 @@ final class Cadence {
         putOff = false;
         replayDueNsByNode.clear();
         long stallNs = Math.max(longestSnapshotNs, (long) (busiestNode * (double) tookNs));
+        // Shards that wait for each other wait again in a replay, which hosts can't see. But they leave cores idle.
+        long thriftyRestNs = Math.clamp(
+                RESTS_PER_STALL * stallNs, FEWEST_RESTS_PER_CHECKPOINT * tookNs, MOST_RESTS_PER_CHECKPOINT * tookNs);
         // Loads are measured from one checkpoint to the next, so the first few come sooner.
-        long longestRestNs = Math.max(USUAL_LEAST_REST_NS, Math.min(RESTS_PER_CHECKPOINT * tookNs, calledNs - beganNs));
+        long longestRestNs = Math.max(USUAL_LEAST_REST_NS, Math.min(thriftyRestNs, calledNs - beganNs));
         long leastRestNs = Math.min(LEAST_RESTS_PER_STALL * stallNs, Math.max(USUAL_LEAST_REST_NS, tookNs));
         earliestNs = nowNs + Math.min(leastRestNs, longestRestNs);
         latestNs = nowNs + longestRestNs;

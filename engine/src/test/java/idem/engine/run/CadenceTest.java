@@ -26,6 +26,12 @@ class CadenceTest {
     }
 
     @Test
+    void restsLittleWhileShardsMostlyWaitForEachOther() {
+        checkpoint(400, 10, 0.05);
+        assertThat(restMs(sinceMs -> sinceMs / 20)).isEqualTo(1_500);
+    }
+
+    @Test
     void boundsTheReplayUpToTheNextCommit() {
         checkpoint(300, 10, 0.8);
         assertThat((300 + restMs(sinceMs -> sinceMs / 2) + 300) / 2).isEqualTo(1_700);
@@ -39,7 +45,7 @@ class CadenceTest {
 
     @Test
     void followsAShardThatBecomesBusyWithinAReportAndACheckpoint() {
-        checkpoint(500, 100, 0.01);
+        checkpoint(500, 250, 0.01);
         LongUnaryOperator replayMs = sinceMs -> Math.max(0, sinceMs - 4_000);
         assertThat(replayMs.applyAsLong(500 + restMs(replayMs) + 500)).isBetween(1_700L, 1_700 + REPORT_GAP_MS + 500);
     }
