@@ -31,6 +31,7 @@ describes the code as it was then. For how it is now, read [ARCHITECTURE.md](../
 - [exact-snapshots](exact-snapshots.md): restoring an object as if it had never moved.
 - [incremental-images](incremental-images.md): storing only what has changed.
 - [what-checkpoints-cost](what-checkpoints-cost.md): their disk and time, and the remedies.
+- [bounding-the-replay](bounding-the-replay.md): timing checkpoints so that a loss at any moment is soon made good.
 - [blob-store](blob-store.md): three copies of everything, despite slow, dead and rotting disks.
 
 ## Placement

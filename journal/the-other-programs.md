@@ -84,3 +84,4 @@ at 30.
 **Left as it is.** The top is close to the target of 5 s, for two reasons. The first checkpoint is slow and the first measure
 of load is low, so the second interval is the longest. And a checkpoint falls into a long replay, and holds it up by about
 0.7 s. Putting that one off would let a series of faults undo all progress. Taking checkpoints more often would cost every run.
+[A later entry](bounding-the-replay.md) takes both up after all.

@@ -22,7 +22,9 @@ final class Cadence {
     /** With about a second to find a loss and restore a shard, this keeps a recovery under three. */
     private static final long MOST_REPLAY_NS = 1_700_000_000;
 
+    /** Enough to restore a shard and replay that much. */
     private static final long RECOVERY_NS = 2_500_000_000L;
+
     private static final long USUAL_LEAST_REST_NS = 1_500_000_000;
 
     /** With little to replay, a rest is so many times the checkpoints' stall, within limits set by the time they took. */
