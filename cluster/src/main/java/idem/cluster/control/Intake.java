@@ -38,7 +38,7 @@ final class Intake {
         RaftServer.Division seat =
                 server.getDivision(server.getGroupIds().iterator().next());
         AppendEntriesReplyProto reply = request.getEntriesCount() == 0
-                ? server.appendEntries(request)
+                ? heartbeat(request, server)
                 : alone(() -> followAndWrite(request, server, seat));
         if (reply.getResult() == AppendEntriesReplyProto.AppendResult.SUCCESS) {
             if (inDoubt) {
@@ -64,7 +64,7 @@ final class Intake {
         if (!seat.getInfo().isFollower()) {
             // Giving up a role waits for threads that need the lock, so a heartbeat brings that about first.
             AppendEntriesReplyProto reply =
-                    server.appendEntries(request.toBuilder().clearEntries().build());
+                    heartbeat(request.toBuilder().clearEntries().build(), server);
             if (reply.getResult() != AppendEntriesReplyProto.AppendResult.SUCCESS) {
                 return reply;
             }
@@ -75,9 +75,27 @@ final class Intake {
             if (!seat.getInfo().isFollower()) {
                 throw new IOException("this seat is standing for election");
             }
-            synced = server.appendEntriesAsync(request);
+            synced = server.appendEntriesAsync(committingOnlyWhatItNames(request));
         }
         return await(synced);
+    }
+
+    private static AppendEntriesReplyProto heartbeat(AppendEntriesRequestProto request, RaftServer server)
+            throws IOException {
+        return server.appendEntries(committingOnlyWhatItNames(request));
+    }
+
+    /** With no previous entry, Ratis counts from 0 instead of -1, and commits one entry that it has not compared. */
+    private static AppendEntriesRequestProto committingOnlyWhatItNames(AppendEntriesRequestProto request) {
+        if (request.hasPreviousLog()) {
+            return request;
+        }
+        long last = request.getEntriesCount() == 0
+                ? RaftLog.INVALID_LOG_INDEX
+                : request.getEntriesList().getLast().getIndex();
+        return request.toBuilder()
+                .setLeaderCommit(Math.min(request.getLeaderCommit(), last))
+                .build();
     }
 
     /** After a failed truncation, the index that Ratis calls synced still counts the entries that were to go. */

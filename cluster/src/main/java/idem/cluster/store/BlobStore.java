@@ -98,6 +98,7 @@ public final class BlobStore implements AutoCloseable {
         private final Operations underWay = new Operations();
         private final Restarts restarts = new Restarts(disks.directory());
         private final LayerScrubber layers = new LayerScrubber(disks);
+        private final Headway headway = new Headway(disks.window());
         /** Checkpoints whose trailing copy was never confirmed. */
         private final Set<BlobRef> shortOfCopies = ConcurrentHashMap.newKeySet();
 
@@ -126,13 +127,13 @@ public final class BlobStore implements AutoCloseable {
         public CompletableFuture<byte[]> get(BlobRef blob) {
             return underWay.start(() -> {
                 byte[] relayed = spread.await(blob);
-                return relayed != null ? relayed : new Get(disks, blob).await();
+                return relayed != null ? relayed : new Get(disks, blob, headway).await();
             });
         }
 
         @Override
         public long fetchedBytes() {
-            return disks.window().fetchedBytes();
+            return headway.bytes();
         }
 
         @Override

@@ -6,17 +6,22 @@ import idem.cluster.net.RequestHandler;
 import idem.engine.ports.BlobRef;
 import idem.engine.ports.Retention;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
 
 /** Answers requests for this node's disk. All I/O runs on threads of its own, which end when they are idle. */
 final class DiskService implements RequestHandler, AutoCloseable {
     /** A small heap means many nodes on this machine, which limits the threads of all of them together. */
     private static final int THREADS = Math.clamp(Runtime.getRuntime().maxMemory() >> 25, 2, 16);
+
+    /** A repair that waited longer for its turn would have too little of its time left. The leader asks again. */
+    private static final Duration REPAIR_PATIENCE = Duration.ofSeconds(2);
 
     private static final BlobAnswer DONE = new BlobAnswer.Done();
 
@@ -88,13 +93,24 @@ final class DiskService implements RequestHandler, AutoCloseable {
 
     private CompletableFuture<BlobAnswer> replicate(BlobRef blob) {
         return operations
-                .start(() -> new Get(disks, blob).await())
+                .start(() -> fetchInTurn(blob))
                 .orTimeout(Repairer.timeToCopy(blob).toMillis(), TimeUnit.MILLISECONDS)
                 .thenCompose(bytes -> change(() -> {
                     for (BlobRequest.Write write : new Content(new Shelf.Lasting(), blob.sha256(), bytes).writes()) {
                         folder.write(write);
                     }
                 }));
+    }
+
+    private byte[] fetchInTurn(BlobRef blob) throws InterruptedException, TimeoutException {
+        if (!disks.window().tryBeginRepair(blob.size(), REPAIR_PATIENCE)) {
+            throw new TimeoutException("disk " + id + " is busy with other repairs");
+        }
+        try {
+            return new Get(disks, blob).await();
+        } finally {
+            disks.window().endRepair(blob.size());
+        }
     }
 
     private void collect(BlobRequest.Collect collect) throws IOException {

@@ -1,5 +1,6 @@
 package idem.cluster.store;
 
+import java.time.Duration;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 
@@ -21,6 +22,7 @@ final class FetchWindow {
     private static final long FORGET_AFTER_NS = 2 * SLOWEST_NS;
 
     private final Room room = new Room();
+    private final Room roomForRepairs = new Room();
     private int widthBytes = FIRST_BYTES;
     private long usualNs;
     private long arrivedNs = System.nanoTime();
@@ -49,6 +51,19 @@ final class FetchWindow {
         room.release(bytes);
     }
 
+    /**
+     * Admits only as many repairs as can all have a piece on its way. Fetches take turns piece by piece, so a crowd of them
+     * would finish together, after every one's time had run out.
+     */
+    boolean tryBeginRepair(int blobBytes, Duration patience) throws InterruptedException {
+        return roomForRepairs.tryAcquire(
+                Math.min(blobBytes, BlobRequest.PIECE_BYTES), patience.toNanos(), TimeUnit.NANOSECONDS);
+    }
+
+    void endRepair(int blobBytes) {
+        roomForRepairs.release(Math.min(blobBytes, BlobRequest.PIECE_BYTES));
+    }
+
     /** Hears of any piece that has come, even if another holder was quicker with it. */
     synchronized void arrived(int bytes, long tookNs) {
         fetchedBytes += bytes;
@@ -59,6 +74,7 @@ final class FetchWindow {
 
     /** Returns how long to wait for a holder before asking another too. On a slow link, that would only add to the queue. */
     synchronized long hedgeAfterNs() {
+        forgetIfStale();
         return QUICK_NS + 2 * usualNs;
     }
 
@@ -76,6 +92,7 @@ final class FetchWindow {
     private void resize(int bytes) {
         int next = Math.clamp(bytes, LEAST_BYTES, MOST_BYTES);
         room.resizeBy(next - widthBytes);
+        roomForRepairs.resizeBy(next - widthBytes);
         widthBytes = next;
     }
 }

@@ -33,8 +33,14 @@ final class Get {
     private final Disks disks;
     private final BlobRef blob;
     private final List<Integer> holders;
+    private Headway headway;
 
     Get(Disks disks, BlobRef blob) {
+        this(disks, blob, new Headway(disks.window()));
+    }
+
+    Get(Disks disks, BlobRef blob, Headway headway) {
+        this.headway = headway;
         this.disks = disks;
         this.blob = blob;
         this.holders = new ArrayList<>(blob.holders());
@@ -46,15 +52,20 @@ final class Get {
 
     byte[] await() throws InterruptedException {
         byte[] content = new byte[blob.size()];
-        while (true) {
+        for (int attempt = 1; ; attempt++) {
             for (int offset : Content.offsets(blob.size())) {
                 byte[] piece = new PieceSearch(offset).await();
                 System.arraycopy(piece, 0, content, offset, piece.length);
+                headway.got(piece.length);
             }
             if (Sha256.of(content).equals(blob.sha256())) {
                 return content;
             }
             dropCorruptCopies();
+            if (attempt >= holders.size()) {
+                // A disk that can't delete its corrupt copy gives it for ever, and the caller must not wait on that.
+                headway = new Headway(disks.window());
+            }
         }
     }
 
@@ -125,7 +136,7 @@ final class Get {
 
         private byte @Nullable [] tryHoldersInTurn() throws InterruptedException {
             int bytes = Math.min(BlobRequest.PIECE_BYTES, blob.size() - offset);
-            disks.window().enter(bytes);
+            headway.enterWindow(bytes);
             try {
                 return tryHolders();
             } finally {

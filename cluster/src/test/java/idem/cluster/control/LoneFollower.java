@@ -36,11 +36,15 @@ final class LoneFollower implements AutoCloseable {
 
     /** Sends the first entry of the log from the leader of {@code term}, and says whether it was confirmed. */
     CompletableFuture<Boolean> append(int term) {
-        return send(heartbeat(term)
+        return send(firstEntry(term));
+    }
+
+    AppendEntriesRequestProto.Builder firstEntry(int term) {
+        return heartbeat(term)
                 .addEntries(LogEntryProto.newBuilder()
                         .setTerm(term)
                         .setIndex(0)
-                        .setMetadataEntry(MetadataProto.getDefaultInstance())));
+                        .setMetadataEntry(MetadataProto.getDefaultInstance()));
     }
 
     AppendEntriesRequestProto.Builder heartbeat(int term) {

@@ -94,6 +94,41 @@ class BlobStoreTest {
     }
 
     @Test
+    void anotherRunsFetchesAreNoHeadwayForOneWhoseHoldersAreOutOfReach() throws Exception {
+        Blobs stuck = start(Shelves.machines(3));
+        Blobs other = shelves.store(0).forRun(2);
+        BlobRef plan = other.putLasting(bytes(5_000)).get();
+        shelves.stop(2);
+        assertStillTrying(stuck.get(new BlobRef(Sha256.of(bytes(9)), 9, List.of(2))));
+
+        other.get(plan).get();
+        assertThat(other.fetchedBytes()).isGreaterThanOrEqualTo(5_000);
+        assertThat(stuck.fetchedBytes()).isZero();
+    }
+
+    @Test
+    void waitingBehindAnotherRunsFetchesIsHeadway() throws Exception {
+        Blobs waiting = start(Shelves.machines(4));
+        Blobs other = shelves.store(0).forRun(2);
+        BlobRef large = other.putLasting(bytes(BlobRequest.PIECE_BYTES)).get();
+        large.holders().forEach(id -> shelves.slow(id, Duration.ofMillis(400)));
+        var ahead = Stream.generate(() -> other.get(large)).limit(12).toList();
+        CompletableFuture.anyOf(ahead.toArray(CompletableFuture<?>[]::new)).get();
+
+        CompletableFuture<byte[]> get = waiting.get(large);
+        eventually(() -> waiting.fetchedBytes() > 0);
+        assertThat(get).isNotDone();
+    }
+
+    @Test
+    void fetchingACorruptCopyOverAndOverIsNoHeadway() throws Exception {
+        Blobs blobs = start(Shelves.machines(2));
+        shelves.serveOnly(1, new byte[5_000]);
+        assertStillTrying(blobs.get(new BlobRef(Sha256.of(bytes(5_000)), 5_000, List.of(1))));
+        assertThat(blobs.fetchedBytes()).isLessThanOrEqualTo(5_000);
+    }
+
+    @Test
     void aNodeThatIsCutOffConfirmsNothing() throws Exception {
         Blobs blobs = start(Shelves.machines(3));
         shelves.stop(1);

@@ -76,6 +76,28 @@ class RepairerTest {
     }
 
     @Test
+    void manyResultsAreCopiedFromHoldersThatAreSlowToAnswer() throws Exception {
+        try (Shelves shelves = new Shelves(folder, Shelves.machines(3));
+                BlobClient client = new BlobClient(shelves.client, shelves)) {
+            shelves.suspected.add(2);
+            for (int size = 1; size <= 32; size++) {
+                BlobRef result =
+                        client.putLasting(bytes(BlobRequest.PIECE_BYTES + size)).get();
+                shelves.named.put(result.sha256(), result);
+            }
+            shelves.slow(0, Duration.ofMillis(300));
+            shelves.slow(1, Duration.ofMillis(300));
+            shelves.suspected.clear();
+            try (Repairer _ = new Repairer(shelves.client, shelves, shelves)) {
+                eventually(() -> shelves.named.values().stream()
+                                .filter(result -> result.holders().contains(2))
+                                .count()
+                        >= 4);
+            }
+        }
+    }
+
+    @Test
     void aCopyThatRottedIsFoundAndRestored() throws Exception {
         try (Shelves shelves = new Shelves(folder, Shelves.machines(3));
                 Repairer _ = new Repairer(shelves.client, shelves, shelves)) {

@@ -92,6 +92,12 @@ final class Shelves implements DiskDirectory, Catalogue, AutoCloseable {
         transports.get(id).onRequest(Service.BLOBS, (_, _) -> new CompletableFuture<>());
     }
 
+    /** Makes a disk give this piece whatever it is asked, as one does that is corrupt and can delete nothing. */
+    void serveOnly(int id, byte[] piece) {
+        byte[] answer = Disks.ANSWERS.encode(new BlobAnswer.Piece(piece));
+        transports.get(id).onRequest(Service.BLOBS, (_, _) -> CompletableFuture.completedFuture(answer));
+    }
+
     /** Makes all that a node sends take longer, as a narrow link does. */
     void slow(int id, Duration delay) {
         FaultInjection.set(client, disks.get(id).address(), Faults.NONE.withDelay(delay, Duration.ZERO))

@@ -19,7 +19,7 @@ public interface Blobs {
     /** Fetches and verifies a blob, or fails with {@link BlobGoneException}. */
     CompletableFuture<byte[]> get(BlobRef blob);
 
-    /** Counts the bytes that this node has fetched so far, of whole blobs or not. Its fetches may wait for each other. */
+    /** Counts the bytes that have come for this run, of whole blobs or not, and for any fetch that it had to wait for. */
     default long fetchedBytes() {
         return 0;
     }
