@@ -28,6 +28,13 @@ own, but not a link. The remedies were measured only together:
   leader, and is excused until that heartbeat times out. `Quarantine` makes a like allowance.
 - A checkpoint used to be given up after 30 s, plus its size at 5 MB/s, which restarts the whole run. Now any piece renews the 30 s.
 
+An independent review then found two ways in which these remedies could stall, and each has a test that failed:
+
+- With holders that answer after 300 ms, the window is one piece wide, and 32 repairs took turns in it until all had timed out.
+  Fewer than four were done in 30 s. Now only as many begin as the window has room for, and the rest are asked for again.
+- The 30 s were renewed by other runs' pieces too, and by a corrupt copy that was fetched over and over. `Headway` counts a run's
+  own, and others' only while it waits behind them.
+
 Rejected by reasoning: counting any bytes *from* a node as a heartbeat, since one that can't hear would then never be suspected.
 Uploads have no window, so a node's checkpoints can still fill its link the other way.
 

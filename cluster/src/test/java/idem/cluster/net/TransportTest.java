@@ -121,7 +121,7 @@ class TransportTest {
     void theQueueForAPeerThatReadsNothingIsBounded() throws Exception {
         try (ServerSocket paused = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
             byte[] body = new byte[1 << 20];
-            for (long sent = 0; sent < Runtime.getRuntime().maxMemory() / 2; sent += body.length) {
+            for (long sent = 0; sent < Runtime.getRuntime().maxMemory() / 5; sent += body.length) {
                 a.transport().send(Address.loopback(paused.getLocalPort()), Service.HOST, Label.NONE, body);
             }
             assertThat(a.transport().counters().get("net.framesDropped")).isPositive();
