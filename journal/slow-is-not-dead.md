@@ -17,6 +17,9 @@ and 20 samples. No fault was injected, and the runs were cut off. Their first 20
 | 25 Mbit/s | before | 19 | 4 | none | none in 70 s |
 | | after | 0 | 1 | 29.3 s | 40 in 70 s |
 
+In two more runs at 50 Mbit/s, we killed the catalogue's node after the first commit. Results stopped for 13.0 s before, and 8.7 s
+after; the link needs 6 s for that state. The old code had by then suspected healthy nodes three times and changed its leader, and the new one had not.
+
 With BBR on twelve nodes at 50 Mbit/s, the old code suspected nobody. So it takes a queue that fills, as a tunnel's may.
 
 **The cause,** by reading: the catalogue is 16 packs, all fetched at once. A piece of 1 MiB that took over 250 ms was asked of the next
@@ -69,20 +72,20 @@ cost of fewer reports is that `Cadence` may hear of one node's replay up to 3 s 
 ## A leader that is paused or cut off
 
 On 28 such nodes at 200 Mbit/s, we paused the leader for 9 s, then cut it off with two nodes that had no seat, and did both again.
-These are the seconds from each fault until the client had results steadily again.
+These are the seconds, to within a half, from each fault until the client had results steadily again.
 
 | | pause | cut | pause | cut |
 | --- | --- | --- | --- | --- |
-| before | 17 | 8 | 5.5 | 4.5 |
-| after | 3.4 | 4.3 | 2.1 | 4.6 |
+| before | 5 | 5.5 | 2.5 | 6.5 |
+| after | 4 | 4.5 | 2 | 4 |
 
-The first two figures were taken beside 600 other processes, and **we did not find out why that pause cost 17 s**. The
-election itself took 1.0 to 1.8 s throughout.
+The election itself took 1.0 to 1.8 s throughout. Another run of the new code went on to the end, with the reference's bytes. In an
+earlier run of the old code, beside 600 other processes, one pause cost 17 s, and **we did not find out why**.
 
 - A new leader gave every node up to 3 s extra, so those that were cut off with the old one were found late: 2.9 s after it began here,
   and now 2.2 s. By the rule, it was 4.6 s on 64 nodes. An answer to its announcement now counts as a sign of life.
-- In both runs, a new leader suspected healthy nodes that had been cut off earlier. Presumably its one announcement had
-  gone down a connection that broke in that cut. It now repeats one that fails.
+- In three runs, a new leader suspected healthy nodes that had been cut off earlier. Presumably its one announcement had
+  gone down a connection that broke in that cut. It now repeats one that fails, and two runs had no such suspicion.
 - A client waited out its request to a silent leader. It now looks for a successor meanwhile.
 - Election timeouts follow the nodes that have joined, not only those named at the start. Ratis has no call for that, so
   `RatisSettings` overwrites two of its fields. Holding back a seat's bids would not have kept an idle leader from stepping down.
