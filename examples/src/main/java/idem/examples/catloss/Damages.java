@@ -4,42 +4,38 @@ import java.util.Arrays;
 
 /** What one period's events have done to a policy, each as a share of its value, in the order assessed. */
 final class Damages {
-    private static final int LEAST_GROWTH = 8;
+    private static final int LEAST_GROWTH = 16;
 
-    private int[] events = {};
-    private int[] years = {};
-    private double[] shares = {};
-    private int count;
+    /** For each, its event and year, and then the bits of its share. Three arrays would miss the cache three times. */
+    private long[] pairs = {};
+
+    private int end;
 
     void add(int event, int year, double share) {
-        if (count == events.length) {
-            int room = count + count / 4 + LEAST_GROWTH;
-            events = Arrays.copyOf(events, room);
-            years = Arrays.copyOf(years, room);
-            shares = Arrays.copyOf(shares, room);
+        if (end == pairs.length) {
+            pairs = Arrays.copyOf(pairs, end + end / 8 * 2 + LEAST_GROWTH);
         }
-        events[count] = event;
-        years[count] = year;
-        shares[count++] = share;
+        pairs[end++] = (long) event << Integer.SIZE | year;
+        pairs[end++] = Double.doubleToLongBits(share);
     }
 
     void clear() {
-        count = 0;
+        end = 0;
     }
 
     int count() {
-        return count;
+        return end / 2;
     }
 
     int event(int i) {
-        return events[i];
+        return (int) (pairs[2 * i] >> Integer.SIZE);
     }
 
     int year(int i) {
-        return years[i];
+        return (int) pairs[2 * i];
     }
 
     double share(int i) {
-        return shares[i];
+        return Double.longBitsToDouble(pairs[2 * i + 1]);
     }
 }

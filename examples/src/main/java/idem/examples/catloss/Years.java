@@ -1,5 +1,6 @@
 package idem.examples.catloss;
 
+import java.util.PriorityQueue;
 import java.util.Arrays;
 
 /** The gross and the ceded loss of every year. */
@@ -58,9 +59,17 @@ final class Years {
         }
     }
 
+    /** Every book ranks its years after the last period, when nothing else is left to do, so a sort would be felt. */
     private static double largest(int rank, double[] values) {
-        double[] sorted = Arrays.copyOf(values, values.length);
-        Arrays.sort(sorted);
-        return sorted[sorted.length - rank];
+        PriorityQueue<Double> top = new PriorityQueue<>();
+        for (double value : values) {
+            if (top.size() < rank) {
+                top.add(value);
+            } else if (value > top.element()) {
+                top.remove();
+                top.add(value);
+            }
+        }
+        return top.element();
     }
 }
