@@ -103,6 +103,12 @@ final class Cadence {
         }
     }
 
+    /** Hears that nodes have come which could take work. Shards move just after a commit, so that should be soon. */
+    void reinforced(long nowNs) {
+        balancingDueNs = nowNs;
+        latestNs = nowNs;
+    }
+
     void balanced(long nowNs) {
         balancingDueNs = nowNs + LEAST_BALANCING_GAP_NS;
     }

@@ -67,6 +67,7 @@ public final class Coordinator {
             known = null;
             return;
         }
+        boolean grown = !live.isEmpty() && members.size() > live.size();
         if (!members.equals(live)) {
             live = List.copyOf(members);
             coresByNode.clear();
@@ -83,6 +84,9 @@ public final class Coordinator {
             known = new Known(state, new OpenEpoch(course), new Views(state, live), loads);
             checkpointWanted = false;
             announce(known, previous);
+        }
+        if (grown && Placement.hasManyIdle(course, known.loads, admitted())) {
+            cadence.reinforced(nanoClock.getAsLong());
         }
         decide(known);
     }

@@ -10,6 +10,7 @@ import java.util.Map;
 import java.util.NavigableSet;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 
 /** Works out one change of owners. A run goes at the pace of its busiest node, so that is the one to relieve. */
@@ -82,6 +83,11 @@ final class Placement {
         return new Placement(course, loads, live, Set.of()).balance();
     }
 
+    /** Says whether enough nodes run nothing for it to be worth finding them work at once. */
+    static boolean hasManyIdle(Course course, Loads loads, List<Member> live) {
+        return new Placement(course, loads, live, Set.of()).areMany(host -> host.movable.isEmpty());
+    }
+
     /**
      * Deals the shards out, the heaviest first, each to the node that then has the least to do. The run waits for their
      * replays, so no node gets more than its share of them.
@@ -109,8 +115,11 @@ final class Placement {
         if (before * loads.meanCores() < BUSY) {
             return List.of();
         }
-        double doubt = hasRoomToSpare(mean) ? Math.min(loads.uncertainty(), TOLERANCE) : loads.uncertainty();
-        double worthwhile = hasRoomToSpare(mean) ? TOLERANCE : WORTHWHILE + 2 * doubt;
+        hosts.forEach(host -> host.roomy = host.share(0) < mean / 2);
+        // Nodes that have just come, or come back, need no measurement to show their room.
+        boolean roomToSpare = areMany(host -> host.roomy);
+        double doubt = roomToSpare ? Math.min(loads.uncertainty(), TOLERANCE) : loads.uncertainty();
+        double worthwhile = roomToSpare ? TOLERANCE : WORTHWHILE + 2 * doubt;
         boolean relieved = true;
         while (relieved && hosts.last().share(0) > mean * (1 + Math.max(TOLERANCE, doubt))) {
             relieved = relieve(hosts.last());
@@ -118,9 +127,9 @@ final class Placement {
         return 1 - hosts.last().share(0) / before > worthwhile ? moves : List.of();
     }
 
-    /** Nodes that have just come, or come back, need no measurement to show their room. But a few among many add little. */
-    private boolean hasRoomToSpare(double mean) {
-        return hosts.stream().filter(host -> host.share(0) < mean / 2).count() > WORTHWHILE * hosts.size();
+    /** A few nodes among many add little. */
+    private boolean areMany(Predicate<Host> test) {
+        return hosts.stream().filter(test).count() > WORTHWHILE * hosts.size();
     }
 
     private boolean relieve(Host busiest) {
@@ -192,13 +201,16 @@ final class Placement {
         double load;
         int arrivals;
 
+        /** Whether it had so little to do that it has time for any replay, and would take many rounds to fill. */
+        boolean roomy;
+
         Host(Member member, double capacity) {
             this.capacity = capacity;
             this.member = member;
         }
 
         boolean takesMore() {
-            return arrivals < MOST_ARRIVALS_PER_CORE * member.cores();
+            return roomy || arrivals < MOST_ARRIVALS_PER_CORE * member.cores();
         }
 
         double share(double extraLoad) {

@@ -61,6 +61,21 @@ class PlacementTest {
     }
 
     @Test
+    void givesNodesThatComeBackTheirShareInOneRound() {
+        runEpochs(3, _ -> 1);
+        List<Member> grown = members(NODES + 4);
+        assertThat(Placement.hasManyIdle(course, loads, grown)).isTrue();
+        course = moved(course, Placement.improve(course, loads, grown));
+        assertThat(shardsOn(NODES)).isEqualTo(5);
+        assertThat(Placement.hasManyIdle(course, loads, grown)).isFalse();
+    }
+
+    @Test
+    void doesNotHurryForOneIdleNodeAmongMany() {
+        assertThat(Placement.hasManyIdle(course, loads, members(NODES + 1))).isFalse();
+    }
+
+    @Test
     void sparesTheVotersOfALargeCluster() {
         course = placed(600, new Loads(600), members(100));
         assertThat(IntStream.range(0, 5).mapToLong(this::shardsOn).sum()).isEqualTo(0);
