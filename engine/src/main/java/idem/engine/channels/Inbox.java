@@ -126,6 +126,12 @@ public final class Inbox extends WordReader {
         return lastKey;
     }
 
+    /** Names the future that was read last, or else the first that is queued, if there is one. */
+    public @Nullable FutureName phase() {
+        Cell cell = attached.peekFirst();
+        return cell == null ? null : cell.name();
+    }
+
     public boolean isClosed() {
         return closed;
     }

@@ -9,6 +9,11 @@ public record FutureName(long caller, long number) {
         return new FutureName(in.getLong(), in.getLong());
     }
 
+    /** Says whether one object asked for both, and for this one first. */
+    public boolean isBefore(FutureName other) {
+        return caller == other.caller && number < other.number;
+    }
+
     public void write(WordBuffer out) {
         out.putLong(caller).putLong(number);
     }

@@ -1,18 +1,28 @@
 package idem.engine.host;
 
+import idem.engine.futures.FutureName;
 import idem.engine.ports.Threads;
 import java.util.PriorityQueue;
 import java.util.Queue;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.BooleanSupplier;
 import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Hands a node's workers to the shard that has lately had the least of them. Shards that only collect and forward are
  * light, and are what the rest of the cluster waits for, so they must not queue behind a slice of every heavy one.
+ *
+ * <p>But programs pipeline their phases with futures, and a phase ends only when its heaviest shard is through it. Equal
+ * shares would let the others run ahead at that one's expense, until the pipeline was full and they had to stop. So a
+ * shard gives its turn to one that is in an earlier phase, and takes that one's place in the queue.
  */
 final class Rota {
     /** How far ahead of the busy shards one may get by having been idle. */
     private static final long MOST_CREDIT_NS = 20_000_000;
+
+    /** Phases are only a guess from the futures that requests carry, so a shard gives way no more often in a row. */
+    private static final int MOST_TURNS_GIVEN = 32;
 
     private final Threads workers;
     private final LongSupplier nanoClock;
@@ -22,7 +32,24 @@ final class Rota {
     private long mostUsedNs;
     private long tickets;
 
-    private record Turn(long rankNs, long ticket, Seat seat, Runnable task) implements Comparable<Turn> {
+    private record Job(Seat seat, Runnable task, @Nullable FutureName phase) {
+        boolean isBefore(Job other) {
+            return phase != null && other.phase != null && phase.isBefore(other.phase);
+        }
+    }
+
+    /** A place in the queue. */
+    private static final class Turn implements Comparable<Turn> {
+        final long rankNs;
+        final long ticket;
+        Job job;
+
+        Turn(long rankNs, long ticket, Job job) {
+            this.rankNs = rankNs;
+            this.ticket = ticket;
+            this.job = job;
+        }
+
         @Override
         public int compareTo(Turn other) {
             return rankNs != other.rankNs ? Long.compare(rankNs, other.rankNs) : Long.compare(ticket, other.ticket);
@@ -34,44 +61,86 @@ final class Rota {
         this.workers = workers;
     }
 
-    /** Returns the workers as one shard sees them. */
-    Threads newSeat() {
-        return new Seat();
+    /** Returns the workers as one shard sees them. While it {@code hasMail}, others may be waiting for its answers. */
+    Seat newSeat(BooleanSupplier hasMail) {
+        return new Seat(hasMail);
     }
 
     private void serveNext() {
         Turn turn;
+        AtomicLong account;
         synchronized (this) {
             turn = waiting.remove();
-            levelNs = Math.max(levelNs, turn.rankNs());
+            giveWay(turn);
+            account = turn.job.seat.usedNs;
+            levelNs = Math.max(levelNs, turn.rankNs);
         }
         long startNs = nanoClock.getAsLong();
-        turn.task().run();
-        long usedNs = turn.seat().usedNs.addAndGet(nanoClock.getAsLong() - startNs);
+        turn.job.task.run();
+        long usedNs = account.addAndGet(nanoClock.getAsLong() - startNs);
         synchronized (this) {
             mostUsedNs = Math.max(mostUsedNs, usedNs);
         }
     }
 
-    private final class Seat implements Threads {
-        final AtomicLong usedNs = new AtomicLong();
+    private void giveWay(Turn turn) {
+        Job job = turn.job;
+        Turn earliest = job.phase == null || job.seat.turnsGiven >= MOST_TURNS_GIVEN ? turn : earliestBefore(turn);
+        job.seat.turnsGiven = earliest == turn ? 0 : job.seat.turnsGiven + 1;
+        if (earliest != turn && !job.seat.hasMail.getAsBoolean()) {
+            turn.job = earliest.job;
+            turn.job.seat.turnsGiven = 0;
+            earliest.job = job;
+            job.seat.swapAccountsWith(turn.job.seat);
+        }
+    }
 
-        @Override
-        public void execute(Runnable task) {
+    private Turn earliestBefore(Turn turn) {
+        Turn earliest = turn;
+        for (Turn other : waiting) {
+            if (other.job.isBefore(earliest.job)) {
+                earliest = other;
+            }
+        }
+        return earliest;
+    }
+
+    final class Seat {
+        private AtomicLong usedNs = new AtomicLong();
+        private final BooleanSupplier hasMail;
+        private int turnsGiven;
+
+        private Seat(BooleanSupplier hasMail) {
+            this.hasMail = hasMail;
+        }
+
+        /** Queues a task, whose work belongs to the {@code phase} of that future, if any. */
+        void execute(Runnable task, @Nullable FutureName phase) {
             synchronized (Rota.this) {
                 if (waiting.isEmpty()) {
                     // All debts end here. Or the shard that was last to finish a phase would be last to begin the next.
                     levelNs = Math.max(levelNs, mostUsedNs + MOST_CREDIT_NS);
                 }
                 long rankNs = usedNs.accumulateAndGet(levelNs - MOST_CREDIT_NS, Math::max);
-                waiting.add(new Turn(rankNs, tickets++, this, task));
+                waiting.add(new Turn(rankNs, tickets++, new Job(this, task, phase)));
             }
             workers.execute(serveNext);
         }
 
-        @Override
-        public boolean areWanted() {
+        /** Says whether the running task is ahead of others, and has been given a worker only to see to its mail. */
+        boolean isOnlyForMail() {
+            return turnsGiven > 0;
+        }
+
+        boolean areWanted() {
             return workers.areWanted();
+        }
+
+        /** The time used goes with the place in the queue, so that a swap changes nobody else's share. */
+        private void swapAccountsWith(Seat other) {
+            AtomicLong own = usedNs;
+            usedNs = other.usedNs;
+            other.usedNs = own;
         }
     }
 }

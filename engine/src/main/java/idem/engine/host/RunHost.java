@@ -217,7 +217,7 @@ public final class RunHost implements AutoCloseable {
         runners.values().forEach(runner -> runner.send(shard -> shard.see(next)));
         for (Direction.Start start : mine) {
             int incarnation = next.owners().get(start.shard()).incarnation();
-            runners.put(start.shard(), new ShardRunner(incarnation, rota.newSeat(), oversight));
+            runners.put(start.shard(), new ShardRunner(incarnation, rota, oversight));
         }
         outlook = next;
         if (!changes.isEmpty()) {

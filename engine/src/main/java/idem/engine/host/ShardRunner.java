@@ -1,8 +1,8 @@
 package idem.engine.host;
 
+import idem.engine.futures.FutureName;
 import idem.engine.insight.Occupation;
 import idem.engine.insight.Silence;
-import idem.engine.ports.Threads;
 import idem.engine.run.Progress;
 import idem.engine.run.Report;
 import idem.engine.shard.Dismissal;
@@ -33,7 +33,7 @@ final class ShardRunner implements Driver {
     private static final int SLICES_BETWEEN_COUNTS = 8;
 
     private final int incarnation;
-    private final Threads workers;
+    private final Rota.Seat workers;
     private final Overseer overseer;
     private final Queue<Consumer<Shard>> events = new ConcurrentLinkedQueue<>();
 
@@ -72,9 +72,9 @@ final class ShardRunner implements Driver {
         void fail(String why);
     }
 
-    ShardRunner(int incarnation, Threads workers, Overseer overseer) {
+    ShardRunner(int incarnation, Rota rota, Overseer overseer) {
         this.incarnation = incarnation;
-        this.workers = workers;
+        workers = rota.newSeat(() -> !events.isEmpty());
         this.overseer = overseer;
     }
 
@@ -84,10 +84,12 @@ final class ShardRunner implements Driver {
 
     /** Has a worker build the shard, and then run it. */
     void launch(Supplier<Shard> builder) {
-        workers.execute(() -> {
-            guarded(() -> shard = dismissed ? null : builder.get());
-            slice();
-        });
+        workers.execute(
+                () -> {
+                    guarded(() -> shard = dismissed ? null : builder.get());
+                    slice();
+                },
+                null);
     }
 
     void send(Consumer<Shard> event) {
@@ -181,8 +183,12 @@ final class ShardRunner implements Driver {
     }
 
     private void schedule() {
+        schedule(null);
+    }
+
+    private void schedule(@Nullable FutureName phase) {
         if (!scheduled.get() && scheduled.compareAndSet(false, true)) {
-            workers.execute(slice);
+            workers.execute(slice, phase);
         }
     }
 
@@ -199,9 +205,10 @@ final class ShardRunner implements Driver {
             return;
         }
         boolean runnable = running.isRunnable() && !paused;
+        FutureName phase = runnable ? running.phase() : null;
         scheduled.set(false);
         if (runnable || dismissed || !events.isEmpty()) {
-            schedule();
+            schedule(phase);
         } else {
             overseer.quiet(this);
         }
@@ -232,7 +239,7 @@ final class ShardRunner implements Driver {
         exposureNs = running.exposureNs();
         accountedEpoch = running.epoch();
         paused = overseer.isBacklogFull();
-        running.advance(!paused);
+        running.advance(!paused && !workers.isOnlyForMail());
         account(running.backlogBytes());
         wantsTick = running.hasTimers();
         idle = running.isIdle();

@@ -4,6 +4,7 @@ import idem.engine.calls.Protocol;
 import idem.engine.channels.Channel;
 import idem.engine.channels.Inbox;
 import idem.engine.channels.Post;
+import idem.engine.futures.FutureName;
 import idem.engine.futures.FutureTable;
 import idem.engine.plan.LoadedProgram;
 import idem.verifier.outcome.Children;
@@ -11,6 +12,7 @@ import idem.verifier.program.ObjectIds;
 import java.util.ArrayDeque;
 import java.util.Collection;
 import java.util.HashMap;
+import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.TreeMap;
@@ -18,6 +20,8 @@ import org.jspecify.annotations.Nullable;
 
 /** The objects of one shard, and the queue of those that may be able to move. */
 public final class Population implements Post.Nursery {
+    private static final int OBJECTS_ASKED_FOR_PHASE = 4;
+
     private static final int CHILD_BYTES = 1500;
 
     private final LoadedProgram program;
@@ -164,6 +168,23 @@ public final class Population implements Post.Nursery {
             turns.addFirst(object);
         }
         wake(object);
+    }
+
+    /** Objects take their turns a phase at a time, so those at the two ends of the queue stand for the rest. */
+    public @Nullable FutureName phase() {
+        return earliest(turns.descendingIterator(), earliest(turns.iterator(), null));
+    }
+
+    private static @Nullable FutureName earliest(Iterator<ActiveObject> objects, @Nullable FutureName soFar) {
+        FutureName earliest = soFar;
+        for (int i = 0; i < OBJECTS_ASKED_FOR_PHASE && objects.hasNext(); i++) {
+            Inbox[] inboxes = objects.next().inboxes;
+            FutureName phase = inboxes.length == 0 ? null : inboxes[0].phase();
+            if (phase != null && (earliest == null || phase.isBefore(earliest))) {
+                earliest = phase;
+            }
+        }
+        return earliest;
     }
 
     @Nullable

@@ -38,6 +38,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One incarnation of one shard, as a state machine. Its driver calls {@link #enter}, then any of the methods that take
@@ -223,6 +224,11 @@ public final class Shard {
 
     public boolean isRunnable() {
         return population.awake() > 0;
+    }
+
+    /** Guesses the earliest future that the requests which can be served now carry, or returns null if it finds none. */
+    public @Nullable FutureName phase() {
+        return population.phase();
     }
 
     public boolean isIdle() {

@@ -1,0 +1,98 @@
+package idem.engine.host;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import idem.engine.futures.FutureName;
+import idem.engine.ports.Threads;
+import java.util.ArrayDeque;
+import java.util.Queue;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.Test;
+
+/** Shards that always have more to do share one worker. */
+class RotaTest {
+    private static final long SLICE_NS = 4_000_000;
+
+    private final Queue<Runnable> tasks = new ArrayDeque<>();
+    private long nowNs;
+
+    private final Rota rota = new Rota(
+            new Threads() {
+                @Override
+                public void execute(Runnable task) {
+                    tasks.add(task);
+                }
+
+                @Override
+                public boolean areWanted() {
+                    return !tasks.isEmpty();
+                }
+            },
+            () -> nowNs);
+
+    @Test
+    void theEarlierPhaseGetsNearlyAllTheTurnsButStarvesNobody() {
+        var ahead = new BusyShard(new FutureName(1, 8));
+        var behind = new BusyShard(new FutureName(1, 7));
+        work(1000);
+        assertThat(ahead.slices).isBetween(10, 50);
+        assertThat(behind.slices).isEqualTo(1000 - ahead.slices);
+    }
+
+    @Test
+    void futuresOfDifferentCallersSayNothing() {
+        var one = new BusyShard(new FutureName(1, 8));
+        var other = new BusyShard(new FutureName(2, 7));
+        work(1000);
+        assertThat(one.slices).isBetween(other.slices - 10, other.slices + 10);
+    }
+
+    @Test
+    void aShardInNoPhaseKeepsItsShare() {
+        var _ = new BusyShard(new FutureName(1, 8));
+        var _ = new BusyShard(new FutureName(1, 7));
+        var collector = new BusyShard(null);
+        work(900);
+        assertThat(collector.slices).isBetween(290, 310);
+    }
+
+    @Test
+    void aShardThatIsAheadSeesToItsMailWithoutTakingASlice() {
+        var ahead = new BusyShard(new FutureName(1, 8));
+        var _ = new BusyShard(new FutureName(1, 7));
+        work(10);
+        int slices = ahead.slices;
+        ahead.mail = true;
+        work(4);
+        assertThat(ahead.mail).isFalse();
+        assertThat(ahead.slices).isEqualTo(slices);
+    }
+
+    private void work(int turns) {
+        for (int i = 0; i < turns; i++) {
+            tasks.remove().run();
+        }
+    }
+
+    private final class BusyShard {
+        boolean mail;
+        int slices;
+
+        private final Rota.Seat seat = rota.newSeat(() -> mail);
+        private final @Nullable FutureName phase;
+
+        BusyShard(@Nullable FutureName phase) {
+            this.phase = phase;
+            seat.execute(this::takeTurn, phase);
+        }
+
+        private void takeTurn() {
+            mail = false;
+            if (!seat.isOnlyForMail()) {
+                slices++;
+                nowNs += SLICE_NS;
+            }
+            seat.execute(this::takeTurn, phase);
+        }
+    }
+}
