@@ -1,7 +1,7 @@
 package idem.examples.catloss;
 
-import java.util.PriorityQueue;
 import java.util.Arrays;
+import java.util.PriorityQueue;
 
 /** The gross and the ceded loss of every year. */
 final class Years {
