@@ -3,8 +3,10 @@ package idem.audit.clients;
 import idem.api.Program;
 import idem.audit.programs.Carousel;
 import idem.audit.programs.Clearing;
+import idem.audit.programs.Harvest;
 import idem.audit.programs.Locks;
 import idem.audit.programs.Terms;
+import idem.audit.programs.Vaults;
 import idem.audit.record.Logbook;
 import idem.audit.record.Observation;
 import idem.cluster.client.ClusterException;
@@ -25,7 +27,8 @@ import java.util.random.RandomGenerator;
 
 /** Submits one run after another, fetches each result as soon as it is saved, and cancels now and then. */
 record Customer(Witness witness, RandomGenerator random, int scale, BooleanSupplier open) {
-    private static final List<Class<? extends Program>> PROGRAMS = List.of(Clearing.class, Carousel.class, Locks.class);
+    private static final List<Class<? extends Program>> PROGRAMS =
+            List.of(Clearing.class, Carousel.class, Locks.class, Harvest.class, Vaults.class);
     private static final Duration LOOK_EVERY = Duration.ofMillis(300);
 
     void runOne() throws InterruptedException {

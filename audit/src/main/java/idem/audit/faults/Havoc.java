@@ -94,10 +94,13 @@ public final class Havoc implements AutoCloseable {
     private void addOutages(Outages outages) {
         faults.put("kill", outages::kill);
         faults.put("kill-during-recovery", outages::killDuringRecovery);
+        faults.put("kill-on-return", outages::killOnReturn);
+        faults.put("kill-behind-slow-links", outages::killBehindSlowLinks);
         faults.put("restart-majority", outages::restartMajority);
         faults.put("restart-all", outages::restartAll);
         faults.put("restart-all-twice", outages::restartAllTwice);
         faults.put("pause", outages::pause);
+        faults.put("pause-in-waves", outages::pauseInWaves);
         faults.put("pause-through-restart", outages::pauseThroughRestart);
         faults.put("cut-both-ways", outages::cutBothWays);
         faults.put("cut-one-way", outages::cutOneWay);

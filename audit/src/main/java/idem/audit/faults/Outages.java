@@ -28,6 +28,27 @@ record Outages(Site site) {
         site.restart(nodes);
     }
 
+    /** Nodes stay away until the runs have settled without them, and die again about when they are given shards. */
+    void killOnReturn() throws IOException, InterruptedException {
+        List<LocalNode> nodes = site.draw(Math.max(1, site.cluster().nodes().size() / 4));
+        site.kill(nodes);
+        site.linger(4_000, 8_000);
+        site.restart(nodes);
+        site.linger(500, 4_000);
+        bounce(nodes);
+    }
+
+    /** Every answer is so late that the nodes which take over fetch their checkpoints one piece at a time. */
+    void killBehindSlowLinks() throws IOException, InterruptedException {
+        List<LocalNode> victim = site.draw(1);
+        List<LocalNode> rest = site.others(victim);
+        site.inject(rest, Faults.NONE.withDelay(Duration.ofMillis(130), Duration.ofMillis(60)));
+        site.kill(victim);
+        site.linger(6_000, 12_000);
+        site.inject(rest, Faults.NONE);
+        site.restart(victim);
+    }
+
     void restartMajority() throws IOException, InterruptedException {
         List<LocalNode> voters = voters();
         bounce(site.shuffled(voters)
@@ -47,13 +68,15 @@ record Outages(Site site) {
     }
 
     void pause() throws IOException, InterruptedException {
-        List<LocalNode> nodes = site.draw(1 + site.random().nextInt(3));
-        for (LocalNode node : nodes) {
-            node.pause();
-        }
-        site.linger(500, 6_000);
-        for (LocalNode node : nodes) {
-            node.resume();
+        freeze(site.draw(1 + site.random().nextInt(3)), 500, 6_000);
+    }
+
+    /** A quarter of the nodes are suspected, and come back with their old shards just as the next quarter stops. */
+    void pauseInWaves() throws IOException, InterruptedException {
+        for (int wave = 0; wave < 4; wave++) {
+            List<LocalNode> nodes = site.shuffled(site.cluster().nodes());
+            freeze(nodes.subList(0, Math.ceilDiv(nodes.size(), 4)), 2_500, 4_000);
+            site.linger(0, 1_000);
         }
     }
 
@@ -124,6 +147,16 @@ record Outages(Site site) {
         site.kill(nodes);
         site.linger(0, 1_500);
         site.restart(nodes);
+    }
+
+    private void freeze(List<LocalNode> nodes, int leastMs, int mostMs) throws IOException, InterruptedException {
+        for (LocalNode node : nodes) {
+            node.pause();
+        }
+        site.linger(leastMs, mostMs);
+        for (LocalNode node : nodes) {
+            node.resume();
+        }
     }
 
     private void disturb(List<LocalNode> nodes, Faults faults) throws IOException, InterruptedException {
