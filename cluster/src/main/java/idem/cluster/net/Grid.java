@@ -70,6 +70,10 @@ public final class Grid {
                 : IntStream.of(neighbours(place)).mapToObj(places::get).toList();
     }
 
+    List<Address> places() {
+        return places;
+    }
+
     /** Returns about how many neighbours a node has. */
     int degree() {
         return large ? 2 * shell(places.size() - 1) : places.size() - 1;

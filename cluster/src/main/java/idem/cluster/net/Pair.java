@@ -73,9 +73,19 @@ final class Pair {
         return sendInOrder(frame);
     }
 
+    /** Gives an idle path something to confirm, so that a break is found before anybody waits for it. */
+    synchronized void probe(Grid latest) {
+        if (confirmed == sent) {
+            send(Frame.ofSignal(Frame.Kind.SCOUT), latest);
+        }
+    }
+
     /** Reads the envelope of a frame from the peer, which {@code hop} has handed over. */
     synchronized void receive(Frame.Kind kind, Envelope envelope, Address hop) {
-        lossUnreported |= arrivals.note(envelope, hop, temper.nowMs());
+        if (arrivals.note(envelope, hop, temper.nowMs())) {
+            lossUnreported = true;
+            noteIfDetour(Path.back(envelope.stops(), hop));
+        }
         if (kind == Frame.Kind.SCOUT) {
             signal(Frame.Kind.SCOUT_BACK, Path.back(envelope.stops(), hop));
         }
@@ -119,6 +129,12 @@ final class Pair {
         return lossUnreported || arrivals.owesReceipt() || (confirmed < sent && isWorthSeeking());
     }
 
+    private void noteIfDetour(Path taken) {
+        if (!taken.equals(usual)) {
+            temper.detourTaken();
+        }
+    }
+
     private boolean isWorthSeeking() {
         return grid.isLive(peer.key()) || !calls.isEmpty();
     }
@@ -153,6 +169,7 @@ final class Pair {
         if (found != null) {
             penaltyMs = Math.clamp(2 * recentPenaltyMs(), FIRST_PENALTY_MS, MOST_PENALTY_MS);
             change(found);
+            noteIfDetour(found);
         } else if (current.isRoundDue() && isWorthSeeking()) {
             sendInOrder(Frame.ofSignal(Frame.Kind.SCOUT));
             Set<Path> paths = current.nextRound(grid, !calls.isEmpty());

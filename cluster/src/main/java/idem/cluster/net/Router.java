@@ -2,15 +2,19 @@ package idem.cluster.net;
 
 import io.netty.channel.EventLoop;
 import java.io.IOException;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.stream.Stream;
 
 /** Sends a node's routed frames along the {@link Grid}, and passes on those of others. It is thread-safe. */
 final class Router {
+    private static final int MOST_PROBES_PER_SWEEP = 64;
+
     private final Address self;
     private final long ownKey;
     private final long life;
@@ -97,12 +101,27 @@ final class Router {
                     links.handlers().reset(peer);
                 }
             });
+            if (temper.spendSweep()) {
+                sweep(links.grid());
+            }
         } finally {
             tickPending.set(false);
             if (pairs.values().stream().anyMatch(Pair::needsTicks)) {
                 wake();
             }
         }
+    }
+
+    /**
+     * Where one link is broken, others may be. A chain of requests would meet them one after another, and wait a second or
+     * two at each, so they are all looked for at once. Peers that this node has talked to come first.
+     */
+    private void sweep(Grid grid) {
+        Stream.concat(List.copyOf(pairs.keySet()).stream(), grid.places().stream())
+                .filter(peer -> !peer.equals(self) && grid.isLive(peer.key()))
+                .distinct()
+                .limit(MOST_PROBES_PER_SWEEP)
+                .forEach(peer -> pairWith(peer).probe(grid));
     }
 
     private void forward(Frame frame, long nextKey) {

@@ -20,12 +20,15 @@ final class Temper {
 
     private static final int SCOUTS_PER_TICK = 64;
     private static final long LAST_RESORT_EVERY_MS = 2_000;
+    private static final long SWEEP_EVERY_MS = 20_000;
 
     private final AtomicBoolean falseAlarm = new AtomicBoolean();
+    private final AtomicBoolean detour = new AtomicBoolean();
     private final AtomicLong nowMs = new AtomicLong();
     private volatile double extraMs;
     private int scoutsLeft;
     private long nextLastResortMs;
+    private long nextSweepMs;
 
     void tick() {
         nowMs.addAndGet(TICK_MS);
@@ -45,6 +48,20 @@ final class Temper {
     /** Notes that a path which was doubted for its silence was only slow. */
     void falseAlarm() {
         falseAlarm.set(true);
+    }
+
+    /** Notes that this node or a peer had to leave the usual path between them. */
+    void detourTaken() {
+        detour.set(true);
+    }
+
+    /** Says whether a detour has just given cause to try the paths that are idle. Only the thread that ticks may ask. */
+    boolean spendSweep() {
+        boolean due = detour.getAndSet(false) && nowMs() >= nextSweepMs;
+        if (due) {
+            nextSweepMs = nowMs() + SWEEP_EVERY_MS;
+        }
+        return due;
     }
 
     /** Only the thread that ticks may spend. */

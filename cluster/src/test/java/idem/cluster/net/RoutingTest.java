@@ -117,6 +117,19 @@ class RoutingTest {
     }
 
     @Test
+    void oneDetourHasOtherBrokenPathsFoundBeforeAnythingIsSentOnThem() throws Exception {
+        try (Mesh mesh = new Mesh(16, true)) {
+            mesh.cut(3, List.of(5, 10));
+            mesh.cut(10, List.of(9));
+            mesh.node(3).send(mesh.node(5), 1, PING);
+            Mesh.await(() -> mesh.node(3).resets().contains(mesh.node(10).address()));
+            Mesh.await(() -> mesh.node(10).resets().contains(mesh.node(9).address()));
+            mesh.node(10).send(mesh.node(9), 2, PING);
+            assertThat(mesh.node(9).next().label().fromNode()).isEqualTo(2);
+        }
+    }
+
+    @Test
     void inASmallClusterAThirdNodeBridgesACutUntilItHeals() throws Exception {
         try (Mesh mesh = new Mesh(3, false)) {
             mesh.cut(0, List.of(1));
