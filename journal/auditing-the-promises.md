@@ -125,3 +125,41 @@ the initial state destroyed too little, since plans had come to be deflated; men
 Seeds 73101 to 73104 were the second review's. The timing that broke `b3966fe` did not recur at `d3acd1d`, so the
 evidence for that fix is its test, which fails without it. At `b3966fe`, whose engine is the same, 10,000 new
 [simulated schedules](../docs/simulator.md) also passed: 250 each of the 8 examples and of tangles 7300 to 7331.
+
+## Earlier audits on separate machines
+
+Each node had its own one-core VM, and the clients another. A power loss there drops the writes that were not synced.
+[docs/promises.md](../docs/promises.md#on-separate-machines) has the latest.
+
+**The audit**, at **`7ab29ff`** on 16 nodes routed through the grid, with `--seed 90431 --minutes 6`: every promise that a
+client can check held. Of 56 runs, 51 finished and 5 were cancelled on purpose. They made 63 recoveries and saved 6,267
+results, in 5,598 listings and 23,231 fetches. These 25 faults struck, in an order fixed beforehand:
+
+| Fault | Times | Whom it struck |
+| --- | --- | --- |
+| power loss | 4 | one node, five, and twice all 16 within a second, once while their disks were slow |
+| slow disks | 2 | all 16: for 64 s at 100 operations a second, and two of them at 15; for 20 s at 40 |
+| kill | 6 | the leader each time, always while the disks were slow |
+| pause | 2 | a node, and the leader |
+| cut | 3 | half from half, one way and both ways; three nodes one way |
+| resets | 2 | every connection that a node had accepted |
+| old, empty and corrupt disk | 3 | the leader's each time; the last had a byte changed in each of 476 files |
+| full disk | 1 | three nodes at once, the leader among them |
+| clocks set apart | 2 | all 16, each by its own amount, of up to five and a half days at a time |
+
+While faults went on, the longest wait for a new result was 25 s, when slow disks, the leader's death and a power loss of
+all came together; the next was 11 s. The last run ended within a minute of the last fault. The node with the old disk
+later lost power, found its identity damaged, and joined as a new disk, probably because the old copy had been put back
+without a sync.
+
+This audit did not look at disks, so it did not count copies or time their repair.
+
+An earlier one, at `b3966fe` on 16 nodes with `--seed 12 --minutes 6`, also held: 66 runs, 6,879 results and 24 faults.
+It had no resets and no slow or corrupt disks, but it destroyed a machine, paused eight nodes at once, and cut two nodes from
+each other alone for 40 s. Seed 11 at `5c5f513` gave no verdict: its credentials were deleted by mistake before it checked
+its record.
+
+**`catloss` `evening`**, at `90a15a0`, ran four times on eight nodes under 344 faults in the standard order. In two runs
+the kills were real power losses, 79 in all, and a machine was destroyed for good. All four gave the right bytes, and
+`idem results` afterwards fetched all 42 results of each unchanged. [Another entry](locality-or-balance.md) has
+the times, and says where these faults differ from the standard ones.
