@@ -75,9 +75,53 @@ worse bug beside it. It also judged three changed tests.
 | `DiskUseTest` deals further faults until enough have cost a recovery. | As strict on disk use, but it asked for six recoveries in 20 faults, not in 10, and never checked its reason: that some victims run no shard. | The ten faults are back, and cost seven. Each must cost one recovery if its victim ran a shard, and otherwise none. |
 | `BundlerTest` expects a shared blob to be given up when its last layer is, not its first. | Stricter. The old assertion demanded the bug. The new one still demands the cancellation, and that the neighbour is unharmed until then. | Kept. |
 
+## A fifth review
+
+Before it, `RoutingTest`'s bound on a corner's queue had failed on two busy cores, because it charged the corner for all that had been
+sent. In one such failure 1.8 of 5.4 GB had not left the sender, and the corner's connection had timed out, which emptied its queue.
+The sender now stays only a little ahead, the queues are sized for a heap of 768 MiB, and the bound is an eighth of that, not a sixth.
+The review compared every test modified between `11b5d4d` and `89442d5`:
+
+| Test | Verdict |
+| --- | --- |
+| `SchedulesTest`, the watchdog | As strict as at first: the same patience, conditions, seeds and counts, and no excuse. |
+| `LongMethodTest`, `PlantedBugsTest` | Stricter. The same six seeds pass unhurried, and a loop that is half as fast is caught. |
+| `RoutingTest` | Stricter on the corner: it catches a planted share of 80%, which is under the old bound. But it no longer saw the real heap, and queues 2.5 times too large passed. `TransportTest` now allows a fifth of the heap, not half, and catches those. |
+| `SlowLogTest`, `BundlerTest` | The same calls, waits and assertions. |
+| `FailureDetectorTest`, `MembershipTest`, `VoterTest`, `BlobStoreTest` | Cases were only added. |
+| `ReporterTest`, `CadenceTest` | Not fault tests, and their rules changed. `EndingTest` took over the findings. The replay's bound is tighter, but checkpoints may now take over half of the time if they hardly stall the run. |
+
+## A sixth review
+
+It read the fifth's fixes to `Intake`, `FetchWindow` and the wait for a checkpoint, and the changes to `Rota` and `Placement`,
+and found no way to lose data, answer wrongly or hang. It aimed two programs and three faults at them: `Harvest`, whose
+futures mislead the rota about phases; `Vaults`, whose states take many pieces to fetch; and nodes that die on their return,
+pause in waves, or recover behind slow links. It judged the fifth's change to `TransportTest` stricter: with a peer's queue
+planted at a quarter of the heap, the old test passes and the new one fails.
+
+### Breaks that were found one by one
+
+The first audit of 50 nodes with a third of their links cut (seed 517004) ran out of time. A ring program has one request under
+way at a time, and every pair on its way needed a second or two of silence to doubt its own path. Those waits added up.
+
+Now both ends of a detour try up to 64 idle paths, and the ends of any that prove broken do the same. Two other ways were
+weighed by reasoning only. Less patience would also change paths under overload. Trying every peer would cost a million
+frames among 1,000 nodes. These are single runs, with a load of 45 to 60 on 32 cores, and a build beside the second:
+
+| The ring's run, of 144 results | The first result after the fault | The fourth | Results after 95 s |
+| --- | --- | --- | --- |
+| Before | 58 s | 59 s | 68 |
+| With the trials | 21 s | 36 s | 116 |
+| With the trials, and only brief cuts of a few links | about 7 s | about 8 s | 136 after about 77 s |
+
+So the audit of that seed still fails: five runs on 50 processes leave this machine too little for the 90 s. The limit and the
+workload were left as they are. Why the first lap still takes 36 s was not established.
+
 ## Earlier audits
 
-All were on one busy 32-core machine. [docs/promises.md](../docs/promises.md#audits) has the latest, and says what the options mean.
+All were on one busy 32-core machine. [docs/promises.md](../docs/promises.md#audits) has the latest. "Grid" is
+`--nodes 12 --direct-up-to 0`. For "slow log", a preloaded library, which is not in this repository, held up one sync in 16 of
+the control group's log for up to a second.
 
 | Commit | Options | Faults | Runs | Results | Verdict |
 | --- | --- | --- | --- | --- | --- |
@@ -108,8 +152,22 @@ All were on one busy 32-core machine. [docs/promises.md](../docs/promises.md#aud
 | `7ab29ff` | `--seed 90301 --minutes 6` | 45 | 66 | 4,733 | all held |
 | `7ab29ff` | `--seed 90302 --minutes 6`, grid | 37 | 58 | 6,210 | all held |
 | `7ab29ff` | `--seed 90303 --minutes 6`, with clock jumps | 37 | 67 | 7,389 | all held |
+| `9c384cc` | `--seed 90401 --minutes 6` | 42 | 76 | 7,485 | all held |
+| `9c384cc` | `--seed 90402 --minutes 5`, grid | 33 | 52 | 4,810 | all held |
+| `9c384cc` | `--seed 88106 --minutes 6`, grid | 33 | 47 | 5,338 | all held |
+| `9c384cc` | `--seed 90403 --minutes 5`, with clock jumps | 28 | 53 | 4,775 | all held |
+| `9c384cc` | `--seed 90203`, slow log | 17 | 36 | 3,665 | all held |
+| `9c384cc` | `--seed 90404 --minutes 5 --faults 'drain\|disk-empty$'`, slow log | 31 | 53 | 5,934 | all held |
+| `75b8486` | `--seed 91701 --minutes 3` | 24 | 47 | 4,523 | all held |
+| `75b8486` | `--seed 91702 --minutes 3`, grid | 22 | 39 | 4,750 | all held |
+| `1ad9e59` | `--seed 938253 --minutes 2` | 15 | 42 | 6,201 | all held |
+| `e78474e` | `--seed 948771 --minutes 2`, grid | 18 | 27 | 3,536 | all held |
+| `e12fc3a`, with a lighter `Harvest` | `--seed 517001 --minutes 3 --faults 'on-return\|slow-links\|waves\|^kill$'` | 16 | 58 | 6,030 | all held |
+| `e12fc3a` | `--seed 517002 --minutes 2.5 --faults 'disk-(full\|corrupt\|old$)\|lose\|drain'` | 20 | 67 | 5,119 | all held |
+| `e12fc3a` | `--seed 517003 --minutes 1.3 --nodes 50 --faults 'return\|waves\|slow-links\|restart-all$\|many'` | 6 | 19 | 883 | all held |
+| `e12fc3a` | `--seed 517004 --minutes 1.2 --nodes 50 --runs 5 --faults many` | 1 | 23 | 2,500 | a run outlasted 90 s of a cut |
 
-No byte was wrong or lost in any. The seeds from 90201 on, and the repeat of 88106, were the fourth review's. At `b53e655`, 24,000 new simulated
+No byte was wrong or lost in any. The seeds from 90201 to 90303, and the first repeat of 88106, were the fourth review's. At `b53e655`, 24,000 new simulated
 schedules kept every promise, with four of `fanout`'s excused as slow.
 
 Seed 90203's drain needed some 7,500 copies. They were made steadily, about 80 a second, and the last came after 95 s. Repair
@@ -125,6 +183,14 @@ the initial state destroyed too little, since plans had come to be deflated; men
 Seeds 73101 to 73104 were the second review's. The timing that broke `b3966fe` did not recur at `d3acd1d`, so the
 evidence for that fix is its test, which fails without it. At `b3966fe`, whose engine is the same, 10,000 new
 [simulated schedules](../docs/simulator.md) also passed: 250 each of the 8 examples and of tangles 7300 to 7331.
+
+The audits from `75b8486` to `e78474e` were run by the authors of those changes. The first makes a seat confirm nothing after a
+failed write to its log; `SlowLogTest` injects an exception for that, and not a real failed truncation. A seed does not fix
+timing, so the evidence for the fixes that seeds 88106 and 90203 led to is their tests, which fail without them.
+
+At `75b8486`, 30,000 new schedules dealt 227,759 faults and broke no promise of safety: 2,000 for each of the 8 examples and 250
+for each of tangles 9200 to 9255, with seeds counting up from 90,400,000. Ten of `fanout`'s outlasted the watchdog, which led to
+[a fix in the engine](the-price-of-a-loop.md). At `e78474e`, 4,400 more passed (`-Didem.skip=12541 -Didem.schedules=200`).
 
 ## Earlier audits on separate machines
 
