@@ -124,8 +124,8 @@ class RoutingTest {
             mesh.node(3).send(mesh.node(5), 1, PING);
             Mesh.await(() -> mesh.node(3).resets().contains(mesh.node(10).address()));
             Mesh.await(() -> mesh.node(10).resets().contains(mesh.node(9).address()));
-            mesh.node(10).send(mesh.node(9), 2, PING);
-            assertThat(mesh.node(9).next().label().fromNode()).isEqualTo(2);
+            // A reset may tell of only the peer's change of path, so a message may still need sending again.
+            mesh.exchange(List.of(9, 10));
         }
     }
 
