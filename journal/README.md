@@ -58,6 +58,7 @@ describes the code as it was then. For how it is now, read [ARCHITECTURE.md](../
 - [data-path-speed](data-path-speed.md): what a request costs, and each attempt to lower it.
 - [the-other-programs](the-other-programs.md): why `stencil`, `fanout` and `tally` were slow.
 - [small-machines](small-machines.md): where a period's time goes on one-core VMs.
+- [earlier-phases-first](earlier-phases-first.md): why equal shares left cores idle, and nodes that come back.
 - [a-thousand-processes](a-thousand-processes.md): a thousand nodes on one machine.
 - [six-hundred-machines](six-hundred-machines.md): each attempt at `night` on 600 VMs.
 - [slow-is-not-dead](slow-is-not-dead.md): why healthy nodes lost their shards on 600 VMs, and what the leader was spared.

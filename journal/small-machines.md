@@ -54,5 +54,8 @@ The second cut took the leader, and probably most of the voters, since seats had
 leader. Its successor wrongly suspected 19 nodes and heaped their shards on a few others, and no result came for the last 11 s.
 `a07fc75` addresses both, and was not rehearsed.
 
+**The grid was not the cause.** At `9bc02bd`, on one set of 63 VMs, the same job under faults took 94.1 s with every node connected to
+every other, and 88.1 and 91.6 s through the grid. [Much else had changed](earlier-phases-first.md#on-63-one-core-vms) by then.
+
 One rehearsal failed altogether. A class cache that had been copied from another machine made every node look for its jars in the
 wrong place, so that no two could greet each other.
