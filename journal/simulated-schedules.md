@@ -53,3 +53,8 @@ destroyed, and 6 were the stuck ones above, which pass now.
 At commit `d36c2e2`, **100,000 schedules passed and none failed** (the 8 examples and 192 tangles, 500 each; 411 s on 10
 threads): 98,490 finished, and 1,510 stopped rightly. Both searches ran `SchedulesTest`'s workloads and seeds from a plain
 `main`, to show progress. At `b3966fe`, 10,000 more passed, with new seeds and tangles.
+
+At `42831eb`, with the first watchdog and no excuse, **100,000 schedules passed** again, with new seeds, in 467 s on a busy machine:
+
+    scripts/mvn -pl testkit -am test -Dtest=SchedulesTest -Dsurefire.failIfNoSpecifiedTests=false \
+        -Didem.tangles=92 -Didem.schedules=1000 -Didem.skip=50000

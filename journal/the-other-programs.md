@@ -74,6 +74,11 @@ window, which is what was left when it was topped up, was gone before the credit
 
 The last two rows also have cheaper checkpoints, so the first column overstates the gain.
 
+**It is slower than `baseline` again,** by 10% to 41% in five pairs of six at `42831eb`. `11b5d4d` took 19.1 and 20.5 s where that took 20.9 and 21.7, so
+bounding the replay, with 13 epochs in place of 10, is a part of it. The ledger's shard is busy all the time. On its node, half of the workers' samples are the
+ledger's own accesses, a tenth is checkpoints, and a twentieth the merge. A young generation of 768 MiB gave 21.1 s against 22.0.
+Our guess is that copying 73 MB to three disks every 1.8 s competes with those accesses for the cache. What would be needed is a snapshot that is copied once, or fewer of them, and so a slower recovery.
+
 ## `tally`: recovery follows the last checkpoint, not the count served
 
 The logs divide a recovery into a new leader and owner (0.1 to 0.3 s), the restore (0.1 to 0.4 s) and the replay. The replay is
