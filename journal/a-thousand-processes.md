@@ -75,3 +75,18 @@ don't, should not make the next one slower to find.
 - The election timeout knows only the number of founders, not of nodes added later.
 - The leader still takes a heartbeat a second from every node. Gathering them along the grid's rows would divide that by 30.
 - No fault was injected during a run at this size, and none of this has been tried on 600 real machines.
+
+## Slower since
+
+Three later runs of `medium` on 1,000 processes followed one another on the shared VM, which by then needed 45 to 53 s to start them, not 25.
+
+| commit | outcome | what the leader's log shows |
+| --- | --- | --- |
+| `42831eb` | cut off after 230 s, with 30 of 42 results; 93 MiB a node on average, 170 at most | 106 suspicions |
+| the same, but idle paths are never tried | cut off after 170 s, with 22 | Epochs took 14 to 34 s, and most were called about a second after the last. |
+| `11b5d4d` | all 42, right, after about 150 s; 92 and 172 MiB | Some 240 rounds of moves in 50 s, and then epochs of 3 s. |
+
+So our first guess, that trying idle paths fed the overload, was wrong. The older commit seems to be faster by accident: its moves look like
+[the spiral of `Quarantine`](slow-is-not-dead.md#quarantine-fed-itself), which heaps the shards on a few nodes, and on 32 cores that is the better placement. Now they stay on all 1,000, and each
+epoch is 7,000 checkpoints by cold JVMs. Epochs probably follow so closely because a node with a collector fills its share of a 112 MiB heap.
+What would be needed is placement that knows when nodes share a machine's cores, and uses no more of them than that machine can run.
