@@ -124,8 +124,13 @@ class RoutingTest {
             mesh.node(3).send(mesh.node(5), 1, PING);
             Mesh.await(() -> mesh.node(3).resets().contains(mesh.node(10).address()));
             Mesh.await(() -> mesh.node(10).resets().contains(mesh.node(9).address()));
-            // A reset may tell of only the peer's change of path, so a message may still need sending again.
-            mesh.exchange(List.of(9, 10));
+            // That reset may tell of only the peer's change of path. The sender's own is then still being sought.
+            for (long changes = -1; changes != mesh.total("net.reroutes"); ) {
+                changes = mesh.total("net.reroutes");
+                Thread.sleep(4000);
+            }
+            mesh.node(10).send(mesh.node(9), 2, PING);
+            assertThat(mesh.node(9).next().label().fromNode()).isEqualTo(2);
         }
     }
 
