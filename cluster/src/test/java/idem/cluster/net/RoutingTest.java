@@ -125,7 +125,8 @@ class RoutingTest {
             Mesh.await(() -> mesh.node(3).resets().contains(mesh.node(10).address()));
             Mesh.await(() -> mesh.node(10).resets().contains(mesh.node(9).address()));
             // That reset may tell of only the peer's change of path. The sender's own is then still being sought.
-            for (long changes = -1; changes != mesh.total("net.reroutes"); ) {
+            long changes = -1;
+            for (int waits = 0; waits < 3 && changes != mesh.total("net.reroutes"); waits++) {
                 changes = mesh.total("net.reroutes");
                 Thread.sleep(4000);
             }
