@@ -16,6 +16,9 @@ final class OutLink {
 
     private static final long URGENT_PROBE_NS = 200_000_000;
 
+    /** An ack is most often late because the cluster is overloaded, so each repeat of a probe waits twice as long. */
+    private static final long LONGEST_PROBE_GAP_NS = 1_600_000_000;
+
     private final Burst burst;
     private final Spool spool;
     private Header.Route route;
@@ -27,6 +30,7 @@ final class OutLink {
     private long unackedBytes;
     private int round;
     private long probedNs;
+    private long backoffNs;
 
     private long acked;
     private long ackedAtCheckpoint;
@@ -90,6 +94,7 @@ final class OutLink {
         if (taken < acked || epoch < ackedCheckpointEpoch) {
             return;
         }
+        backoffNs = 0;
         for (; acked < taken; acked++) {
             unackedBytes -= acked < sent ? at(acked).bytes() : 0;
             probedNs = nowNs;
@@ -108,7 +113,9 @@ final class OutLink {
     }
 
     void tick(long nowNs) {
-        if (nowNs - probedNs >= (isUrgent() ? URGENT_PROBE_NS : QUIET_PROBE_NS)) {
+        long gapNs = Math.max(backoffNs, isUrgent() ? URGENT_PROBE_NS : QUIET_PROBE_NS);
+        if (!isAcked() && nowNs - probedNs >= gapNs) {
+            backoffNs = Math.min(2 * gapNs, LONGEST_PROBE_GAP_NS);
             probe(nowNs);
         }
     }
@@ -127,6 +134,7 @@ final class OutLink {
             acked = logStart;
             ackedAtCheckpoint = logStart;
             ackedCheckpointEpoch = 0;
+            backoffNs = 0;
             probedNs = nowNs;
             goBack();
             pump();
