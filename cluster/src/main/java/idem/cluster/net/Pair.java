@@ -1,5 +1,6 @@
 package idem.cluster.net;
 
+import java.util.List;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -28,6 +29,7 @@ final class Pair {
     private final long life;
     private final Links links;
     private final Temper temper;
+    private final Trails trails;
     private final PendingCalls calls = new PendingCalls();
     private final Arrivals arrivals = new Arrivals();
 
@@ -49,13 +51,14 @@ final class Pair {
     private boolean lossUnreported;
     private long nextLossReportMs;
 
-    Pair(Address self, long life, Address peer, Grid grid, Links links, Temper temper) {
+    Pair(Address self, long life, Address peer, Grid grid, Links links, Temper temper, Trails trails) {
         this.self = self;
         this.life = life;
         this.peer = peer;
         this.grid = grid;
         this.links = links;
         this.temper = temper;
+        this.trails = trails;
         usual = grid.usual(self, peer);
         path = usual;
         sent = Envelope.numberBeforeFirst(life);
@@ -100,7 +103,7 @@ final class Pair {
             return false;
         }
         if (search == null && confirmed < sent) {
-            search = new Search(self, peer, temper);
+            beginSearch();
         }
         return path.hops() == 1;
     }
@@ -151,13 +154,13 @@ final class Pair {
         if (confirmed == sent && (wasUsual || !open)) {
             path = usual;
         } else if (!open && search == null) {
-            search = new Search(self, peer, temper);
+            beginSearch();
         }
     }
 
     private void watchPath(long nowMs) {
         if (search == null && nowMs - silentSinceMs > patienceMs()) {
-            search = new Search(self, peer, temper);
+            beginSearch();
             doubted = path;
         }
         Search current = search;
@@ -178,11 +181,18 @@ final class Pair {
         }
     }
 
+    private void beginSearch() {
+        search = new Search(self, peer, temper, trails);
+        trails.doubt(peer);
+    }
+
     private void tryShortcuts(long nowMs) {
         if (nowMs - shortcutTriedMs >= SHORTCUT_EVERY_MS && temper.hasScoutsLeft()) {
             shortcutTriedMs = nowMs;
             if (grid.cost(path) > grid.cost(usual)) {
-                scout(Stream.concat(Stream.of(usual), grid.shortest(self, peer).stream())
+                scout(Stream.of(List.of(usual), grid.shortest(self, peer), trails.towards(peer, grid))
+                        .flatMap(List::stream)
+                        .filter(other -> grid.cost(other) < grid.cost(path))
                         .collect(Collectors.toSet()));
             }
         }
@@ -228,6 +238,7 @@ final class Pair {
             return;
         }
         confirmed = envelope.received();
+        trails.confirm(peer, path);
         silentSinceMs = temper.nowMs();
         longestFrameBytes = confirmed == sent ? 0 : longestFrameBytes;
         search = null;

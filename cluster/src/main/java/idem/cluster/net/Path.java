@@ -2,6 +2,7 @@ package idem.cluster.net;
 
 import java.util.Arrays;
 import java.util.List;
+import java.util.Optional;
 
 /**
  * The nodes that a frame visits, from its sender to its receiver. Each is named by its address's {@link Address#key key},
@@ -19,6 +20,16 @@ record Path(Address firstHop, long[] stops) {
         long[] reversed = new long[stops.length];
         Arrays.setAll(reversed, i -> stops[stops.length - 1 - i]);
         return new Path(lastHop, reversed);
+    }
+
+    /** Returns this path with one more stop, unless it has been there, or is as long as a path may be. */
+    Optional<Path> onTo(Address next) {
+        if (stops.length == MOST_STOPS || Arrays.stream(stops).anyMatch(stop -> stop == next.key())) {
+            return Optional.empty();
+        }
+        long[] longer = Arrays.copyOf(stops, stops.length + 1);
+        longer[stops.length] = next.key();
+        return Optional.of(new Path(firstHop, longer));
     }
 
     int hops() {

@@ -22,6 +22,7 @@ final class Router {
     private final EventLoop loop;
     private final AtomicBoolean tickPending = new AtomicBoolean();
     private final Temper temper = new Temper();
+    private final Trails trails = new Trails();
     private final Map<Address, Pair> pairs = new ConcurrentHashMap<>();
 
     Router(Address self, long life, Links links, EventLoop loop) {
@@ -137,6 +138,6 @@ final class Router {
         Pair known = pairs.get(peer);
         return known != null
                 ? known
-                : pairs.computeIfAbsent(peer, _ -> new Pair(self, life, peer, links.grid(), links, temper));
+                : pairs.computeIfAbsent(peer, _ -> new Pair(self, life, peer, links.grid(), links, temper, trails));
     }
 }

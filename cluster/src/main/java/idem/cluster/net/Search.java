@@ -17,16 +17,18 @@ final class Search {
     private final Address self;
     private final Address peer;
     private final Temper temper;
+    private final Trails trails;
     private int round;
     private long gapMs = FIRST_GAP_MS;
     private long nextRoundMs;
     private @Nullable Path best;
     private long firstFoundMs;
 
-    Search(Address self, Address peer, Temper temper) {
+    Search(Address self, Address peer, Temper temper, Trails trails) {
         this.self = self;
         this.peer = peer;
         this.temper = temper;
+        this.trails = trails;
     }
 
     boolean isRoundDue() {
@@ -40,6 +42,9 @@ final class Search {
         for (int i = 0; i < Math.min(2 * (round + 1), MOST_DETOURS); i++) {
             int strays = round < NEAR_ROUNDS || i % 2 == 0 ? 1 : random.nextInt(2, Path.MOST_STOPS - 2);
             grid.detour(self, peer, strays, random).ifPresent(paths::add);
+        }
+        if (round > 0) {
+            paths.addAll(trails.towards(peer, grid));
         }
         if (vital && round >= ROUNDS_WITHIN_GRID && temper.spendLastResort()) {
             paths.add(grid.lastResort(self, peer, random));

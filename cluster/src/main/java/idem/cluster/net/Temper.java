@@ -57,7 +57,7 @@ final class Temper {
 
     /** Says whether a detour has just given cause to try the paths that are idle. Only the thread that ticks may ask. */
     boolean spendSweep() {
-        boolean due = detour.getAndSet(false) && nowMs() >= nextSweepMs;
+        boolean due = nowMs() >= nextSweepMs && detour.getAndSet(false);
         if (due) {
             nextSweepMs = nowMs() + SWEEP_EVERY_MS;
         }
