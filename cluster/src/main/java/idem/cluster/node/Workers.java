@@ -2,7 +2,6 @@ package idem.cluster.node;
 
 import idem.engine.frames.StrandThread;
 import java.util.Map;
-import java.util.Objects;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executors;
 import java.util.concurrent.LinkedBlockingQueue;
@@ -13,6 +12,7 @@ import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -24,8 +24,11 @@ final class Workers implements AutoCloseable {
     private final ThreadPoolExecutor pool;
     private final ScheduledExecutorService ticker = Executors.newSingleThreadScheduledExecutor(
             Thread.ofPlatform().name("ticker").daemon().factory());
-    private final Map<RunWorkers, ScheduledFuture<?>> ticks = new ConcurrentHashMap<>();
+    private final Map<RunWorkers, Runnable> ticks = new ConcurrentHashMap<>();
     private final MemoryGuard guard = new MemoryGuard();
+
+    /** One for all runs, since waking the thread costs more than a tick does, and none while there is no run. */
+    private @Nullable ScheduledFuture<?> timer;
 
     Workers(int cores) {
         AtomicInteger made = new AtomicInteger();
@@ -53,14 +56,22 @@ final class Workers implements AutoCloseable {
     }
 
     /** Ticks a run until it is forgotten, and fails it if it takes too much memory. */
-    void watch(RunWorkers run, Runnable tick, Consumer<String> fail) {
+    synchronized void watch(RunWorkers run, Runnable tick, Consumer<String> fail) {
         guard.watch(run, fail);
-        ticks.put(run, ticker.scheduleWithFixedDelay(() -> survive(tick), 0, TICK_MS, TimeUnit.MILLISECONDS));
+        ticks.put(run, tick);
+        if (timer == null) {
+            timer = ticker.scheduleWithFixedDelay(
+                    () -> ticks.values().forEach(Workers::survive), 0, TICK_MS, TimeUnit.MILLISECONDS);
+        }
     }
 
-    void forget(RunWorkers run) {
+    synchronized void forget(RunWorkers run) {
         guard.forget(run);
-        Objects.requireNonNull(ticks.remove(run)).cancel(false);
+        ticks.remove(run);
+        if (ticks.isEmpty() && timer != null) {
+            timer.cancel(false);
+            timer = null;
+        }
     }
 
     @Override
