@@ -39,10 +39,11 @@ public final class Acquaintance implements AutoCloseable {
         this.self = self;
         transport.onMessage(Service.BULK_GREETING, (_, _, _) -> {});
         transport.onMessage(Service.CONTROL_GREETING, (_, _, _) -> {});
-        // On one machine a connection is cheap to open, and a thousand nodes could not hold them all.
-        if (!self.isLoopback()) {
-            var _ = timer.scheduleWithFixedDelay(this::greetSome, TICK_MS, TICK_MS, TimeUnit.MILLISECONDS);
-        }
+    }
+
+    /** Begins to greet others. Until then it only takes their greetings. */
+    public void start() {
+        var _ = timer.scheduleWithFixedDelay(this::greetSome, TICK_MS, TICK_MS, TimeUnit.MILLISECONDS);
     }
 
     @Override

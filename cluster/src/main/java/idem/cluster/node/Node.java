@@ -87,6 +87,10 @@ public final class Node implements AutoCloseable {
                 transport.self().life(), identity.folder(), settings.address(), settings.machine(), settings.cores());
         this.attendance = new Attendance(settings.config(), who, identity.history(), calls, control.seats(), events);
         this.acquaintance = new Acquaintance(transport, settings.address());
+        // A thousand nodes on one machine could not hold all those connections.
+        if (!Crowding.isCrowded()) {
+            acquaintance.start();
+        }
         this.workers = new Workers(settings.cores());
         calls.serve(this::answer);
         transport.onMessage(Service.HOST, (_, label, packet) -> toHost(label, packet));
