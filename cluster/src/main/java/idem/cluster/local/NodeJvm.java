@@ -96,6 +96,8 @@ public final class NodeJvm {
                         : roomy(heapMiB, cores));
         if (Crowding.isCrowded(heapMiB)) {
             options.addAll(CROWDED);
+        } else if (offersHugePages()) {
+            options.add("-XX:+UseTransparentHugePages");
         }
         // A cache holds compressed references, and the JVM refuses to be given two archives.
         if (heapMiB < COMPRESSED_HEAP_MIB
@@ -115,9 +117,6 @@ public final class NodeJvm {
                 "-XX:-UseAdaptiveSizePolicy",
                 // What survives twice is state, or an array that will be used again.
                 "-XX:MaxTenuringThreshold=2"));
-        if (offersHugePages()) {
-            options.add("-XX:+UseTransparentHugePages");
-        }
         return options;
     }
 

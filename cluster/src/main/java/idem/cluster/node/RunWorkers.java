@@ -7,7 +7,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.ThreadPoolExecutor;
+import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.LongAdder;
 
@@ -15,7 +15,8 @@ import java.util.concurrent.atomic.LongAdder;
 final class RunWorkers implements Threads {
     private static final ThreadMXBean THREADS = (ThreadMXBean) ManagementFactory.getThreadMXBean();
 
-    private final ThreadPoolExecutor pool;
+    private final FairPool pool;
+    private final Executor account;
     /** For each thread that is running a task, how much it had allocated when it began. */
     private final Map<Thread, Long> running = new ConcurrentHashMap<>();
 
@@ -26,19 +27,20 @@ final class RunWorkers implements Threads {
     private volatile boolean held;
     private volatile boolean starved;
 
-    RunWorkers(ThreadPoolExecutor pool) {
+    RunWorkers(FairPool pool) {
         this.pool = pool;
+        account = pool.newAccount();
     }
 
     @Override
     public void execute(Runnable task) {
         unfinished.incrementAndGet();
-        pool.execute(() -> run(task));
+        account.execute(() -> run(task));
     }
 
     @Override
     public boolean areWanted() {
-        return held || !pool.getQueue().isEmpty();
+        return held || pool.hasWaitingTasks();
     }
 
     /** Says whether a task is on a core, or waiting for one. */

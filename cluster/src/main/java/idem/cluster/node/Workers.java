@@ -1,16 +1,11 @@
 package idem.cluster.node;
 
-import idem.engine.frames.StrandThread;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executors;
-import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.ScheduledFuture;
-import java.util.concurrent.ThreadFactory;
-import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -21,7 +16,7 @@ final class Workers implements AutoCloseable {
     private static final long TICK_MS = Crowding.isCrowded() ? 60 : 20;
     private static final Logger LOG = LoggerFactory.getLogger(Workers.class);
 
-    private final ThreadPoolExecutor pool;
+    private final FairPool pool;
     private final ScheduledExecutorService ticker = Executors.newSingleThreadScheduledExecutor(
             Thread.ofPlatform().name("ticker").daemon().factory());
     private final Map<RunWorkers, Runnable> ticks = new ConcurrentHashMap<>();
@@ -31,24 +26,11 @@ final class Workers implements AutoCloseable {
     private @Nullable ScheduledFuture<?> timer;
 
     Workers(int cores) {
-        AtomicInteger made = new AtomicInteger();
-        ThreadFactory threads = task -> {
-            Thread thread = new StrandThread(task, "worker-" + made.getAndIncrement());
-            thread.setDaemon(true);
-            return thread;
-        };
-        this.pool = new ThreadPoolExecutor(
-                cores,
-                cores,
-                0,
-                TimeUnit.SECONDS,
-                new LinkedBlockingQueue<>(),
-                threads,
-                new ThreadPoolExecutor.DiscardPolicy());
+        pool = new FairPool(cores);
     }
 
     int cores() {
-        return pool.getCorePoolSize();
+        return pool.threads();
     }
 
     RunWorkers share() {
@@ -78,7 +60,7 @@ final class Workers implements AutoCloseable {
     public void close() {
         guard.close();
         ticker.shutdownNow();
-        pool.shutdownNow();
+        pool.close();
     }
 
     /** A scheduled task that throws is never run again. */
