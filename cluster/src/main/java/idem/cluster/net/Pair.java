@@ -22,6 +22,7 @@ final class Pair {
     private static final long MOST_PENALTY_MS = 8_000;
     private static final long PENALTY_LASTS_MS = 15_000;
     private static final long SHORTCUT_EVERY_MS = 5_000;
+    private static final int SHORTCUTS_TRIED = 4;
     private static final long LOSS_REPORT_EVERY_MS = 300;
 
     private final Address self;
@@ -190,7 +191,7 @@ final class Pair {
         if (nowMs - shortcutTriedMs >= SHORTCUT_EVERY_MS && temper.hasScoutsLeft()) {
             shortcutTriedMs = nowMs;
             if (grid.cost(path) > grid.cost(usual)) {
-                scout(Stream.of(List.of(usual), grid.shortest(self, peer), trails.towards(peer, grid))
+                scout(Stream.of(List.of(usual), grid.shortest(self, peer), trails.towards(peer, grid, SHORTCUTS_TRIED))
                         .flatMap(List::stream)
                         .filter(other -> grid.cost(other) < grid.cost(path))
                         .collect(Collectors.toSet()));
@@ -238,7 +239,9 @@ final class Pair {
             return;
         }
         confirmed = envelope.received();
-        trails.confirm(peer, path);
+        if (path.isReverseOf(envelope.stops())) {
+            trails.confirm(peer, path);
+        }
         silentSinceMs = temper.nowMs();
         longestFrameBytes = confirmed == sent ? 0 : longestFrameBytes;
         search = null;

@@ -32,6 +32,15 @@ record Path(Address firstHop, long[] stops) {
         return Optional.of(new Path(firstHop, longer));
     }
 
+    /** Says whether a frame that visited {@code theirs} came the opposite way along this path. */
+    boolean isReverseOf(long[] theirs) {
+        boolean same = theirs.length == stops.length;
+        for (int i = 0; same && i < stops.length; i++) {
+            same = theirs[i] == stops[stops.length - 1 - i];
+        }
+        return same;
+    }
+
     int hops() {
         return stops.length - 1;
     }

@@ -11,6 +11,8 @@ final class Search {
     private static final long FIRST_GAP_MS = 200;
     private static final long LONGEST_GAP_MS = 2_000;
     private static final int MOST_DETOURS = 8;
+    private static final int TRAILS_PER_ROUND = 6;
+    private static final int MOST_TRAILS = 12;
     private static final int NEAR_ROUNDS = 2;
     private static final int ROUNDS_WITHIN_GRID = 4;
 
@@ -43,9 +45,7 @@ final class Search {
             int strays = round < NEAR_ROUNDS || i % 2 == 0 ? 1 : random.nextInt(2, Path.MOST_STOPS - 2);
             grid.detour(self, peer, strays, random).ifPresent(paths::add);
         }
-        if (round > 0) {
-            paths.addAll(trails.towards(peer, grid));
-        }
+        paths.addAll(trails.towards(peer, grid, Math.min(TRAILS_PER_ROUND * round, MOST_TRAILS)));
         if (vital && round >= ROUNDS_WITHIN_GRID && temper.spendLastResort()) {
             paths.add(grid.lastResort(self, peer, random));
         }

@@ -2,19 +2,16 @@ package idem.cluster.net;
 
 import java.util.ArrayList;
 import java.util.Collections;
-import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.ConcurrentHashMap;
 
 /**
- * The paths along which this node's frames have lately arrived. Where many links are broken, a detour that is drawn at
+ * The paths from this node that have lately worked both ways. Where many links are broken, a detour that is drawn at
  * random seldom works, but a trail to one of the peer's neighbours leaves only one link to chance. It is thread-safe.
  */
 final class Trails {
-    private static final int MOST_OFFERED = 4;
-
     private final Map<Address, Path> byEnd = new ConcurrentHashMap<>();
 
     void confirm(Address end, Path path) {
@@ -25,16 +22,15 @@ final class Trails {
         byEnd.remove(end);
     }
 
-    /** Returns a few of the shortest paths that follow a trail, and then take one more hop to {@code peer}. */
-    List<Path> towards(Address peer, Grid grid) {
+    /** Draws up to {@code most} paths that follow a trail, and then take one more hop to {@code peer}. */
+    List<Path> towards(Address peer, Grid grid, int most) {
         List<Address> neighbours = new ArrayList<>(grid.neighboursOf(peer));
         Collections.shuffle(neighbours);
         return neighbours.stream()
                 .map(byEnd::get)
                 .filter(Objects::nonNull)
                 .flatMap(trail -> trail.onTo(peer).stream())
-                .sorted(Comparator.comparingInt(Path::hops))
-                .limit(MOST_OFFERED)
+                .limit(most)
                 .toList();
     }
 }
