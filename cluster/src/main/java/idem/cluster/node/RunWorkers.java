@@ -53,7 +53,8 @@ final class RunWorkers implements Threads {
         return running.isEmpty();
     }
 
-    long allocatedBytes() {
+    @Override
+    public long allocatedBytes() {
         long inProgress = running.entrySet().stream()
                 .mapToLong(task -> THREADS.getThreadAllocatedBytes(task.getKey().threadId()) - task.getValue())
                 .sum();

@@ -25,7 +25,6 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Function;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
@@ -40,7 +39,6 @@ public final class RunHost implements AutoCloseable {
     private final Waves waves;
     private final Silences silences;
     private final Switchboard switchboard;
-    private final HostSettings settings;
     private final CompletableFuture<byte[]> planFetch;
     private final CompletableFuture<Surroundings> world;
     private final Relay relay;
@@ -53,7 +51,7 @@ public final class RunHost implements AutoCloseable {
 
     private final Map<Integer, ShardRunner> runners = new ConcurrentHashMap<>();
     private final Expenses expenses = new Expenses();
-    private final AtomicLong backlogBytes = new AtomicLong();
+    private final Backlog backlog;
     private volatile Outlook outlook = Outlook.UNKNOWN;
 
     private @Nullable String failure;
@@ -88,7 +86,7 @@ public final class RunHost implements AutoCloseable {
         waves = new Waves(settings.cores(), nanoClock);
         silences = new Silences(network, nanoClock);
         switchboard = new Switchboard(node, network, silences, runners);
-        this.settings = settings;
+        backlog = new Backlog(settings.backlogBytes(), workers);
         relay = new Relay(network, new RelaySurroundings());
         reporter = new Reporter(network, nanoClock);
         inspector = new Inspector(nanoClock);
@@ -122,7 +120,7 @@ public final class RunHost implements AutoCloseable {
         }
         waves.advance();
         silences.tick();
-        boolean full = oversight.isBacklogFull();
+        boolean full = backlog.isFull();
         for (ShardRunner runner : runners.values()) {
             runner.tick();
             if (!full) {
@@ -160,7 +158,7 @@ public final class RunHost implements AutoCloseable {
 
     /** Describes this node's shards for an operator. The answer comes within a second, even if some are stuck. */
     public synchronized CompletableFuture<HostView> inspect() {
-        return inspector.inspect(runners, backlogBytes.get(), oversight.isBacklogFull());
+        return inspector.inspect(runners, backlog.heldBytes(), backlog.isFull());
     }
 
     public synchronized Map<String, Long> counters() {
@@ -172,7 +170,7 @@ public final class RunHost implements AutoCloseable {
                 "shards_restored",
                 shardsRestored,
                 "backlog_bytes",
-                backlogBytes.get(),
+                backlog.heldBytes(),
                 "future_values_received",
                 relay.valuesReceived()));
     }
@@ -220,6 +218,7 @@ public final class RunHost implements AutoCloseable {
             runners.put(start.shard(), new ShardRunner(incarnation, rota, oversight));
         }
         outlook = next;
+        backlog.see(next.standing());
         if (!changes.isEmpty()) {
             switchboard.follow(next.owners());
         }
@@ -303,14 +302,13 @@ public final class RunHost implements AutoCloseable {
     /** Just after a commit the backlog is about to shrink, and asking for another would double the checkpoints. */
     private boolean isCrowded() {
         int epoch = outlook.standing().epoch();
-        return backlogBytes.get() > settings.backlogBytes() / 2
-                && runners.values().stream().noneMatch(runner -> runner.isYetToTrim(epoch));
+        return backlog.isHalfFull() && runners.values().stream().noneMatch(runner -> runner.isYetToTrim(epoch));
     }
 
     private final class Oversight implements ShardRunner.Overseer {
         @Override
         public void backlogChanged(long bytes) {
-            expenses.held(backlogBytes.addAndGet(bytes));
+            expenses.held(backlog.add(bytes));
         }
 
         @Override
@@ -320,9 +318,7 @@ public final class RunHost implements AutoCloseable {
 
         @Override
         public boolean isBacklogFull() {
-            // No epoch commits after the end, and a shard restored then must still run to find what its objects await.
-            return backlogBytes.get() > settings.backlogBytes()
-                    && !outlook.standing().ended();
+            return backlog.isFull();
         }
 
         @Override

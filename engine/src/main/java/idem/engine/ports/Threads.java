@@ -6,4 +6,7 @@ import java.util.concurrent.Executor;
 public interface Threads extends Executor {
     /** Says whether a task that could go on should give its thread back now. */
     boolean areWanted();
+
+    /** Counts the bytes that the run's tasks have allocated so far. */
+    long allocatedBytes();
 }

@@ -39,13 +39,17 @@ public final class Coordinator {
     private final Map<Integer, Long> remindedNs = new HashMap<>();
     private final Quarantine quarantine = new Quarantine();
     private final Cadence cadence;
+    private final Steward steward;
     private final Ending ending = new Ending();
     private List<Member> live = List.of();
     private int liveCores;
     private @Nullable Known known;
     private Stillness stillness = Stillness.UNKNOWN;
+
+    /** That of the last epoch, until placement has been reviewed in its light. */
+    private Huddle.@Nullable Pulse unreviewed;
+
     private boolean checkpointWanted;
-    private boolean placementReviewed = true;
     private boolean deciding;
 
     /** The latest state, and what is derived from it for as long as its epoch is open. */
@@ -59,6 +63,7 @@ public final class Coordinator {
         this.propose = propose;
         this.nanoClock = nanoClock;
         cadence = new Cadence(nanoClock.getAsLong());
+        steward = new Steward(cadence);
     }
 
     /** Takes the latest state and the live nodes. Call it after every change to either, and every 20 ms. */
@@ -174,24 +179,19 @@ public final class Coordinator {
             }
         } else if (now.epoch.isComplete()) {
             commit(now);
-        } else if (!checkpointWanted && !placementReviewed) {
-            // Just after a commit, a moved shard has the least to replay.
-            placementReviewed = true;
-            reviewPlacement(now);
+        } else if (!checkpointWanted && unreviewed != null) {
+            Huddle.Pulse pulse = unreviewed;
+            unreviewed = null;
+            reviewPlacement(now, pulse);
         } else if (!checkpointWanted && (now.epoch.isUrgent() || cadence.isDue(nanoClock.getAsLong()))) {
             callForCheckpoints(now);
         }
     }
 
-    private void reviewPlacement(Known now) {
-        Course course = now.state.course();
-        List<RunCommand.Move> moves = Placement.evacuate(course, now.loads, admitted());
-        if (moves.isEmpty() && cadence.allowsBalancing(nanoClock.getAsLong())) {
-            moves = Placement.improve(course, now.loads, admitted());
-        }
+    private void reviewPlacement(Known now, Huddle.Pulse pulse) {
+        List<RunCommand.Move> moves = steward.review(now.state, now.loads, pulse, admitted(), nanoClock.getAsLong());
         if (!moves.isEmpty()) {
-            cadence.balanced(nanoClock.getAsLong());
-            move(course, RunCommand.Cause.PLACEMENT, moves);
+            move(now.state.course(), RunCommand.Cause.PLACEMENT, moves);
         }
     }
 
@@ -222,8 +222,8 @@ public final class Coordinator {
         if (stillness.epoch() != epoch) {
             stillness = stillness.then(epoch, now.epoch.census());
             now.loads.measure(checkpoints, now.state.course());
-            placementReviewed = false;
             DoubleSummaryStatistics busy = now.epoch.busyShares(coresByNode);
+            unreviewed = now.epoch.pulse(busy.getMax(), stillness.streak() < 2);
             LOG.log(Level.DEBUG, () -> now.epoch.describe(busy));
             cadence.completed(nanoClock.getAsLong(), now.epoch.longestSnapshotNs(), busy.getMax());
         }

@@ -71,6 +71,17 @@ final class OpenEpoch {
         return shares.values().stream().mapToDouble(each -> each).summaryStatistics();
     }
 
+    /** A shard's usage reaches back for a second or more, so the caller must say if the run is still {@code moving}. */
+    Huddle.Pulse pulse(double busiestShare, boolean moving) {
+        double cores = 0;
+        double stepsPerSecond = 0;
+        for (Report.Checkpoint checkpoint : checkpoints.values()) {
+            cores += checkpoint.usage().load();
+            stepsPerSecond += checkpoint.usage().stepsPerSecond();
+        }
+        return new Huddle.Pulse(cores, busiestShare, moving ? stepsPerSecond : 0);
+    }
+
     long longestSnapshotNs() {
         return checkpoints.values().stream()
                 .mapToLong(checkpoint -> checkpoint.usage().snapshotNs())

@@ -18,12 +18,14 @@ final class Views {
     private final RunState state;
     private final Map<Integer, Retention> retentionsByNode = new HashMap<>();
     private final long reportGapNs;
+    private final boolean huddled;
     private final Map<Integer, Changes> changesBySince = new HashMap<>();
 
     private record Changes(NewOwners owners, Map<Integer, List<Direction.Start>> startsByNode) {}
 
     Views(RunState state, List<Member> hosts) {
         this.state = state;
+        huddled = Huddle.holds(state.course(), hosts);
         Map<Integer, List<Long>> layersByDisk = layersByDisk(state.course());
         for (Member host : hosts) {
             long[] inUse = layersByDisk.getOrDefault(host.disk(), List.of()).stream()
@@ -42,7 +44,13 @@ final class Views {
         List<BlobRef> packs =
                 starts.stream().anyMatch(start -> start.checkpoint().isEmpty()) ? state.packs() : List.of();
         var standing = new Direction.Standing(
-                course.epoch(), course.committed(), checkpointWanted, course.slackWords(), course.ended(), reportGapNs);
+                course.epoch(),
+                course.committed(),
+                checkpointWanted,
+                course.slackWords(),
+                course.ended(),
+                huddled,
+                reportGapNs);
         // A host that joined during this epoch tidies its disk in the next.
         Retention retention = since < course.epoch()
                 ? retentionsByNode.getOrDefault(node, Retention.EVERYTHING)

@@ -27,6 +27,11 @@ class RotaTest {
                 public boolean areWanted() {
                     return !tasks.isEmpty();
                 }
+
+                @Override
+                public long allocatedBytes() {
+                    return 0;
+                }
             },
             () -> nowNs);
 

@@ -14,6 +14,9 @@ import org.jspecify.annotations.Nullable;
 final class Node implements Network, Threads {
     static final long TICK_NS = 20 * Timeline.MS;
 
+    /** The true figure would differ from run to run. */
+    private static final long BYTES_PER_TASK = 4 << 10;
+
     final int number;
     final Machine machine;
     final int cores;
@@ -21,6 +24,7 @@ final class Node implements Network, Threads {
     final NodeBlobs blobs;
     boolean draining;
     long bytesFromOthers;
+    private long tasksGiven;
 
     private final Cluster cluster;
     private final Timeline timeline;
@@ -136,7 +140,13 @@ final class Node implements Network, Threads {
     }
 
     @Override
+    public long allocatedBytes() {
+        return tasksGiven * BYTES_PER_TASK;
+    }
+
+    @Override
     public void execute(Runnable task) {
+        tasksGiven++;
         if (cluster.eager && !working) {
             run(task);
             return;

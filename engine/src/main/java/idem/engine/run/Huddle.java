@@ -1,0 +1,104 @@
+package idem.engine.run;
+
+import idem.engine.ports.Member;
+import java.util.List;
+import java.util.stream.IntStream;
+
+/**
+ * Moves a small run that leaves a large cluster idle onto one node, for a term. Such a run spends its time waiting for
+ * packets, and on one node it has none to wait for.
+ *
+ * <p>Only a trial shows whether that is faster, and a program may change its ways. So the run is spread again when its
+ * term is up, or it has slowed down, or it has grown. Terms get longer while they pay, and the pauses between them while
+ * they don't. A new leader knows of no term, and so begins by spreading the run.
+ */
+final class Huddle {
+    /** On fewer, a packet is cheaper and a part of them stay on their node, so there is less to gain. */
+    private static final int LEAST_NODES = 16;
+
+    /** What a run may be using, in all and on any one node. Much of that is the cost of the packets themselves. */
+    private static final double MOST_CORES = 2;
+
+    private static final double MOST_SHARE = 0.25;
+
+    private static final long MOST_BYTES = 16 << 20;
+
+    /** About what a shard takes in memory beyond its checkpoint. */
+    private static final long SHARD_BYTES = 4 << 10;
+
+    /** A run that is starting, ending or recovering is idle too, but not for this long. */
+    private static final long LEAST_LIGHT_NS = 2_500_000_000L;
+
+    private static final long FIRST_TERM_NS = 15_000_000_000L;
+    private static final long LONGEST_TERM_NS = 8 * FIRST_TERM_NS;
+
+    private boolean light;
+    private long dueNs;
+    private long pauseNs = LEAST_LIGHT_NS;
+    private long termNs = FIRST_TERM_NS;
+    private boolean inTerm;
+    private double spreadStepsPerSecond;
+
+    /** What a run's shards did before their last checkpoints. */
+    record Pulse(double cores, double busiestShare, double stepsPerSecond) {}
+
+    /** Says whether one node has all of a run, though there are many. Some of those may have failed since it began to. */
+    static boolean holds(Course course, List<Member> members) {
+        int node = course.shards().getFirst().owner().node();
+        return course.shards().size() >= LEAST_NODES
+                && members.stream().filter(member -> !member.draining()).count() >= LEAST_NODES / 2
+                && course.shards().stream().allMatch(shard -> shard.owner().node() == node);
+    }
+
+    /** Says whether a run that {@link #holds} should stay where it is. Ask just after a commit. */
+    boolean goesOn(Course course, Pulse pulse, long nowNs) {
+        // A run that stands still is about to end, or to be given more slack.
+        boolean slower = pulse.stepsPerSecond() > 0 && pulse.stepsPerSecond() < spreadStepsPerSecond;
+        boolean pays = isSmall(course) && !slower;
+        if (inTerm && pays && nowNs - dueNs < 0) {
+            return true;
+        }
+        termNs = pays ? Math.min(2 * termNs, LONGEST_TERM_NS) : FIRST_TERM_NS;
+        pauseNs = pays ? LEAST_LIGHT_NS : Math.max(2 * pauseNs, FIRST_TERM_NS);
+        inTerm = false;
+        return false;
+    }
+
+    /**
+     * Returns the moves that begin a term, or none. Ask just after each commit of a run that is spread.
+     *
+     * @param draw chooses the node, and should differ from run to run
+     */
+    List<RunCommand.Move> begin(Course course, Pulse pulse, List<Member> members, int draw, long nowNs) {
+        List<Member> willing = members.stream()
+                .filter(member -> !member.draining() && !member.voter())
+                .toList();
+        boolean wasLight = light;
+        light = Math.min(members.size(), course.shards().size()) >= LEAST_NODES
+                && willing.size() >= LEAST_NODES / 2
+                && pulse.stepsPerSecond() > 0
+                && pulse.cores() <= MOST_CORES
+                && pulse.busiestShare() <= MOST_SHARE
+                && isSmall(course);
+        inTerm = light && wasLight && nowNs - dueNs >= 0;
+        if (!inTerm) {
+            dueNs = wasLight ? dueNs : nowNs + pauseNs;
+            return List.of();
+        }
+        light = false;
+        dueNs = nowNs + termNs;
+        spreadStepsPerSecond = pulse.stepsPerSecond();
+        int node = willing.get(Math.floorMod(draw, willing.size())).node();
+        return IntStream.range(0, course.shards().size())
+                .mapToObj(shard -> new RunCommand.Move(shard, node))
+                .toList();
+    }
+
+    private static boolean isSmall(Course course) {
+        long bytes = course.shards().stream()
+                .flatMap(shard -> shard.checkpoint().stream())
+                .mapToLong(Layer::lengthBytes)
+                .sum();
+        return bytes + SHARD_BYTES * course.shards().size() <= MOST_BYTES;
+    }
+}

@@ -1,0 +1,36 @@
+package idem.engine.run;
+
+import idem.engine.ports.Member;
+import java.util.List;
+import java.util.stream.IntStream;
+
+/** Chooses the moves that a run makes of its own accord. They come just after a commit, when there is least to replay. */
+final class Steward {
+    private final Cadence cadence;
+    private final Huddle huddle = new Huddle();
+
+    Steward(Cadence cadence) {
+        this.cadence = cadence;
+    }
+
+    List<RunCommand.Move> review(RunState state, Loads loads, Huddle.Pulse pulse, List<Member> members, long nowNs) {
+        Course course = state.course();
+        if (Huddle.holds(course, members)) {
+            boolean stays = Placement.evacuate(course, loads, members).isEmpty() && huddle.goesOn(course, pulse, nowNs);
+            List<Integer> all =
+                    IntStream.range(0, course.shards().size()).boxed().toList();
+            return stays ? List.of() : Placement.place(all, course, loads, members);
+        }
+        List<RunCommand.Move> moves = Placement.evacuate(course, loads, members);
+        if (moves.isEmpty()) {
+            moves = huddle.begin(course, pulse, members, state.plan().sha256().hashCode(), nowNs);
+        }
+        if (moves.isEmpty() && cadence.allowsBalancing(nowNs)) {
+            moves = Placement.improve(course, loads, members);
+        }
+        if (!moves.isEmpty()) {
+            cadence.balanced(nowNs);
+        }
+        return moves;
+    }
+}

@@ -1,0 +1,78 @@
+package idem.testkit.simulation;
+
+import static idem.testkit.simulation.Timeline.MS;
+import static idem.testkit.simulation.Timeline.SECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import idem.engine.host.HostSettings;
+import idem.engine.run.Phase;
+import idem.examples.stencil.Stencil;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A small program on many nodes with slow links, which is much faster on one. */
+class HuddleTest {
+    private static final Workload STENCIL =
+            Workload.sized(Stencil.class, "width=5", "height=4", "steps=6000", "report_every=300");
+
+    private static Script script(int machines, long backlogBytes, int faults) {
+        var settings = new HostSettings(1, backlogBytes, Script.TUNING);
+        return new Script(
+                STENCIL,
+                new Conditions(machines, 20, settings, MS / 500, MS / 50, 20 * MS, MS, SECOND, faults, 6 * SECOND));
+    }
+
+    private static long owners(Script script) {
+        return script.state().course().shards().stream()
+                .map(shard -> shard.owner().node())
+                .distinct()
+                .count();
+    }
+
+    private static void runUntilHuddled(Script script) {
+        script.runUntil(() -> script.state().committedEpoch() > 0 && owners(script) == 1);
+    }
+
+    @Test
+    void itIsSeveralTimesFasterThanOnAClusterTooSmallForThat() {
+        Script large = script(20, 1 << 30, 0);
+        Script small = script(15, 1 << 30, 0);
+        assertThat(large.finish().violations()).isEmpty();
+        assertThat(small.finish().violations()).isEmpty();
+        assertThat(large.cluster.timeline.nowNs()).isLessThan(small.cluster.timeline.nowNs() / 3);
+    }
+
+    @Test
+    void itSurvivesTheLossOfThatNodeAndHuddlesOnAnother() {
+        Script script = script(20, 1 << 30, 0);
+        runUntilHuddled(script);
+        script.cluster.crash(script.machineOf("cell-0-0"));
+        script.runUntil(() -> script.state().recoveries() == 1);
+        assertThat(owners(script)).isGreaterThan(15);
+        runUntilHuddled(script);
+
+        assertThat(script.finish().violations()).isEmpty();
+        assertThat(script.state().phase()).isEqualTo(Phase.FINISHED);
+    }
+
+    @Test
+    void whatItAllocatesThereCallsForCheckpointsSoThatGrowthIsSeenInTime() {
+        assertThat(commitsInAHuddledSecond(1 << 20)).isGreaterThan(3 + commitsInAHuddledSecond(1 << 30));
+    }
+
+    private static long commitsInAHuddledSecond(long backlogBytes) {
+        Script script = script(20, backlogBytes, 0);
+        runUntilHuddled(script);
+        long endNs = script.cluster.timeline.nowNs() + SECOND;
+        int first = script.state().course().epoch();
+        script.runUntil(() -> script.cluster.timeline.nowNs() > endNs);
+        return script.state().course().epoch() - first;
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {17, 18, 19, 20, 22, 24})
+    void itKeepsEveryPromiseUnderFaults(int machines) {
+        assertThat(script(machines, 1 << 22, 12).finish().violations()).isEmpty();
+    }
+}
