@@ -8,6 +8,7 @@ import idem.engine.run.Report;
 import idem.engine.run.RunCommand;
 import idem.engine.snapshot.Image;
 import idem.engine.snapshot.ImageChain;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
@@ -48,7 +49,7 @@ final class Checkpoints {
     /** Returns what the image of {@code epoch} may build on. Storing anew what a layer holds repairs a lost copy. */
     ImageChain foundation(int epoch) {
         ImageChain usable = chain;
-        for (int position = 0; position < committed.size(); position++) {
+        for (int position = 0; position < chain.length(); position++) {
             Layer layer = committed.get(position);
             // Shards take turns, to spread the cost.
             boolean old = epoch - layer.epoch() > LEAST_LAYER_EPOCHS + shard % LEAST_LAYER_EPOCHS;
@@ -73,12 +74,13 @@ final class Checkpoints {
         Report.Usage usage = unsealed.usage();
         byte[] survivors = unsealed.image().survivors();
         byte[] image = unsealed.image().blob();
-        byte[] top = LayerBlob.of(image, links.seal());
-        driver.wrote(
-                (long) image.length + (survivors == null ? 0 : survivors.length),
-                top.length - image.length,
-                usage.snapshotNs());
-        storing = world.bundler().store(epoch, survivors == null ? List.of(top) : List.of(survivors, top));
+        List<byte[]> contents = new ArrayList<>(LayerBlob.of(image, links.seal()));
+        long batchBytes = contents.stream().mapToLong(content -> content.length).sum() - image.length;
+        driver.wrote((long) image.length + (survivors == null ? 0 : survivors.length), batchBytes, usage.snapshotNs());
+        if (survivors != null) {
+            contents.addFirst(survivors);
+        }
+        storing = world.bundler().store(epoch, contents);
         unsealed = null;
         var _ = CompletableFuture.allOf(storing.toArray(CompletableFuture<?>[]::new))
                 .whenComplete((_, failure) -> driver.post(() -> {

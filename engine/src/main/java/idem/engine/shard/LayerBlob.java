@@ -13,21 +13,37 @@ import java.util.List;
  * builds on them.
  *
  * <pre>
- * layer = image                                        if no batch was in flight, which saves copying it
- *       | image | batch* | image's length | "BAT1"     an image never ends in this
+ * layer = image                                        if no batch was in flight, or they follow in a layer of their own
+ *       | image | batch* | image's length | "BAT1"     that layer's image is empty, and no image ends in this
  * batch = receiver, count, unsettled futures, length, packet
  * </pre>
  */
 final class LayerBlob {
     private static final int MAGIC = 0x42415431;
     private static final int TRAILER_BYTES = 8;
+    private static final int MOST_COPIED_BYTES = 1 << 20;
 
     private LayerBlob() {}
 
-    static byte[] of(byte[] image, List<Links.InFlight> inFlight) {
+    /** Returns one layer, or two if the image is too large to be worth copying. */
+    static List<byte[]> of(byte[] image, List<Links.InFlight> inFlight) {
         if (inFlight.isEmpty()) {
-            return image;
+            return List.of(image);
         }
+        return image.length > MOST_COPIED_BYTES
+                ? List.of(image, join(new byte[0], inFlight))
+                : List.of(join(image, inFlight));
+    }
+
+    /** Returns the images in a checkpoint's layers. */
+    static List<byte[]> images(List<byte[]> layers) {
+        return layers.stream()
+                .map(LayerBlob::image)
+                .filter(image -> image.length > 0)
+                .toList();
+    }
+
+    private static byte[] join(byte[] image, List<Links.InFlight> inFlight) {
         long size = TRAILER_BYTES + (long) image.length;
         for (Links.InFlight link : inFlight) {
             for (Batch batch : link.batches()) {
@@ -45,7 +61,7 @@ final class LayerBlob {
         return out.putInt(image.length).putInt(MAGIC).array();
     }
 
-    static byte[] image(byte[] blob) {
+    private static byte[] image(byte[] blob) {
         int length = imageBytes(blob);
         return length == blob.length ? blob : Arrays.copyOf(blob, length);
     }

@@ -105,9 +105,7 @@ public final class Shard {
         List<byte[]> contents = IntStream.range(0, layers.size())
                 .mapToObj(i -> layers.get(i).within(blobs.get(i)))
                 .toList();
-        var in = new ImageReader(
-                world.program().statics(),
-                contents.stream().map(LayerBlob::image).toList());
+        var in = new ImageReader(world.program().statics(), LayerBlob.images(contents));
         LayerBlob.resend(contents.getLast(), links);
         PostImage.read(post, links, in);
         PopulationImage.read(population, services, in);
