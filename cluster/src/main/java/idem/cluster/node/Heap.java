@@ -22,7 +22,9 @@ final class Heap {
 
     private static final double OLD_NEARLY_FULL = 0.9;
     /** Twice a crowded node's young generation. */
-    private static final long LEAST_GARBAGE_BYTES = 12 << 20;
+    private static final long CROWDED_GARBAGE_BYTES = 12 << 20;
+
+    private static final long ROOMY_GARBAGE_BYTES = 512 << 20;
 
     private static final int RESERVE_CHUNK_BYTES = 256 << 10;
     private static final long MOST_RESERVE_BYTES = 32 << 20;
@@ -56,9 +58,15 @@ final class Heap {
         var _ = new SoftReference<>(new byte[0][], spent).enqueue();
     }
 
-    /** The JVM would let old garbage grow until it filled the heap, and memory is what a crowded machine is short of. */
-    void tidyIfCrowded() {
-        if (Crowding.isCrowded() && usedBytes() > tidiedBytes + Math.max(tidiedBytes / 2, LEAST_GARBAGE_BYTES)) {
+    /**
+     * The JVM would let old garbage grow until it filled the heap. A crowded machine has no room for that, and on any
+     * other, memory that is touched for the first time makes the pauses many times as long.
+     */
+    void tidy() {
+        long garbageBytes = Crowding.isCrowded()
+                ? Math.max(tidiedBytes / 2, CROWDED_GARBAGE_BYTES)
+                : Math.max(tidiedBytes, ROOMY_GARBAGE_BYTES);
+        if (usedBytes() > tidiedBytes + garbageBytes) {
             tidiedBytes = liveBytes();
         }
     }

@@ -91,7 +91,7 @@ final class MemoryGuard implements AutoCloseable {
     private void guard(Heap heap) throws InterruptedException {
         List<RunWorkers> all = List.copyOf(runs.keySet());
         all.stream().filter(RunWorkers::isStarved).forEach(run -> fail(run, heap));
-        heap.tidyIfCrowded();
+        heap.tidy();
         if (heap.seemsFull()) {
             rest(all);
             Optional<RunWorkers> culprit = culprit(all, heap);
