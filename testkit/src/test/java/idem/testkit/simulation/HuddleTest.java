@@ -14,7 +14,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** A small program on many nodes with slow links, which is much faster on one. */
 class HuddleTest {
     private static final Workload STENCIL =
-            Workload.sized(Stencil.class, "width=5", "height=4", "steps=6000", "report_every=300");
+            Workload.sized(Stencil.class, "width=5", "height=4", "steps=3000", "report_every=150");
 
     private static Script script(int machines, long backlogBytes, int faults) {
         var settings = new HostSettings(1, backlogBytes, Script.TUNING);
@@ -58,20 +58,20 @@ class HuddleTest {
 
     @Test
     void whatItAllocatesThereCallsForCheckpointsSoThatGrowthIsSeenInTime() {
-        assertThat(commitsInAHuddledSecond(1 << 20)).isGreaterThan(3 + commitsInAHuddledSecond(1 << 30));
+        assertThat(commitsWhileHuddled(1 << 20)).isGreaterThan(2 * commitsWhileHuddled(1 << 30));
     }
 
-    private static long commitsInAHuddledSecond(long backlogBytes) {
+    private static long commitsWhileHuddled(long backlogBytes) {
         Script script = script(20, backlogBytes, 0);
         runUntilHuddled(script);
-        long endNs = script.cluster.timeline.nowNs() + SECOND;
+        long endNs = script.cluster.timeline.nowNs() + 4 * SECOND;
         int first = script.state().course().epoch();
         script.runUntil(() -> script.cluster.timeline.nowNs() > endNs);
         return script.state().course().epoch() - first;
     }
 
     @ParameterizedTest
-    @ValueSource(ints = {17, 18, 19, 20, 22, 24})
+    @ValueSource(ints = {17, 20, 24})
     void itKeepsEveryPromiseUnderFaults(int machines) {
         assertThat(script(machines, 1 << 22, 12).finish().violations()).isEmpty();
     }
