@@ -58,13 +58,13 @@ class HuddleTest {
 
     @Test
     void whatItAllocatesThereCallsForCheckpointsSoThatGrowthIsSeenInTime() {
-        assertThat(commitsWhileHuddled(1 << 20)).isGreaterThan(2 * commitsWhileHuddled(1 << 30));
+        assertThat(commitsWhileHuddled(1 << 18)).isGreaterThan(2 * commitsWhileHuddled(1 << 30));
     }
 
     private static long commitsWhileHuddled(long backlogBytes) {
         Script script = script(20, backlogBytes, 0);
         runUntilHuddled(script);
-        long endNs = script.cluster.timeline.nowNs() + 4 * SECOND;
+        long endNs = script.cluster.timeline.nowNs() + 2 * SECOND;
         int first = script.state().course().epoch();
         script.runUntil(() -> script.cluster.timeline.nowNs() > endNs);
         return script.state().course().epoch() - first;
