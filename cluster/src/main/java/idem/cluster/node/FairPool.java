@@ -16,6 +16,9 @@ final class FairPool implements AutoCloseable {
     /** How far ahead of the busy runs one may get by having been idle. */
     private static final long MOST_CREDIT_NS = 20_000_000;
 
+    /** A task that took longer was most likely held up by a pause, which its run should not have to pay off. */
+    private static final long MOST_CHARGE_NS = 50_000_000;
+
     private final ThreadPoolExecutor pool;
     private final AtomicLong tickets = new AtomicLong();
 
@@ -77,7 +80,7 @@ final class FairPool implements AutoCloseable {
             levelNs.accumulateAndGet(rankNs, Math::max);
             long startNs = System.nanoTime();
             task.run();
-            usedNs.addAndGet(System.nanoTime() - startNs);
+            usedNs.addAndGet(Math.min(System.nanoTime() - startNs, MOST_CHARGE_NS));
         }
 
         @Override

@@ -24,7 +24,7 @@ final class Heap {
     /** Twice a crowded node's young generation. */
     private static final long CROWDED_GARBAGE_BYTES = 12 << 20;
 
-    private static final long ROOMY_GARBAGE_BYTES = 512 << 20;
+    private static final long ROOMY_GARBAGE_BYTES = 384 << 20;
 
     private static final int RESERVE_CHUNK_BYTES = 256 << 10;
     private static final long MOST_RESERVE_BYTES = 32 << 20;
@@ -63,10 +63,10 @@ final class Heap {
      * other, memory that is touched for the first time makes the pauses many times as long.
      */
     void tidy() {
-        long garbageBytes = Crowding.isCrowded()
-                ? Math.max(tidiedBytes / 2, CROWDED_GARBAGE_BYTES)
-                : Math.max(tidiedBytes, ROOMY_GARBAGE_BYTES);
-        if (usedBytes() > tidiedBytes + garbageBytes) {
+        boolean due = Crowding.isCrowded()
+                ? usedBytes() > tidiedBytes + Math.max(tidiedBytes / 2, CROWDED_GARBAGE_BYTES)
+                : oldBytes() > tidiedBytes + Math.max(tidiedBytes, ROOMY_GARBAGE_BYTES);
+        if (due) {
             tidiedBytes = liveBytes();
         }
     }
@@ -93,6 +93,10 @@ final class Heap {
 
     private static long usedBytes() {
         return Runtime.getRuntime().totalMemory() - Runtime.getRuntime().freeMemory();
+    }
+
+    private long oldBytes() {
+        return oldPools.stream().mapToLong(pool -> pool.getUsage().getUsed()).sum();
     }
 
     private boolean oldExceeds(double share) {

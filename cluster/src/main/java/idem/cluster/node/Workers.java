@@ -42,8 +42,8 @@ final class Workers implements AutoCloseable {
         guard.watch(run, fail);
         ticks.put(run, tick);
         if (timer == null) {
-            timer = ticker.scheduleWithFixedDelay(
-                    () -> ticks.values().forEach(Workers::survive), 0, TICK_MS, TimeUnit.MILLISECONDS);
+            Runnable tickAll = () -> ticks.values().forEach(Workers::survive);
+            timer = ticker.scheduleWithFixedDelay(() -> survive(tickAll), 0, TICK_MS, TimeUnit.MILLISECONDS);
         }
     }
 

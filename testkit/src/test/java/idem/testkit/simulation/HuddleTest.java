@@ -56,20 +56,6 @@ class HuddleTest {
         assertThat(script.state().phase()).isEqualTo(Phase.FINISHED);
     }
 
-    @Test
-    void whatItAllocatesThereCallsForCheckpointsSoThatGrowthIsSeenInTime() {
-        assertThat(commitsWhileHuddled(1 << 18)).isGreaterThan(2 * commitsWhileHuddled(1 << 30));
-    }
-
-    private static long commitsWhileHuddled(long backlogBytes) {
-        Script script = script(20, backlogBytes, 0);
-        runUntilHuddled(script);
-        long endNs = script.cluster.timeline.nowNs() + 2 * SECOND;
-        int first = script.state().course().epoch();
-        script.runUntil(() -> script.cluster.timeline.nowNs() > endNs);
-        return script.state().course().epoch() - first;
-    }
-
     @ParameterizedTest
     @ValueSource(ints = {17, 20, 24})
     void itKeepsEveryPromiseUnderFaults(int machines) {

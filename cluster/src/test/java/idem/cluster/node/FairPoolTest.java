@@ -1,0 +1,37 @@
+package idem.cluster.node;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
+import org.junit.jupiter.api.Test;
+
+class FairPoolTest {
+    @Test
+    void aLightRunGoesAheadOfABusyOneWhoseTasksKeepTheirOrder() {
+        try (var pool = new FairPool(1)) {
+            Executor busy = pool.newAccount();
+            Executor light = pool.newAccount();
+            List<String> order = new CopyOnWriteArrayList<>();
+            var holding = new CompletableFuture<Void>();
+            var release = new CompletableFuture<Void>();
+            busy.execute(() -> LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(5)));
+            busy.execute(() -> {
+                holding.complete(null);
+                release.join();
+            });
+            holding.join();
+
+            busy.execute(() -> order.add("first"));
+            CompletableFuture<Void> last = CompletableFuture.runAsync(() -> order.add("second"), busy);
+            light.execute(() -> order.add("light"));
+            release.complete(null);
+            last.join();
+            assertThat(order).containsExactly("light", "first", "second");
+        }
+    }
+}
