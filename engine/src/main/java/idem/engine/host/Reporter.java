@@ -29,6 +29,7 @@ final class Reporter {
 
     private final Network network;
     private final LongSupplier nanoClock;
+    private final long backlogLimitBytes;
     private final Map<Integer, Report.Checkpoint> checkpoints = new TreeMap<>();
     private Direction.Standing standing = Direction.Standing.UNKNOWN;
     private long reportedNs;
@@ -40,7 +41,8 @@ final class Reporter {
     private long activity;
     private long activeNs;
 
-    Reporter(Network network, LongSupplier nanoClock) {
+    Reporter(Network network, LongSupplier nanoClock, long backlogLimitBytes) {
+        this.backlogLimitBytes = backlogLimitBytes;
         this.network = network;
         this.nanoClock = nanoClock;
         activeNs = nanoClock.getAsLong();
@@ -101,6 +103,7 @@ final class Reporter {
                         reportedIdle,
                         crowded,
                         network.isSwamped(),
+                        backlogLimitBytes,
                         unreachable,
                         progress,
                         exposureOf(runners),

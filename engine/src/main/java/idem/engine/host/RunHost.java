@@ -88,7 +88,7 @@ public final class RunHost implements AutoCloseable {
         switchboard = new Switchboard(node, network, silences, runners);
         backlog = new Backlog(settings.backlogBytes(), workers);
         relay = new Relay(network, new RelaySurroundings());
-        reporter = new Reporter(network, nanoClock);
+        reporter = new Reporter(network, nanoClock, settings.backlogBytes());
         inspector = new Inspector(nanoClock);
         bundler = new Bundler(blobs);
         planFetch = blobs.get(plan);

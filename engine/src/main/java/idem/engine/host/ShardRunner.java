@@ -151,7 +151,7 @@ final class ShardRunner implements Driver {
         Thread thread = worker;
         var stack = new Throwable();
         stack.setStackTrace(thread == null ? new StackTraceElement[0] : thread.getStackTrace());
-        return new Silence(index, shard != null, occupation(), Exceptions.location(stack));
+        return new Silence(index, occupation(), Exceptions.location(stack));
     }
 
     @Override

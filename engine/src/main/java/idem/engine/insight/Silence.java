@@ -5,8 +5,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * A shard that did not describe itself in time.
  *
- * @param started false while its state is being fetched or restored
  * @param occupation what it has a core for, or null if it is waiting for one
  * @param location the innermost line of the program on that core, or empty
  */
-public record Silence(int shard, boolean started, @Nullable Occupation occupation, String location) {}
+public record Silence(int shard, @Nullable Occupation occupation, String location) {}

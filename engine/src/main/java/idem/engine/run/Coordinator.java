@@ -189,7 +189,8 @@ public final class Coordinator {
     }
 
     private void reviewPlacement(Known now, Huddle.Pulse pulse) {
-        List<RunCommand.Move> moves = steward.review(now.state, now.loads, pulse, admitted(), nanoClock.getAsLong());
+        List<RunCommand.Move> moves =
+                steward.review(now.state.course(), now.loads, pulse, admitted(), nanoClock.getAsLong());
         if (!moves.isEmpty()) {
             move(now.state.course(), RunCommand.Cause.PLACEMENT, moves);
         }

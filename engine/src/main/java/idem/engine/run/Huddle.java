@@ -2,6 +2,7 @@ package idem.engine.run;
 
 import idem.engine.ports.Member;
 import java.util.List;
+import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 
 /**
@@ -23,7 +24,10 @@ final class Huddle {
 
     private static final long MOST_BYTES = 16 << 20;
 
-    /** About what a shard takes in memory beyond its checkpoint. */
+    /** On small nodes the state may take only a sixteenth of the heap, since a backlog may take a quarter. */
+    private static final int STATES_PER_BACKLOG = 4;
+
+    /** About what a shard takes in memory beyond its state. */
     private static final long SHARD_BYTES = 4 << 10;
 
     /** A run that is starting, ending or recovering is idle too, but not for this long. */
@@ -39,8 +43,8 @@ final class Huddle {
     private boolean inTerm;
     private double spreadStepsPerSecond;
 
-    /** What a run's shards did before their last checkpoints. */
-    record Pulse(double cores, double busiestShare, double stepsPerSecond) {}
+    /** What a run's shards did before their last checkpoints, their size, and the least room on their nodes. */
+    record Pulse(double cores, double busiestShare, double stepsPerSecond, long heapBytes, long backlogLimitBytes) {}
 
     /** Says whether one node has all of a run, though there are many. Some of those may have failed since it began to. */
     static boolean holds(Course course, List<Member> members) {
@@ -54,7 +58,7 @@ final class Huddle {
     boolean goesOn(Course course, Pulse pulse, long nowNs) {
         // A run that stands still is about to end, or to be given more slack.
         boolean slower = pulse.stepsPerSecond() > 0 && pulse.stepsPerSecond() < spreadStepsPerSecond;
-        boolean pays = isSmall(course) && !slower;
+        boolean pays = isSmall(course, pulse) && !slower;
         if (inTerm && pays && nowNs - dueNs < 0) {
             return true;
         }
@@ -64,12 +68,8 @@ final class Huddle {
         return false;
     }
 
-    /**
-     * Returns the moves that begin a term, or none. Ask just after each commit of a run that is spread.
-     *
-     * @param draw chooses the node, and should differ from run to run
-     */
-    List<RunCommand.Move> begin(Course course, Pulse pulse, List<Member> members, int draw, long nowNs) {
+    /** Returns the moves that begin a term, or none. Ask just after each commit of a run that is spread. */
+    List<RunCommand.Move> begin(Course course, Pulse pulse, List<Member> members, long nowNs) {
         List<Member> willing = members.stream()
                 .filter(member -> !member.draining() && !member.voter())
                 .toList();
@@ -79,7 +79,7 @@ final class Huddle {
                 && pulse.stepsPerSecond() > 0
                 && pulse.cores() <= MOST_CORES
                 && pulse.busiestShare() <= MOST_SHARE
-                && isSmall(course);
+                && isSmall(course, pulse);
         inTerm = light && wasLight && nowNs - dueNs >= 0;
         if (!inTerm) {
             dueNs = wasLight ? dueNs : nowNs + pauseNs;
@@ -88,17 +88,16 @@ final class Huddle {
         light = false;
         dueNs = nowNs + termNs;
         spreadStepsPerSecond = pulse.stepsPerSecond();
-        int node = willing.get(Math.floorMod(draw, willing.size())).node();
+        // Drawn, so that runs don't all choose the same.
+        int node =
+                willing.get(new SplittableRandom(nowNs).nextInt(willing.size())).node();
         return IntStream.range(0, course.shards().size())
                 .mapToObj(shard -> new RunCommand.Move(shard, node))
                 .toList();
     }
 
-    private static boolean isSmall(Course course) {
-        long bytes = course.shards().stream()
-                .flatMap(shard -> shard.checkpoint().stream())
-                .mapToLong(Layer::lengthBytes)
-                .sum();
-        return bytes + SHARD_BYTES * course.shards().size() <= MOST_BYTES;
+    private static boolean isSmall(Course course, Pulse pulse) {
+        long bytes = pulse.heapBytes() + SHARD_BYTES * course.shards().size();
+        return bytes <= Math.min(MOST_BYTES, pulse.backlogLimitBytes() / STATES_PER_BACKLOG);
     }
 }

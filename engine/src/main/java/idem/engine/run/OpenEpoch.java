@@ -17,6 +17,7 @@ final class OpenEpoch {
     private final Set<Integer> idle = new HashSet<>();
     private final Map<Integer, Report.Checkpoint> checkpoints = new TreeMap<>();
     private boolean crowded;
+    private long leastBacklogLimitBytes = Long.MAX_VALUE;
 
     OpenEpoch(Course course) {
         this.course = course;
@@ -41,6 +42,7 @@ final class OpenEpoch {
             idle.remove(node);
         }
         crowded |= status.crowded();
+        leastBacklogLimitBytes = Math.min(leastBacklogLimitBytes, status.backlogLimitBytes());
         status.checkpoints().forEach(checkpoint -> checkpoints.put(checkpoint.shard(), checkpoint));
     }
 
@@ -75,11 +77,13 @@ final class OpenEpoch {
     Huddle.Pulse pulse(double busiestShare, boolean moving) {
         double cores = 0;
         double stepsPerSecond = 0;
+        long heapBytes = 0;
         for (Report.Checkpoint checkpoint : checkpoints.values()) {
             cores += checkpoint.usage().load();
             stepsPerSecond += checkpoint.usage().stepsPerSecond();
+            heapBytes += checkpoint.usage().heapBytes();
         }
-        return new Huddle.Pulse(cores, busiestShare, moving ? stepsPerSecond : 0);
+        return new Huddle.Pulse(cores, busiestShare, moving ? stepsPerSecond : 0, heapBytes, leastBacklogLimitBytes);
     }
 
     long longestSnapshotNs() {

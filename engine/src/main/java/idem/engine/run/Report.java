@@ -20,6 +20,7 @@ public sealed interface Report {
      * @param idle whether nothing has moved there lately; a hint that it is worth looking for the end
      * @param crowded whether it needs an epoch to commit soon, to free memory
      * @param swamped whether so much is arriving there that answers may be late
+     * @param backlogLimitBytes how much may pile up there before its objects wait for a commit
      * @param unreachable the nodes that its shards are waiting for, and that have long been silent
      * @param checkpoints of all its shards once all are stored, and otherwise empty
      */
@@ -29,6 +30,7 @@ public sealed interface Report {
             boolean idle,
             boolean crowded,
             boolean swamped,
+            long backlogLimitBytes,
             List<Integer> unreachable,
             Progress progress,
             Exposure exposure,
@@ -54,6 +56,7 @@ public sealed interface Report {
      * @param load the share of one core that it used since its last checkpoint
      * @param stepsPerSecond how often it started or resumed a request, over the same time
      * @param snapshotNs how long this checkpoint kept it from running
+     * @param heapBytes about how much memory its state takes
      */
-    record Usage(double load, double stepsPerSecond, long snapshotNs) {}
+    record Usage(double load, double stepsPerSecond, long snapshotNs, long heapBytes) {}
 }

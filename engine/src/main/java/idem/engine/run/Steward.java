@@ -13,8 +13,7 @@ final class Steward {
         this.cadence = cadence;
     }
 
-    List<RunCommand.Move> review(RunState state, Loads loads, Huddle.Pulse pulse, List<Member> members, long nowNs) {
-        Course course = state.course();
+    List<RunCommand.Move> review(Course course, Loads loads, Huddle.Pulse pulse, List<Member> members, long nowNs) {
         if (Huddle.holds(course, members)) {
             boolean stays = Placement.evacuate(course, loads, members).isEmpty() && huddle.goesOn(course, pulse, nowNs);
             List<Integer> all =
@@ -23,7 +22,7 @@ final class Steward {
         }
         List<RunCommand.Move> moves = Placement.evacuate(course, loads, members);
         if (moves.isEmpty()) {
-            moves = huddle.begin(course, pulse, members, state.plan().sha256().hashCode(), nowNs);
+            moves = huddle.begin(course, pulse, members, nowNs);
         }
         if (moves.isEmpty() && cadence.allowsBalancing(nowNs)) {
             moves = Placement.improve(course, loads, members);

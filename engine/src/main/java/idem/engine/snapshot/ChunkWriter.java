@@ -11,12 +11,16 @@ import org.jspecify.annotations.Nullable;
 final class ChunkWriter {
     private static final byte[] ZEROS = new byte[Chunk.ARRAY_BYTES];
 
+    /** About the most that a byte of the stream becomes in the heap, as it does in a map of small boxed numbers. */
+    private static final int HEAP_BYTES_PER_STREAM_BYTE = 12;
+
     private final ImageChain previous;
     private final Map<ChunkName, Chunk> distinct = new LinkedHashMap<>();
     private final List<Chunk> stream = new ArrayList<>();
     private final List<@Nullable Chunk> arrays = new ArrayList<>();
     private byte[] window = new byte[0];
     private int lastFoundAge;
+    private long heapBytes;
 
     ChunkWriter(ImageChain previous) {
         this.previous = previous;
@@ -24,6 +28,7 @@ final class ChunkWriter {
 
     /** Appends a copy of the first {@code length} bytes to the stream. */
     void addStream(byte[] bytes, int length) {
+        heapBytes += (long) HEAP_BYTES_PER_STREAM_BYTE * length;
         ChunkName name = ChunkName.of(bytes, 0, length);
         Chunk chunk = distinct.get(name);
         stream.add(chunk != null ? chunk : admit(new Chunk(name, Arrays.copyOf(bytes, length), 0, length)));
@@ -31,6 +36,7 @@ final class ChunkWriter {
 
     /** Appends part of a primitive array, which must not change before {@link #finish}. */
     void addArray(Object array, long fromBytes, long lengthBytes) {
+        heapBytes += lengthBytes;
         if (window.length == 0) {
             window = new byte[Chunk.ARRAY_BYTES];
         }
@@ -73,7 +79,7 @@ final class ChunkWriter {
         }
         Blob blob = Blob.assemble(fresh, new ImageChain(chain), stream, arrays);
         chain.add(blob.index());
-        return new Image(apart == null ? null : apart.bytes, blob.bytes, plan.kept(), new ImageChain(chain));
+        return new Image(apart == null ? null : apart.bytes, blob.bytes, plan.kept(), new ImageChain(chain), heapBytes);
     }
 
     private static void place(Chunk chunk, int age, List<Chunk> blob) {

@@ -11,8 +11,9 @@ import org.jspecify.annotations.Nullable;
  * @param blob the new chunks and the manifest
  * @param kept a bit for each blob of the previous chain that this image refers to; the lowest is the oldest
  * @param chain what the next image may build on, once this one is stored
+ * @param heapBytes a generous guess at the memory that it takes once it is read, zeros and repeats included
  */
-public record Image(byte @Nullable [] survivors, byte[] blob, int kept, ImageChain chain) {
+public record Image(byte @Nullable [] survivors, byte[] blob, int kept, ImageChain chain, long heapBytes) {
     /** Picks the {@code kept} ones from a list that has an element for each blob of the previous chain. */
     public static <T> List<T> select(List<T> oldestFirst, int kept) {
         List<T> selected = new ArrayList<>();

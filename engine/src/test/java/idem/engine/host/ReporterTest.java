@@ -12,7 +12,7 @@ class ReporterTest {
 
     private long nowNs;
     private int reports;
-    private final Reporter reporter = new Reporter(new Counting(), () -> nowNs);
+    private final Reporter reporter = new Reporter(new Counting(), () -> nowNs, 1 << 20);
 
     @Test
     void aHostOfASmallClusterReportsTwiceASecond() {

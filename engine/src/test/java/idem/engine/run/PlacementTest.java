@@ -91,7 +91,7 @@ class PlacementTest {
                                     shard,
                                     layer,
                                     Census.NOTHING,
-                                    new Report.Usage(0.08 * slownessOfNode.applyAsDouble(ownerOf(shard)), 1_000, 0)))
+                                    new Report.Usage(0.08 * slownessOfNode.applyAsDouble(ownerOf(shard)), 1_000, 0, 0)))
                             .toList(),
                     course);
             course = moved(course, Placement.improve(course, loads, members));
