@@ -1,0 +1,99 @@
+package idem.testkit.simulation;
+
+import static idem.testkit.simulation.Timeline.MS;
+import static idem.testkit.simulation.Timeline.SECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import idem.engine.host.HostSettings;
+import idem.engine.run.Course;
+import idem.engine.run.Layer;
+import java.util.List;
+import java.util.function.Function;
+import java.util.function.Predicate;
+import org.junit.jupiter.api.Test;
+
+/**
+ * Random schedules of faults, under conditions that those of {@link SchedulesTest} never meet. It takes the same
+ * properties {@code idem.schedules} and {@code idem.skip}.
+ */
+class RareSchedulesTest {
+    private static final int SCHEDULES = Integer.getInteger("idem.schedules", 12);
+    private static final int SKIPPED = Integer.getInteger("idem.skip", 0);
+
+    @Test
+    void aRunThatHuddlesKeepsEveryPromise() {
+        Subject ring = Workload.sized(Ring.class, "stops=40", "tokens=2", "laps=1500", "table_words=8", "filled=0")
+                .subject();
+        assertThat(countMoves(ring, RareSchedulesTest::large, RareSchedulesTest::isOnOneNode))
+                .as("times that a huddle was broken up")
+                .isGreaterThan(SCHEDULES / 2);
+    }
+
+    @Test
+    void aRunWhoseBatchesAreStoredApartFromItsImagesKeepsEveryPromise() {
+        Subject ring = Workload.sized(Ring.class, "stops=3", "tokens=8", "laps=150", "table_words=140000", "filled=1")
+                .subject();
+        assertThat(countMoves(ring, RareSchedulesTest::small, RareSchedulesTest::hasBatchesApart))
+                .as("times that shards moved with such a checkpoint")
+                .isGreaterThan(SCHEDULES / 2);
+    }
+
+    private static Conditions large(Dice dice) {
+        return conditions(dice, dice.between(17, 24), 20, 10 * SECOND);
+    }
+
+    private static Conditions small(Dice dice) {
+        return conditions(dice, dice.between(3, 5), 3, 4 * SECOND);
+    }
+
+    private static Conditions conditions(Dice dice, int machines, int shards, long faultGapNs) {
+        return new Conditions(
+                machines,
+                shards,
+                new HostSettings(1, dice.scale(1 << 18, 1 << 30), Script.TUNING),
+                MS / 500,
+                MS / 50,
+                dice.scale(20 * MS, 100 * MS),
+                dice.scale(MS, 50 * MS),
+                dice.scale(300 * MS, SECOND),
+                dice.between(4, 20),
+                faultGapNs);
+    }
+
+    private static boolean isOnOneNode(Course course) {
+        return course.committed() > 0
+                && course.shards().stream()
+                                .map(shard -> shard.owner().node())
+                                .distinct()
+                                .count()
+                        == 1;
+    }
+
+    /** Survivors are large, and come before the image of their epoch. Only batches come after it. */
+    private static boolean hasBatchesApart(Course course) {
+        return course.shards().stream().anyMatch(shard -> {
+            List<Layer> layers = shard.checkpoint().reversed();
+            return layers.size() > 1
+                    && layers.get(0).epoch() == layers.get(1).epoch()
+                    && layers.get(0).lengthBytes() < 1 << 12
+                    && layers.get(1).lengthBytes() > 1 << 20;
+        });
+    }
+
+    /** Runs the schedules, demands that each passes, and counts how often shards moved out of a {@code rare} state. */
+    private static long countMoves(Subject subject, Function<Dice, Conditions> conditions, Predicate<Course> rare) {
+        long moves = 0;
+        for (long seed = SKIPPED; seed < SKIPPED + SCHEDULES; seed++) {
+            var simulation = new Simulation(subject, conditions.apply(new Dice(seed)), seed);
+            ControlLog log = simulation.cluster.log;
+            for (boolean running = true; running; ) {
+                Course before = log.state().course();
+                running = simulation.runUntil(() -> log.state().course().epoch() != before.epoch());
+                boolean moved = running && log.state().course().committed() == before.committed();
+                moves += moved && rare.test(before) ? 1 : 0;
+            }
+            assertThat(simulation.finish().violations()).as("seed " + seed).isEmpty();
+        }
+        return moves;
+    }
+}
