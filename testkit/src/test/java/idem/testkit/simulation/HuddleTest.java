@@ -56,6 +56,18 @@ class HuddleTest {
         assertThat(script.state().phase()).isEqualTo(Phase.FINISHED);
     }
 
+    @Test
+    void aRunDoesNotHuddleIfOnlyItsCheckpointsAreSmall() {
+        Workload emptyTables =
+                Workload.sized(Ring.class, "stops=40", "tokens=2", "laps=60", "table_words=262144", "filled=0");
+        var settings = new HostSettings(1, 1 << 30, Script.TUNING);
+        var script =
+                new Script(emptyTables, new Conditions(20, 20, settings, MS / 500, MS / 50, 20 * MS, MS, SECOND, 0, 0));
+        script.runUntil(() -> script.state().committedEpoch() > 0);
+        script.runUntil(() -> owners(script) == 1 || script.state().results().size() == 6);
+        assertThat(owners(script)).as("nodes that hold 80 MiB of tables").isGreaterThan(1);
+    }
+
     @ParameterizedTest
     @ValueSource(ints = {17, 20, 24})
     void itKeepsEveryPromiseUnderFaults(int machines) {
