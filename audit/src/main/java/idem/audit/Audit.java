@@ -1,6 +1,7 @@
 package idem.audit;
 
 import idem.audit.clients.Crowd;
+import idem.audit.clients.Repertoire;
 import idem.audit.faults.Havoc;
 import idem.audit.record.Checker;
 import idem.audit.record.Logbook;
@@ -47,6 +48,12 @@ public final class Audit implements Callable<Integer> {
     @Option(names = "--faults", description = "Deal only the faults in whose names this regular expression is found.")
     private Pattern faults = Pattern.compile("");
 
+    @Option(names = "--programs", description = "USUAL, or LIGHT for long runs that huddle on 16 nodes or more.")
+    private Repertoire programs = Repertoire.USUAL;
+
+    @Option(names = "--aim", description = "Strike the node that runs all of some run, whenever there is one.")
+    private boolean aim;
+
     @Option(names = "--runs", description = "How many runs to keep going at once.")
     private int runs = 3;
 
@@ -68,12 +75,13 @@ public final class Audit implements Callable<Integer> {
         SplittableRandom seeds = new SplittableRandom(seed);
         try (Logbook logbook = new Logbook(folder.resolve("record.txt"))) {
             if (cluster != null) {
-                Crowd crowd = new Crowd(ClusterConfig.load(cluster), logbook, seeds, runs, scale);
+                Crowd crowd = new Crowd(ClusterConfig.load(cluster), logbook, seeds, runs, programs, scale);
                 Thread.sleep(time);
                 crowd.finish();
             } else {
-                try (Havoc havoc = new Havoc(folder.resolve("cluster"), nodes, directUpTo, logbook, seeds.split())) {
-                    Crowd crowd = new Crowd(havoc.config(), logbook, seeds, runs, scale);
+                try (Havoc havoc =
+                        new Havoc(folder.resolve("cluster"), nodes, directUpTo, aim, logbook, seeds.split())) {
+                    Crowd crowd = new Crowd(havoc.config(), logbook, seeds, runs, programs, scale);
                     havoc.wreak(faults, time);
                     crowd.finish();
                 }

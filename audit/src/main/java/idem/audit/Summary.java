@@ -36,6 +36,13 @@ final class Summary {
                 + ", of " + logbook.all(Observation.Offered.class).size() + " offered; "
                 + runs.stream().filter(run -> run.recoveries() > 0).count() + " of them made "
                 + runs.stream().mapToInt(Listed::recoveries).sum() + " recoveries");
+        out.println("runs seen on one node: "
+                + logbook.all(Observation.Huddled.class).stream()
+                        .map(Observation.Huddled::run)
+                        .distinct()
+                        .count()
+                + ", faults aimed at such a node: "
+                + logbook.all(Observation.Aimed.class).size());
         out.println("results saved: "
                 + runs.stream().mapToInt(run -> run.results().size()).sum() + ", listings: " + listings.size()
                 + ", fetches: " + logbook.all(Observation.Fetched.class).size());

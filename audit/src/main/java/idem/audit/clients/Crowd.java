@@ -47,12 +47,20 @@ public final class Crowd {
     }
 
     /** Starts {@code customers} that submit runs of about {@code scale}, and the clients that read after them. */
-    public Crowd(ClusterConfig config, Logbook logbook, SplittableRandom seeds, int customers, int scale)
+    public Crowd(
+            ClusterConfig config,
+            Logbook logbook,
+            SplittableRandom seeds,
+            int customers,
+            Repertoire programs,
+            int scale)
             throws IOException {
         this.config = config;
         this.logbook = logbook;
         for (int i = 0; i < customers; i++) {
-            repeat(seeds.split(), (witness, random) -> new Customer(witness, random, scale, () -> open).runOne());
+            repeat(
+                    seeds.split(),
+                    (witness, random) -> new Customer(witness, random, programs, scale, () -> open).runOne());
         }
         repeat(seeds.split(), this::reread);
         repeat(seeds.split(), (_, random) -> {

@@ -1,12 +1,7 @@
 package idem.audit.clients;
 
 import idem.api.Program;
-import idem.audit.programs.Carousel;
-import idem.audit.programs.Clearing;
-import idem.audit.programs.Harvest;
-import idem.audit.programs.Locks;
 import idem.audit.programs.Terms;
-import idem.audit.programs.Vaults;
 import idem.audit.record.Logbook;
 import idem.audit.record.Observation;
 import idem.cluster.client.ClusterException;
@@ -19,21 +14,18 @@ import idem.verifier.Verifier;
 import idem.verifier.outcome.Outcome;
 import idem.verifier.program.CheckedProgram;
 import java.time.Duration;
-import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.BooleanSupplier;
 import java.util.random.RandomGenerator;
 
 /** Submits one run after another, fetches each result as soon as it is saved, and cancels now and then. */
-record Customer(Witness witness, RandomGenerator random, int scale, BooleanSupplier open) {
-    private static final List<Class<? extends Program>> PROGRAMS =
-            List.of(Clearing.class, Carousel.class, Locks.class, Harvest.class, Vaults.class);
+record Customer(Witness witness, RandomGenerator random, Repertoire programs, int scale, BooleanSupplier open) {
     private static final Duration LOOK_EVERY = Duration.ofMillis(300);
 
     void runOne() throws InterruptedException {
         Logbook logbook = witness.logbook();
-        Class<? extends Program> program = PROGRAMS.get(random.nextInt(PROGRAMS.size()));
+        Class<? extends Program> program = programs.draw(random);
         Terms fresh = new Terms(random.nextLong(), 1 + random.nextInt(2 * scale));
         // Some runs are repeats, whose results are blobs that the cluster already has on other disks.
         Terms terms = random.nextInt(6) == 0 ? new Terms(0, scale) : fresh;

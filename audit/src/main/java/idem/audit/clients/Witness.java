@@ -69,6 +69,9 @@ record Witness(ClusterClient client, Logbook logbook) implements AutoCloseable {
                 .toList();
         logbook.add(new Observation.Listed(
                 askedMs, logbook.nowMs(), status.id(), status.phase(), status.error(), status.recoveries(), results));
+        if (Observation.Huddled.is(status)) {
+            logbook.add(new Observation.Huddled(askedMs, status.id()));
+        }
         return answer;
     }
 

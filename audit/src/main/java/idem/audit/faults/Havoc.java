@@ -39,12 +39,12 @@ public final class Havoc implements AutoCloseable {
         void inflict() throws IOException, InterruptedException;
     }
 
-    public Havoc(Path folder, int nodes, int directUpTo, Logbook logbook, RandomGenerator random)
+    public Havoc(Path folder, int nodes, int directUpTo, boolean aim, Logbook logbook, RandomGenerator random)
             throws IOException, InterruptedException {
         ClusterConfig config = ClusterConfig.create(folder, FreePorts.onLoopback(nodes), true, directUpTo);
         LocalCluster cluster =
                 LocalCluster.start(folder, new NodeOptions(512, 1, Faults.NONE, List.of()), Lifetime.TIED);
-        site = new Site(cluster, ClusterClient.connect(config, Site.TIME_TO_HEAL), logbook, random);
+        site = new Site(cluster, ClusterClient.connect(config, Site.TIME_TO_HEAL), logbook, random, aim);
         copies = new Copies(site);
         addOutages(new Outages(site));
         addDiskFaults(new DiskFaults(site, copies));
@@ -74,6 +74,7 @@ public final class Havoc implements AutoCloseable {
                     Collections.shuffle(deck, site.random());
                 }
                 site.linger(0, 3_000);
+                site.awaitTarget();
                 copies.requireTwo(copies.saved(), site.cluster().nodes(), "though it counts as saved");
                 Map.Entry<String, Fault> fault = deck.removeLast();
                 logbook.add(new Observation.Fault(logbook.nowMs(), fault.getKey()));

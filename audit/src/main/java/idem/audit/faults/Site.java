@@ -1,6 +1,7 @@
 package idem.audit.faults;
 
 import idem.audit.record.Logbook;
+import idem.audit.record.Observation;
 import idem.audit.record.Promise;
 import idem.cluster.client.ClusterClient;
 import idem.cluster.client.ClusterException;
@@ -13,16 +14,23 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.random.RandomGenerator;
 
-/** The cluster under audit, and the steps of which faults are made. */
-record Site(LocalCluster cluster, ClusterClient client, Logbook logbook, RandomGenerator random) {
+/**
+ * The cluster under audit, and the steps of which faults are made.
+ *
+ * @param aimed whether faults seek out the node on which a run is huddled, which chance would seldom strike
+ */
+record Site(LocalCluster cluster, ClusterClient client, Logbook logbook, RandomGenerator random, boolean aimed) {
     /** How long the cluster may take over anything that it does by itself, once a fault has ended. */
     static final Duration TIME_TO_HEAL = Duration.ofSeconds(90);
+
+    private static final Duration TIME_TO_HUDDLE = Duration.ofSeconds(12);
 
     interface Condition {
         boolean holds() throws IOException;
@@ -37,7 +45,32 @@ record Site(LocalCluster cluster, ClusterClient client, Logbook logbook, RandomG
                     0,
                     nodes.indexOf(cluster.nodeAt(client.status().leader().address())));
         }
+        target().ifPresent(node -> {
+            Collections.swap(nodes, 0, nodes.indexOf(node));
+            logbook.add(new Observation.Aimed(logbook.nowMs(), node.address().toString()));
+        });
         return nodes.subList(0, Math.min(count, nodes.size()));
+    }
+
+    /** If faults are aimed, gives some run time to huddle. Nothing promises that one will. */
+    void awaitTarget() throws IOException, InterruptedException {
+        long untilMs = logbook.nowMs() + TIME_TO_HUDDLE.toMillis();
+        while (aimed && logbook.nowMs() < untilMs && !holds(() -> target().isPresent())) {
+            Thread.sleep(100);
+        }
+    }
+
+    private Optional<LocalNode> target() {
+        if (!aimed) {
+            return Optional.empty();
+        }
+        ClusterStatus status = client.status();
+        return status.live().stream()
+                .filter(node -> status.runs().stream()
+                        .anyMatch(run ->
+                                Observation.Huddled.is(run) && run.owners().contains(node.node())))
+                .findFirst()
+                .map(node -> cluster.nodeAt(node.address()));
     }
 
     List<LocalNode> shuffled(List<LocalNode> nodes) {

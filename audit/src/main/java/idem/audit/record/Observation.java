@@ -1,8 +1,10 @@
 package idem.audit.record;
 
+import idem.cluster.protocol.RunStatus;
 import idem.engine.run.Phase;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 
 /** One line of the record. Times are milliseconds on the auditor's own monotonic clock. */
 public sealed interface Observation {
@@ -41,6 +43,19 @@ public sealed interface Observation {
     record Cancelled(long atMs, long run) implements Observation {}
 
     record Fault(long atMs, String kind) implements Observation {}
+
+    /** A run of several shards was seen on one node, where faults of other nodes and of links can hardly touch it. */
+    record Huddled(long atMs, long run) implements Observation {
+        public static boolean is(RunStatus run) {
+            return run.phase() == Phase.RUNNING
+                    && run.committedEpoch() > 0
+                    && run.owners().size() > 1
+                    && Set.copyOf(run.owners()).size() == 1;
+        }
+    }
+
+    /** The node of a huddled run was chosen for a fault. */
+    record Aimed(long atMs, String address) implements Observation {}
 
     /** Between these times every copy of the programs' initial states and checkpoints was destroyed. */
     record Doom(long fromMs, long untilMs) implements Observation {}

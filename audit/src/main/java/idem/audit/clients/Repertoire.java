@@ -1,0 +1,25 @@
+package idem.audit.clients;
+
+import idem.api.Program;
+import idem.audit.programs.Carousel;
+import idem.audit.programs.Clearing;
+import idem.audit.programs.Granaries;
+import idem.audit.programs.Harvest;
+import idem.audit.programs.Locks;
+import idem.audit.programs.Vaults;
+import java.util.List;
+import java.util.random.RandomGenerator;
+
+/** The programs that customers choose among. A change to a list would change what its recorded seeds stand for. */
+public enum Repertoire {
+    USUAL,
+    LIGHT;
+
+    Class<? extends Program> draw(RandomGenerator random) {
+        List<Class<? extends Program>> programs = switch (this) {
+            case USUAL -> List.of(Clearing.class, Carousel.class, Locks.class, Harvest.class, Vaults.class);
+            case LIGHT -> List.of(Carousel.class, Granaries.class, Granaries.class);
+        };
+        return programs.get(random.nextInt(programs.size()));
+    }
+}
