@@ -14,7 +14,10 @@ import java.util.List;
 public final class Granaries implements Program {
     private static final int GRANARIES = 48;
     private static final int LARGE_WORDS = 1_500_000;
-    private static final int LAPS_PER_REPORT = 60;
+    private static final int LAPS_PER_REPORT = 20;
+
+    /** Without some work, a run would be over before a fault could find it on one node. */
+    private static final int STIRS_PER_VISIT = 30_000;
 
     public interface Granary {
         void visit(long lap, long load);
@@ -49,8 +52,10 @@ public final class Granaries implements Program {
             this.id = id;
             this.next = next;
             this.results = results;
-            laps = 2L * LAPS_PER_REPORT * terms.scale();
-            lapOfGrowth = terms.draw(0, 0, 2) * laps * 2 / 3;
+            int kind = terms.draw(0, 0, 2);
+            long smallLaps = kind == 0 ? 0 : 6L * LAPS_PER_REPORT * terms.scale();
+            laps = smallLaps + (kind == 2 ? 0 : (long) LAPS_PER_REPORT * terms.scale());
+            lapOfGrowth = kind == 2 ? -1 : smallLaps;
         }
 
         @Override
@@ -60,7 +65,11 @@ public final class Granaries implements Program {
                 bins = new long[LARGE_WORDS];
             }
             int bin = bins.length - 1 - Math.floorMod(load, 16);
-            bins[bin] = Terms.stir(bins[bin], load);
+            long grain = bins[bin];
+            for (int i = 0; i < STIRS_PER_VISIT; i++) {
+                grain = Terms.stir(grain, load);
+            }
+            bins[bin] = grain;
             if (id == 0 && due % LAPS_PER_REPORT == 0) {
                 terms.publish(results, "granary-0." + due, Long.toString(bins[bin]));
             }
