@@ -114,8 +114,71 @@ frames among 1,000 nodes. These are single runs, with a load of 45 to 60 on 32 c
 | With the trials | 21 s | 36 s | 116 |
 | With the trials, and only brief cuts of a few links | about 7 s | about 8 s | 136 after about 77 s |
 
-So the audit of that seed still fails: five runs on 50 processes leave this machine too little for the 90 s. The limit and the
-workload were left as they are. Why the first lap still takes 36 s was not established.
+So the audit of that seed still failed: five runs on 50 processes left this machine too little for the 90 s. The limit and the
+workload were left as they were. Why the first lap still takes 36 s was not established.
+
+### Tests changed around the sixth review
+
+**`TransportTest`** now demands that a
+peer's queue be full after a fifth of the heap, not half. That is stricter: a planted limit of a quarter fails it, and passed before.
+
+**`RoutingTest`**'s case for `42831eb` was wrong: it took a peer's change of path for the sender's own, and so lost its message in 3 of 314
+runs. For a while it was allowed to send again, which was looser. It again demands delivery at the first try, but first waits 4 to 12 s for the paths to
+settle. The reviewer found that as strict on delivery and looser on timing, and accepted it if the wait was bounded, as it now is. It fails if idle paths are never tried.
+
+## A seventh review
+
+It read every change to the runtime from `c707300` to `eb3084d`, and [found five bugs](../docs/promises.md#bugs-found). The worst was
+reproduced in the simulator, where 80 MiB of empty tables huddled under a limit of 16. The other four rest on reasoning.
+
+Huddling had also weakened two checks without touching them. No random schedule has the 16 machines that it needs, so
+`RareSchedulesTest` now draws such schedules, and others in which batches are stored apart from a large image. And among 20 nodes or more, chance
+seldom strikes the one that matters, so the audit has `--aim`, and says how many runs it saw on one node. `Granaries` tempts a
+huddle with tiny checkpoints of a large state.
+
+Older tests changed only to pass new arguments. A new case of `HuddleTest`, that allocation calls for checkpoints, gave way to
+`BacklogTest`. That is more exact but leaves out the host, which only `Granaries` now tries.
+
+**Three audits ran out of time.** Running five at once beside the simulator was a mistake: the load was 150 on 32 cores, and a ring
+waits for the scheduler at every hop. These are the slowest ring's results in each 10 s of the cut:
+
+| Seed | The cut | Results in each 10 s | Saved when time was up |
+| --- | --- | --- | --- |
+| 730101 | one link | 8, 12, 12, 12, 12, 24, 24, 30, 24 | about 160 of 216 |
+| 730102 | a third of the spares' links | 6, 6, 6, 6, 4, 2, 7, 11, 6 | 54 of 234 |
+| 730104 | one link | 1, 1, 2, 2, 2, 2, 1, 3, 1 | 16 of 19 |
+
+None stalled, and the first doubled its pace under the same cut, about when another audit ended. But `c707300` was not run under that load, so
+a slowdown of the runtime is not ruled out. The seeds were not run again. Seed 730107 was added because 730104 had aimed no fault.
+
+Seed 517004's ring was seen on one node 11 s after the cut, and had all 144 results within a minute of it.
+
+## Bugs found earlier
+
+All are fixed.
+
+| Broke | What happened | Found by | Held by |
+| --- | --- | --- | --- |
+| P2 | When two runs published equal bytes, repair counted the holders of both, but a reader was told only of its own run's. A saved result could be reported gone, and a drain could wait for ever. | reading | `SavedCopiesTest` |
+| P2 | A follower that was still syncing an old leader's entry [confirmed a new leader's](a-seat-that-logged-nothing.md#the-worse-bug) at the same index, and kept the old one. That could have lost a saved result. | reading | `SlowLogTest` |
+| P2 | An append that stalled between Ratis's check and its write could replace an entry that had since been committed. | reading | `StalledAppendTest` |
+| P2 | A record of an old repair hid the copies that a later run made of the same bytes. | reading | `LedgerTest` |
+| Drains | A drain trusted the recorded holders, so it could return with one copy on the nodes that stay. | reading | `SavedCopiesTest` |
+| Repair | Torn copies went unnoticed for over 90 s, since a restarted node checked its disk slowly, and always in the same order. | seed 2 | that audit only |
+| Drains | Repair waited for a commit after each copy, so with a slow log a drain outlasted 90 s. | seed 90203 | `RepairerTest` |
+| A voter | Ratis let a call that named no previous entry commit entry 0 unseen. A seat that held a deposed first leader's entry then refused the real one for good. | reading | `FirstEntryTest` |
+| Repair | With slow holders, 32 copies shared a narrow window piece by piece, and all timed out before any was whole. | reading | `RepairerTest` |
+| Only time | Any fetch on a node, even another run's or that of a corrupt copy, renewed the wait for a checkpoint that was out of reach. | reading | `BlobStoreTest` |
+| Only time | Each pair found its way round a broken link alone, so a chain of requests waited for one after another. | seed 517004 | `RoutingTest` |
+| Only time | With a torn digest beside any snapshot, Ratis ignored all of them. That voter could win an election with an empty ledger, and the cluster then hung. | seeds 2 and 3 | `UntrustedDisksTest` |
+| Only time | A busy leader never stepped down when most of its followers restarted, and they could elect nobody else. The cluster hung. | seed 2 | `MembershipTest` |
+| Only time | When a node died just after taking a seat, a busy leader waited for that seat, and replaced no other. The group ran on three of five seats for 110 s, until its runs ended. | seed 73101 | `MembershipTest` |
+| Only time | With that fix, a sole spare that kept losing its seat cost a busy group its leader every 13 s. | reading | `MembershipTest` |
+| A voter | The leader's sender to a new seat died, and Ratis [made that seat a voter](a-seat-that-logged-nothing.md) that was sent nothing. No result was at risk, but five voters were really four. | seed 88106 | `NeglectedSeatTest` |
+| Nothing | A seat that Ratis was closing by itself was opened again too soon, and Ratis logged `OverlappingFileLockException`. | separate machines | `VoterTest` |
+| P5 | When an epoch was abandoned, the first shard to hear of it cancelled a blob that it shared, and a neighbour could then fail the run. | reading, and a run on 1,000 nodes | `EagerWorkersTest` |
+| Malformed bytes | A routed frame that named a stop twice went round for ever. Only a holder of the credentials could send one. | reading | `AdmissionTest` |
+| P1, in theory | Builds of different sources accepted each other, and a run carried on after its cluster restarted on another build. | reading | `BuildTest`, `RunsTest` |
 
 ## Earlier audits
 
@@ -166,6 +229,12 @@ the control group's log for up to a second.
 | `e12fc3a` | `--seed 517002 --minutes 2.5 --faults 'disk-(full\|corrupt\|old$)\|lose\|drain'` | 20 | 67 | 5,119 | all held |
 | `e12fc3a` | `--seed 517003 --minutes 1.3 --nodes 50 --faults 'return\|waves\|slow-links\|restart-all$\|many'` | 6 | 19 | 883 | all held |
 | `e12fc3a` | `--seed 517004 --minutes 1.2 --nodes 50 --runs 5 --faults many` | 1 | 23 | 2,500 | a run outlasted 90 s of a cut |
+| `42831eb` | `--seed 626535 --minutes 5.5` | 32 | 43 | 3,617 | all held |
+| `42831eb` | `--seed 626536 --minutes 5.5`, grid | 33 | 44 | 3,432 | all held |
+| `42831eb` | `--seed 626537 --minutes 5.5 --faults 'clock\|kill\|pause\|restart\|disk-(old\|empty)$\|cut-(one\|both)'`, with clock jumps | 32 | 46 | 3,623 | all held |
+| `42831eb` | `--seed 626538 --minutes 6 --nodes 50` | 20 | 36 | 2,332 | all held |
+| `42831eb` | `--seed 626539 --minutes 4 --nodes 5 --scale 50 --faults 'kill\|pause\|resets\|lose-check\|drain'` | 24 | 18 | 4,157 | all held |
+| `42831eb` | `--seed 517004 --minutes 1.2 --nodes 50 --runs 5 --faults many` | 1 | 27 | 2,927 | a run outlasted 90 s of a cut |
 
 No byte was wrong or lost in any. The seeds from 90201 to 90303, and the first repeat of 88106, were the fourth review's. At `b53e655`, 24,000 new simulated
 schedules kept every promise, with four of `fanout`'s excused as slow.
@@ -191,6 +260,9 @@ timing, so the evidence for the fixes that seeds 88106 and 90203 led to is their
 At `75b8486`, 30,000 new schedules dealt 227,759 faults and broke no promise of safety: 2,000 for each of the 8 examples and 250
 for each of tangles 9200 to 9255, with seeds counting up from 90,400,000. Ten of `fanout`'s outlasted the watchdog, which led to
 [a fix in the engine](the-price-of-a-loop.md). At `e78474e`, 4,400 more passed (`-Didem.skip=12541 -Didem.schedules=200`).
+
+Just before `42831eb`, 30 new programs tried to be nondeterministic: 19 were refused, one was stopped when it tried to catch a stack
+overflow, and ten gave the same bytes in two unlike JVMs and on a node.
 
 ## Earlier audits on separate machines
 
