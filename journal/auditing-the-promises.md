@@ -301,3 +301,16 @@ its record.
 the kills were real power losses, 79 in all, and a machine was destroyed for good. All four gave the right bytes, and
 `idem results` afterwards fetched all 42 results of each unchanged. [Another entry](locality-or-balance.md) has
 the times, and says where these faults differ from the standard ones.
+
+**Both checks were repeated at `42831eb`.** The audit, on 16 nodes routed through the grid with `--seed 989491 --minutes 7`, held.
+Of 70 runs, 62 finished and 8 were cancelled on purpose. They made 82 recoveries and saved 4,124 results. Its 28 faults were 4 power
+losses (two of all 16), 2 spells of slow disks, 5 kills of the leader, 4 pauses, 5 cuts, 2 resets, an old, an empty, a corrupt and a
+full disk, and 2 jumps of every clock. The longest wait for a result was 11 s. About 90 s after the last fault, each of the 3,430
+distinct results was on at least three disks. No stranger was answered. Once [a leader's sender died](a-seat-that-logged-nothing.md),
+and that leader stepped down 3 s later, as it should.
+
+On eight other nodes, `evening` (seed 90417) gave the right bytes in 676 s, with 55 recoveries. Of 65 faults in the standard order, 60
+struck: 32 power losses, ten of them with an empty disk; a machine destroyed for good; 8 pauses, 11 cuts and 8 resets. All eight also
+lost power together twice, and had slow disks for 44 s, so that time is no benchmark. Faults came up to 9 s off their timetable, and
+victims were looked up 6 to 14 s ahead. A second client made 1,111 listings and 1,074 fetches meanwhile, and none lost a result or gave
+a wrong byte. The longest wait for a result was 41 s. All 42 were fetched again unchanged, and each was on at least three disks.
