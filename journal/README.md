@@ -38,6 +38,7 @@ describes the code as it was then. For how it is now, read [ARCHITECTURE.md](../
 - [partition-by-shape](partition-by-shape.md): cutting the graph into shards before anything has run.
 - [locality-or-balance](locality-or-balance.md): two designs, both built and measured.
 - [balancing-by-measurement](balancing-by-measurement.md): moving shards by what they were seen to cost.
+- [huddles](huddles.md): why a small run that waits for packets is moved onto one node.
 
 ## The cluster
 - [transport](transport.md): connections that may lose packets, but say so.
@@ -61,6 +62,7 @@ describes the code as it was then. For how it is now, read [ARCHITECTURE.md](../
 - [earlier-phases-first](earlier-phases-first.md): why equal shares left cores idle, and nodes that come back.
 - [a-thousand-processes](a-thousand-processes.md): a thousand nodes on one machine.
 - [six-hundred-machines](six-hundred-machines.md): each attempt at `night` on 600 VMs.
+- [slow-motion](slow-motion.md): 600 one-core machines, emulated on one by slowing their clocks.
 - [slow-is-not-dead](slow-is-not-dead.md): why healthy nodes lost their shards on 600 VMs, and what the leader was spared.
 
 ## Testing

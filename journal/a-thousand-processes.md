@@ -90,3 +90,7 @@ So our first guess, that trying idle paths fed the overload, was wrong. The olde
 [the spiral of `Quarantine`](slow-is-not-dead.md#quarantine-fed-itself), which heaps the shards on a few nodes, and on 32 cores that is the better placement. Now they stay on all 1,000, and each
 epoch is 7,000 checkpoints by cold JVMs. Epochs probably follow so closely because a node with a collector fills its share of a 112 MiB heap.
 What would be needed is placement that knows when nodes share a machine's cores, and uses no more of them than that machine can run.
+
+**Left to finish,** it does. A link now waits twice as long before each repeat of an unanswered probe, up to 1.6 s: by reading, 40,000 links that each asked five times a second were
+feeding the overload that delayed their answers. With that, one run gave all the right bytes in 238 s, with 27 suspicions and 9 recoveries. Builds ran beside it, at a higher priority, so
+we can't say what the change is worth. Its first epoch took 93 s, since each of five false suspicions abandoned it, and the later ones 8 to 24 s.

@@ -55,3 +55,5 @@ connected all to all. A large cluster now asks one in every eighth search. A cli
 
 **Limits.** The search is random and stops at five hops, so it makes finding an odd path likely, not certain. A corner that
 is slow, but never silent for a second, is kept. A client still uploads straight to every holder.
+
+**Since then,** a search also [extends paths that are known to work](huddles.md#first-guess-finding-the-detours).

@@ -77,7 +77,22 @@ The last two rows also have cheaper checkpoints, so the first column overstates 
 **It is slower than `baseline` again,** by 10% to 41% in five pairs of six at `42831eb`. `11b5d4d` took 19.1 and 20.5 s where that took 20.9 and 21.7, so
 bounding the replay, with 13 epochs in place of 10, is a part of it. The ledger's shard is busy all the time. On its node, half of the workers' samples are the
 ledger's own accesses, a tenth is checkpoints, and a twentieth the merge. A young generation of 768 MiB gave 21.1 s against 22.0.
-Our guess is that copying 73 MB to three disks every 1.8 s competes with those accesses for the cache. What would be needed is a snapshot that is copied once, or fewer of them, and so a slower recovery.
+We guessed that copying 73 MB to three disks every 1.8 s competed with those accesses for the cache.
+
+**That guess was wrong: it was the collector.** A profile of CPU time hides pauses, and we had not read the collector's log. The ledger's node stood still for 4.8 s of 22.5,
+where `baseline` did for 0.7. Each checkpoint was promoted, and the old generation crept through 3 GiB that had never been touched. Such a collection took
+270 ms, and the same one took 19 ms once a full collection had let the memory be used again. Single runs on the shared VM:
+
+| | seconds | pauses of the ledger's node |
+| --- | --- | --- |
+| `baseline` | 16.9 | 0.7 |
+| as it was | 22.5 | 4.8 |
+| a large image is no longer copied to append the batches in flight | 20.6 | 4.1 |
+| and a full collection whenever the heap has grown by 768 MiB, or doubled | 15.2 | 1.2 |
+| the same, by 400 MiB | 11.9 | 1.0 |
+
+`flood` took 35.9 s without those collections, and 35.2 and 37.7 s with them, which is within its noise. `Heap` now counts only the old generation, and 384 MiB of it, since a review
+pointed out that a large young one would have set it off all the time. A full collection of many small objects takes longer than these did; the doubling bounds how often that is paid.
 
 ## `tally`: recovery follows the last checkpoint, not the count served
 
