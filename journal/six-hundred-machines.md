@@ -71,5 +71,5 @@ writes, and its nodes were warm. [The plot](../docs/night.svg) shows every resul
 - Even then, 120 s needs 0.25 s a period, which we reached only on 64 VMs, and without faults.
 
 **Since then,** [slow-is-not-dead.md](slow-is-not-dead.md) has done the first of these, and the second in part: the first view is packed and reports are fewer, but the leader
-still has every node for a peer. None of it has been tried on 600 machines. On 63, with the same work for each node, a period now takes 0.17 s
+still has every node for a peer. None of it has been tried on 600 real machines, only [on emulated ones](slow-motion.md). On 63, with the same work for each node, a period now takes 0.17 s
 at the median, faults included.
