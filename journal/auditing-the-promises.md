@@ -151,6 +151,14 @@ waits for the scheduler at every hop. These are the slowest ring's results in ea
 None stalled, and the first doubled its pace under the same cut, about when another audit ended. But `c707300` was not run under that load, so
 a slowdown of the runtime is not ruled out. The seeds were not run again. Seed 730107 was added because 730104 had aimed no fault.
 
+The runtime's author then timed that ring without any fault, at scale 8, on 7 one-core nodes, with the two commits in turn. So such a load alone makes it 15 times as slow, and the
+two commits are level. That explains the failures, but does not undo them.
+
+| | `c707300` | `eb3084d` |
+| --- | --- | --- |
+| a quiet machine | 3.8, 1.4, 1.4 | 3.6, 1.4, 1.4 |
+| beside 100 busy loops | 20.5, 21.2 | 21.1, 19.6 |
+
 Seed 517004's ring was seen on one node 11 s after the cut, and had all 144 results within a minute of it.
 
 ## Bugs found earlier
