@@ -4,7 +4,7 @@
 runs share 50 processes on 32 cores, and each must end within 90 s. One is a ring of 36 stations that needs 15,000 hops, one after another, and
 reports every 432. It needed 15 to 28 s for its first report, and then about 3.5 s for each of 23 more.
 
-**How far to trust this.** Each row below is one run of under a minute, on the shared VM, whose speed drifts by a third.
+**How far to trust this.** Each row below is one run of under a minute, on the shared VM, whose speed drifts by a third. The search for detours also changed between rows.
 
 ## First guess: finding the detours
 

@@ -46,7 +46,7 @@ Between faults a period took about 0.4 s, and the faults cost about 12 s a minut
   was still in the JIT's profiling tier. `flood`'s pace doubled after 65 s, which may be that code being optimised at last, or a faster minute of the VM.
 - **Waiting.** The mean node was busy 0.55 to 0.6 of the time, and the busiest 0.85 to 0.97, as [on real VMs](small-machines.md).
 - **A cut that takes the leader** costs 9 s, where one that doesn't costs 4.4. The old leader steps down after 2 s, and the new one then waits out a whole patience from its own election. In the first run that wait was
-  4.7 s, and we blamed its having to meet 600 nodes, since nodes on loopback did not greet their voters beforehand. They now do, and the cut was still slow.
+  4.7 s, results stopped for 4.4 and then 5.3, and we blamed its having to meet 600 nodes, since nodes on loopback did not greet their voters beforehand. They now do, and the cut was still slow.
 
 **What would be needed** for 120 s: cores as fast as the target assumes; the network's code optimised within seconds, not a minute, for which [lower thresholds](balancing-by-measurement.md) were no gain on small clusters; and a new
 leader that counts a silence from when it began, which needs the followers to hear heartbeats too.
