@@ -15,7 +15,10 @@ final class Trails {
     private final Map<Address, Path> byEnd = new ConcurrentHashMap<>();
 
     void confirm(Address end, Path path) {
-        byEnd.put(end, path);
+        // Nearly every packet confirms the same path again, and reading takes no lock.
+        if (!path.equals(byEnd.get(end))) {
+            byEnd.put(end, path);
+        }
     }
 
     void doubt(Address end) {

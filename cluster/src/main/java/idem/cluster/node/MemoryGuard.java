@@ -163,7 +163,7 @@ final class MemoryGuard implements AutoCloseable {
                     + " MiB); give the nodes larger heaps, add nodes, or make the program keep less";
             fail.accept(why);
             forget(run);
-            LOG.warn("failing a run: {}", why);
+            LOG.warn("stopping a run here: {}", why);
         }
     }
 }

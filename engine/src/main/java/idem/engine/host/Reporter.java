@@ -35,6 +35,7 @@ final class Reporter {
     private long reportedNs;
     private boolean reportedIdle;
     private boolean reportedCrowded;
+    private boolean withdrawn;
     private List<Integer> reportedUnreachable = List.of();
     private volatile boolean doubted;
     private int gaps = 1;
@@ -72,6 +73,11 @@ final class Reporter {
         doubted = true;
     }
 
+    /** Hears that this host will run no more of the run's shards. */
+    void withdraw() {
+        withdrawn = true;
+    }
+
     /** Says whether there is news for the coordinator, or it has heard nothing for too long. */
     boolean isDue(Collection<ShardRunner> runners, boolean crowded, List<Integer> unreachable) {
         long sinceNs = nanoClock.getAsLong() - reportedNs;
@@ -103,6 +109,7 @@ final class Reporter {
                         reportedIdle,
                         crowded,
                         network.isSwamped(),
+                        withdrawn,
                         backlogLimitBytes,
                         unreachable,
                         progress,

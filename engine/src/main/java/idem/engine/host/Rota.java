@@ -4,7 +4,6 @@ import idem.engine.futures.FutureName;
 import idem.engine.ports.Threads;
 import java.util.PriorityQueue;
 import java.util.Queue;
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BooleanSupplier;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
@@ -18,9 +17,6 @@ import org.jspecify.annotations.Nullable;
  * shard gives its turn to one that is in an earlier phase, and takes that one's place in the queue.
  */
 final class Rota {
-    /** How far ahead of the busy shards one may get by having been idle. */
-    private static final long MOST_CREDIT_NS = 20_000_000;
-
     /** Phases are only a guess from the futures that requests carry, so a shard gives way no more often in a row. */
     private static final int MOST_TURNS_GIVEN = 32;
 
@@ -28,9 +24,7 @@ final class Rota {
     private final LongSupplier nanoClock;
     private final Queue<Turn> waiting = new PriorityQueue<>();
     private final Runnable serveNext = this::serveNext;
-    private long levelNs;
-    private long mostUsedNs;
-    private long tickets;
+    private final FairShares shares = new FairShares();
 
     private record Job(Seat seat, Runnable task, @Nullable FutureName phase) {
         boolean isBefore(Job other) {
@@ -40,19 +34,17 @@ final class Rota {
 
     /** A place in the queue. */
     private static final class Turn implements Comparable<Turn> {
-        final long rankNs;
-        final long ticket;
+        final FairShares.Rank rank;
         Job job;
 
-        Turn(long rankNs, long ticket, Job job) {
-            this.rankNs = rankNs;
-            this.ticket = ticket;
+        Turn(FairShares.Rank rank, Job job) {
+            this.rank = rank;
             this.job = job;
         }
 
         @Override
         public int compareTo(Turn other) {
-            return rankNs != other.rankNs ? Long.compare(rankNs, other.rankNs) : Long.compare(ticket, other.ticket);
+            return rank.compareTo(other.rank);
         }
     }
 
@@ -68,19 +60,16 @@ final class Rota {
 
     private void serveNext() {
         Turn turn;
-        AtomicLong account;
+        FairShares.Account account;
         synchronized (this) {
             turn = waiting.remove();
             giveWay(turn);
-            account = turn.job.seat.usedNs;
-            levelNs = Math.max(levelNs, turn.rankNs);
+            account = turn.job.seat.account;
+            shares.serve(turn.rank);
         }
         long startNs = nanoClock.getAsLong();
         turn.job.task.run();
-        long usedNs = account.addAndGet(nanoClock.getAsLong() - startNs);
-        synchronized (this) {
-            mostUsedNs = Math.max(mostUsedNs, usedNs);
-        }
+        account.charge(nanoClock.getAsLong() - startNs);
     }
 
     private void giveWay(Turn turn) {
@@ -106,7 +95,7 @@ final class Rota {
     }
 
     final class Seat {
-        private AtomicLong usedNs = new AtomicLong();
+        private FairShares.Account account = shares.new Account();
         private final BooleanSupplier hasMail;
         private int turnsGiven;
 
@@ -118,11 +107,10 @@ final class Rota {
         void execute(Runnable task, @Nullable FutureName phase) {
             synchronized (Rota.this) {
                 if (waiting.isEmpty()) {
-                    // All debts end here. Or the shard that was last to finish a phase would be last to begin the next.
-                    levelNs = Math.max(levelNs, mostUsedNs + MOST_CREDIT_NS);
+                    // Or the shard that was last to finish a phase would be last to begin the next.
+                    shares.forgive();
                 }
-                long rankNs = usedNs.accumulateAndGet(levelNs - MOST_CREDIT_NS, Math::max);
-                waiting.add(new Turn(rankNs, tickets++, new Job(this, task, phase)));
+                waiting.add(new Turn(account.nextRank(), new Job(this, task, phase)));
             }
             workers.execute(serveNext);
         }
@@ -138,9 +126,9 @@ final class Rota {
 
         /** The time used goes with the place in the queue, so that a swap changes nobody else's share. */
         private void swapAccountsWith(Seat other) {
-            AtomicLong own = usedNs;
-            usedNs = other.usedNs;
-            other.usedNs = own;
+            FairShares.Account own = account;
+            account = other.account;
+            other.account = own;
         }
     }
 }

@@ -55,6 +55,7 @@ public final class RunHost implements AutoCloseable {
     private volatile Outlook outlook = Outlook.UNKNOWN;
 
     private @Nullable String failure;
+    private boolean withdrawn;
     private boolean closed;
     private long shardsStarted;
     private long shardsRestored;
@@ -140,12 +141,19 @@ public final class RunHost implements AutoCloseable {
         reporter.doubt();
     }
 
-    /** Stops running the program here, and has the run failed. */
-    public synchronized void fail(String why) {
-        if (failure == null && !closed) {
-            failure = why;
+    /**
+     * Stops running the program here, and has the run failed. But a huddled run may have room once it is spread, so then
+     * this node only withdraws from it. That is for good, since the lack of memory may have left work half done.
+     */
+    public synchronized void outOfMemory(String why) {
+        if (!outlook.standing().huddled() && !withdrawn) {
+            fail(why);
+        } else if (!withdrawn && !closed) {
+            withdrawn = true;
             dismissAll();
+            reporter.withdraw();
             report();
+            LOG.log(Level.WARNING, "a huddled run has outgrown this node, and will go on without it");
         }
     }
 
@@ -173,6 +181,14 @@ public final class RunHost implements AutoCloseable {
                 backlog.heldBytes(),
                 "future_values_received",
                 relay.valuesReceived()));
+    }
+
+    private synchronized void fail(String why) {
+        if (failure == null && !closed) {
+            failure = why;
+            dismissAll();
+            report();
+        }
     }
 
     private synchronized void obey(Direction direction) {
@@ -206,7 +222,7 @@ public final class RunHost implements AutoCloseable {
         var next = new Outlook(view.standing(), changes.isEmpty() ? outlook.owners() : ownersAfter(changes));
         changes.keySet().forEach(this::dismiss);
         List<Direction.Start> mine = view.starts().stream()
-                .filter(start -> changes.containsKey(start.shard()))
+                .filter(start -> changes.containsKey(start.shard()) && !withdrawn)
                 .toList();
         if (view.standing().epoch() > known) {
             bundler.open(view.standing().epoch(), runners.size() + mine.size());
@@ -338,6 +354,11 @@ public final class RunHost implements AutoCloseable {
         @Override
         public void fail(String why) {
             RunHost.this.fail(why);
+        }
+
+        @Override
+        public void outOfMemory(String why) {
+            RunHost.this.outOfMemory(why);
         }
     }
 

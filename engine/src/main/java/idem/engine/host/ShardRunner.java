@@ -70,6 +70,8 @@ final class ShardRunner implements Driver {
         void wrote(long imageBytes, long batchBytes, long snapshotNs);
 
         void fail(String why);
+
+        void outOfMemory(String why);
     }
 
     ShardRunner(int incarnation, Rota rota, Overseer overseer) {
@@ -176,9 +178,13 @@ final class ShardRunner implements Driver {
 
     @Override
     public void fail(String why) {
+        giveUp(why, overseer::fail);
+    }
+
+    private void giveUp(String why, Consumer<String> tell) {
         if (!dismissed) {
             dismissed = true;
-            overseer.fail(why);
+            tell.accept(why);
         }
     }
 
@@ -276,7 +282,8 @@ final class ShardRunner implements Driver {
             String culprit = shard == null ? "" : shard.lastRunning();
             // Letting go of the shard first frees the memory that reporting needs.
             discard();
-            fail(Breakdowns.describe(thrown, culprit));
+            String why = Breakdowns.describe(thrown, culprit);
+            giveUp(why, thrown instanceof OutOfMemoryError ? overseer::outOfMemory : overseer::fail);
         }
     }
 }

@@ -37,6 +37,7 @@ public final class Coordinator {
     private final Map<Integer, Report.Status> statuses = new HashMap<>();
     private final Map<Integer, Integer> coresByNode = new HashMap<>();
     private final Map<Integer, Long> remindedNs = new HashMap<>();
+    private final Set<Integer> withdrawn = new HashSet<>();
     private final Quarantine quarantine = new Quarantine();
     private final Cadence cadence;
     private final Steward steward;
@@ -122,6 +123,10 @@ public final class Coordinator {
     private void hear(Known now, int node, Report.Status status) {
         statuses.put(node, status);
         now.epoch.hear(node, status);
+        if (status.withdrawn()) {
+            withdrawn.add(node);
+            steward.forbidHuddles();
+        }
         int epoch = now.epoch.number();
         if (status.epoch() == epoch && status.checkpointing() && !checkpointWanted) {
             // An earlier leader called for them.
@@ -153,7 +158,7 @@ public final class Coordinator {
     }
 
     private void decide(Known now) {
-        if (deciding || live.isEmpty()) {
+        if (deciding || admitted().isEmpty()) {
             return;
         }
         Course course = now.state.course();
@@ -197,7 +202,12 @@ public final class Coordinator {
     }
 
     private List<Member> admitted() {
-        return quarantine.admitted(live, nanoClock.getAsLong());
+        List<Member> able = withdrawn.isEmpty()
+                ? live
+                : live.stream()
+                        .filter(member -> !withdrawn.contains(member.node()))
+                        .toList();
+        return quarantine.admitted(able, nanoClock.getAsLong());
     }
 
     private static List<Integer> shardsOutside(Known now, List<Member> members) {
@@ -242,7 +252,7 @@ public final class Coordinator {
 
     private void startAfresh(Known now, Report.CheckpointLost lost) {
         List<ShardRecord> shards = now.state.course().shards();
-        if (!live.isEmpty() && shards.get(lost.shard()).owner().incarnation() == lost.incarnation()) {
+        if (!admitted().isEmpty() && shards.get(lost.shard()).owner().incarnation() == lost.incarnation()) {
             reassign(
                     now,
                     RunCommand.Cause.LOST_CHECKPOINT,

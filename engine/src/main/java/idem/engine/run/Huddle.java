@@ -2,8 +2,10 @@ package idem.engine.run;
 
 import idem.engine.ports.Member;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Moves a small run that leaves a large cluster idle onto one node, for a term. Such a run spends its time waiting for
@@ -36,12 +38,15 @@ final class Huddle {
     private static final long FIRST_TERM_NS = 15_000_000_000L;
     private static final long LONGEST_TERM_NS = 8 * FIRST_TERM_NS;
 
-    private boolean light;
-    private long dueNs;
     private long pauseNs = LEAST_LIGHT_NS;
     private long termNs = FIRST_TERM_NS;
-    private boolean inTerm;
-    private double spreadStepsPerSecond;
+
+    /** Since when a run that is spread has been fit to huddle. */
+    private OptionalLong lightSinceNs = OptionalLong.empty();
+
+    private @Nullable Term term;
+
+    private record Term(long endNs, double spreadStepsPerSecond) {}
 
     /** What a run's shards did before their last checkpoints, their size, and the least room on their nodes. */
     record Pulse(double cores, double busiestShare, double stepsPerSecond, long heapBytes, long backlogLimitBytes) {}
@@ -57,14 +62,15 @@ final class Huddle {
     /** Says whether a run that {@link #holds} should stay where it is. Ask just after a commit. */
     boolean goesOn(Course course, Pulse pulse, long nowNs) {
         // A run that stands still is about to end, or to be given more slack.
-        boolean slower = pulse.stepsPerSecond() > 0 && pulse.stepsPerSecond() < spreadStepsPerSecond;
+        boolean slower =
+                term != null && pulse.stepsPerSecond() > 0 && pulse.stepsPerSecond() < term.spreadStepsPerSecond;
         boolean pays = isSmall(course, pulse) && !slower;
-        if (inTerm && pays && nowNs - dueNs < 0) {
+        if (term != null && pays && nowNs - term.endNs < 0) {
             return true;
         }
         termNs = pays ? Math.min(2 * termNs, LONGEST_TERM_NS) : FIRST_TERM_NS;
         pauseNs = pays ? LEAST_LIGHT_NS : Math.max(2 * pauseNs, FIRST_TERM_NS);
-        inTerm = false;
+        term = null;
         return false;
     }
 
@@ -73,21 +79,19 @@ final class Huddle {
         List<Member> willing = members.stream()
                 .filter(member -> !member.draining() && !member.voter())
                 .toList();
-        boolean wasLight = light;
-        light = Math.min(members.size(), course.shards().size()) >= LEAST_NODES
+        term = null;
+        boolean light = Math.min(members.size(), course.shards().size()) >= LEAST_NODES
                 && willing.size() >= LEAST_NODES / 2
                 && pulse.stepsPerSecond() > 0
                 && pulse.cores() <= MOST_CORES
                 && pulse.busiestShare() <= MOST_SHARE
                 && isSmall(course, pulse);
-        inTerm = light && wasLight && nowNs - dueNs >= 0;
-        if (!inTerm) {
-            dueNs = wasLight ? dueNs : nowNs + pauseNs;
+        lightSinceNs = light ? OptionalLong.of(lightSinceNs.orElse(nowNs)) : OptionalLong.empty();
+        if (nowNs - lightSinceNs.orElse(nowNs) < pauseNs) {
             return List.of();
         }
-        light = false;
-        dueNs = nowNs + termNs;
-        spreadStepsPerSecond = pulse.stepsPerSecond();
+        lightSinceNs = OptionalLong.empty();
+        term = new Term(nowNs + termNs, pulse.stepsPerSecond());
         // Drawn, so that runs don't all choose the same.
         int node =
                 willing.get(new SplittableRandom(nowNs).nextInt(willing.size())).node();

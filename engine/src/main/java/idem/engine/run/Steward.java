@@ -8,9 +8,15 @@ import java.util.stream.IntStream;
 final class Steward {
     private final Cadence cadence;
     private final Huddle huddle = new Huddle();
+    private boolean mayHuddle = true;
 
     Steward(Cadence cadence) {
         this.cadence = cadence;
+    }
+
+    /** A run that has filled one node without warning could fill one after another. */
+    void forbidHuddles() {
+        mayHuddle = false;
     }
 
     List<RunCommand.Move> review(Course course, Loads loads, Huddle.Pulse pulse, List<Member> members, long nowNs) {
@@ -21,7 +27,7 @@ final class Steward {
             return stays ? List.of() : Placement.place(all, course, loads, members);
         }
         List<RunCommand.Move> moves = Placement.evacuate(course, loads, members);
-        if (moves.isEmpty()) {
+        if (moves.isEmpty() && mayHuddle) {
             moves = huddle.begin(course, pulse, members, nowNs);
         }
         if (moves.isEmpty() && cadence.allowsBalancing(nowNs)) {

@@ -5,8 +5,10 @@ import static idem.testkit.simulation.Timeline.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import idem.engine.host.HostSettings;
+import idem.engine.run.Course;
 import idem.engine.run.Phase;
 import idem.examples.stencil.Stencil;
+import java.util.Objects;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -14,7 +16,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** A small program on many nodes with slow links, which is much faster on one. */
 class HuddleTest {
     private static final Workload STENCIL =
-            Workload.sized(Stencil.class, "width=5", "height=4", "steps=3000", "report_every=150");
+            Workload.sized(Stencil.class, "width=5", "height=4", "steps=6000", "report_every=300");
 
     private static Script script(int machines, long backlogBytes, int faults) {
         var settings = new HostSettings(1, backlogBytes, Script.TUNING);
@@ -24,7 +26,11 @@ class HuddleTest {
     }
 
     private static long owners(Script script) {
-        return script.state().course().shards().stream()
+        return owners(script.state().course());
+    }
+
+    static long owners(Course course) {
+        return course.shards().stream()
                 .map(shard -> shard.owner().node())
                 .distinct()
                 .count();
@@ -57,6 +63,37 @@ class HuddleTest {
     }
 
     @Test
+    void itGoesOnWithoutANodeThatItHasFilledAndHuddlesNoMore() {
+        Script script = script(20, 1 << 30, 0);
+        runUntilHuddled(script);
+        int saved = script.state().results().size();
+        script.runUntilSaved(saved + 1);
+        int filled = script.state().ownerOf(0);
+
+        script.cluster.nodes.get(filled).host.outOfMemory("the heap is full");
+        script.runUntil(() -> owners(script) > 1);
+        script.restart(Objects.requireNonNull(script.cluster.log.leader()).node.machine);
+        script.runUntil(() -> script.state().results().size() >= saved + 3 || owners(script) == 1);
+
+        assertThat(owners(script)).isGreaterThan(15);
+        assertThat(script.state().course().shards())
+                .noneMatch(shard -> shard.owner().node() == filled);
+        assertThat(script.finish().violations()).isEmpty();
+        assertThat(script.state().phase()).isEqualTo(Phase.FINISHED);
+    }
+
+    @Test
+    void aRunThatFillsANodeThoughItIsSpreadFails() {
+        Script script = script(15, 1 << 30, 0);
+        script.runUntilSaved(1);
+
+        script.cluster.nodes.get(script.state().ownerOf(0)).host.outOfMemory("the heap is full");
+        var _ = script.finish();
+
+        assertThat(script.state().phase()).isEqualTo(Phase.FAILED);
+    }
+
+    @Test
     void aRunDoesNotHuddleIfOnlyItsCheckpointsAreSmall() {
         Workload emptyTables =
                 Workload.sized(Ring.class, "stops=40", "tokens=2", "laps=60", "table_words=262144", "filled=0");
@@ -69,7 +106,7 @@ class HuddleTest {
     }
 
     @ParameterizedTest
-    @ValueSource(ints = {17, 20, 24})
+    @ValueSource(ints = {17, 18, 19, 20, 22, 24})
     void itKeepsEveryPromiseUnderFaults(int machines) {
         assertThat(script(machines, 1 << 22, 12).finish().violations()).isEmpty();
     }

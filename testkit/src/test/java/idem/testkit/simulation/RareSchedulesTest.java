@@ -61,12 +61,7 @@ class RareSchedulesTest {
     }
 
     private static boolean isOnOneNode(Course course) {
-        return course.committed() > 0
-                && course.shards().stream()
-                                .map(shard -> shard.owner().node())
-                                .distinct()
-                                .count()
-                        == 1;
+        return course.committed() > 0 && HuddleTest.owners(course) == 1;
     }
 
     /** Survivors are large, and come before the image of their epoch. Only batches come after it. */

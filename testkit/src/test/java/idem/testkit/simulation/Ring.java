@@ -5,7 +5,11 @@ import idem.api.Publisher;
 import idem.api.Wiring;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.function.ToIntFunction;
 
 /** Tokens go round a ring of stops, each of which keeps a table. A token is nearly always in flight. */
 public final class Ring implements Program {
@@ -22,13 +26,19 @@ public final class Ring implements Program {
 
     @Override
     public void wire(Wiring wiring) {
-        String[] cells = new String(wiring.input().bytes("settings.csv"), StandardCharsets.UTF_8).split("[,\n]", -1);
+        Map<String, Integer> settings = new HashMap<>();
+        new String(wiring.input().bytes("settings.csv"), StandardCharsets.UTF_8)
+                .lines()
+                .skip(1)
+                .map(row -> row.split(",", -1))
+                .forEach(cells -> settings.put(cells[0], Integer.valueOf(cells[1])));
+        ToIntFunction<String> setting = key -> Objects.requireNonNull(settings.get(key), key);
         var shape = new Shape(
-                Integer.parseInt(cells[3]),
-                Integer.parseInt(cells[5]),
-                Integer.parseInt(cells[7]),
-                Integer.parseInt(cells[9]),
-                cells[11].equals("1"));
+                setting.applyAsInt("stops"),
+                setting.applyAsInt("tokens"),
+                setting.applyAsInt("laps"),
+                setting.applyAsInt("table_words"),
+                setting.applyAsInt("filled") == 1);
         List<Stop> ring = new ArrayList<>();
         for (int i = 0; i < shape.stops(); i++) {
             ring.add(wiring.declare("stop-" + i, Stop.class));
