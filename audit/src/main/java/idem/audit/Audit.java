@@ -48,7 +48,10 @@ public final class Audit implements Callable<Integer> {
     @Option(names = "--faults", description = "Deal only the faults in whose names this regular expression is found.")
     private Pattern faults = Pattern.compile("");
 
-    @Option(names = "--programs", description = "USUAL, or LIGHT for long runs that huddle on 16 nodes or more.")
+    @Option(
+            names = "--programs",
+            description = "USUAL; LIGHT for long runs that huddle on 16 nodes or more; or SUDDEN, with --runs 1, for"
+                    + " runs that then fill their node.")
     private Repertoire programs = Repertoire.USUAL;
 
     @Option(names = "--aim", description = "Strike the node that runs all of some run, whenever there is one.")

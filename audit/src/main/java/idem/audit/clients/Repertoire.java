@@ -6,6 +6,7 @@ import idem.audit.programs.Clearing;
 import idem.audit.programs.Granaries;
 import idem.audit.programs.Harvest;
 import idem.audit.programs.Locks;
+import idem.audit.programs.Sluices;
 import idem.audit.programs.Vaults;
 import java.util.List;
 import java.util.random.RandomGenerator;
@@ -13,12 +14,14 @@ import java.util.random.RandomGenerator;
 /** The programs that customers choose among. A change to a list would change what its recorded seeds stand for. */
 public enum Repertoire {
     USUAL,
-    LIGHT;
+    LIGHT,
+    SUDDEN;
 
     Class<? extends Program> draw(RandomGenerator random) {
         List<Class<? extends Program>> programs = switch (this) {
             case USUAL -> List.of(Clearing.class, Carousel.class, Locks.class, Harvest.class, Vaults.class);
             case LIGHT -> List.of(Carousel.class, Granaries.class, Granaries.class);
+            case SUDDEN -> List.of(Sluices.class);
         };
         return programs.get(random.nextInt(programs.size()));
     }
