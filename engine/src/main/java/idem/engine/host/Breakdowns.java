@@ -9,12 +9,17 @@ final class Breakdowns {
 
     private Breakdowns() {}
 
+    static boolean isLackOfMemory(Throwable thrown) {
+        Throwable cause = thrown.getCause();
+        return thrown instanceof OutOfMemoryError || (cause != null && isLackOfMemory(cause));
+    }
+
     /** Describes a failure for the user. {@code object} names the one that ran last, if any did. */
     static String describe(Throwable thrown, String object) {
         String location = Exceptions.location(thrown);
         String where =
                 (object.isEmpty() ? "" : " while running " + object) + (location.isEmpty() ? "" : " at " + location);
-        if (thrown instanceof OutOfMemoryError) {
+        if (isLackOfMemory(thrown)) {
             return "a node ran out of memory" + where + "; give nodes a larger heap, or keep less in each object";
         }
         if (thrown instanceof StackOverflowError) {

@@ -72,7 +72,7 @@ final class Launcher {
             var _ = CompletableFuture.allOf(parts.toArray(CompletableFuture<?>[]::new))
                     .whenComplete((_, failure) -> {
                         if (failure != null) {
-                            runner.fail(lost("the state that the wiring made from its input", failure));
+                            runner.fail(lost("the state that the wiring made from its input", failure), failure);
                             return;
                         }
                         runner.launch(() -> {

@@ -55,6 +55,10 @@ public final class RunHost implements AutoCloseable {
     private volatile Outlook outlook = Outlook.UNKNOWN;
 
     private @Nullable String failure;
+
+    /** The run's last epoch on this node alone. Until a later one commits, its memory may still be taken up. */
+    private int lastHuddledEpoch = -1;
+
     private boolean withdrawn;
     private boolean closed;
     private long shardsStarted;
@@ -146,12 +150,13 @@ public final class RunHost implements AutoCloseable {
      * this node only withdraws from it. That is for good, since the lack of memory may have left work half done.
      */
     public synchronized void outOfMemory(String why) {
-        if (!outlook.standing().huddled() && !withdrawn) {
+        if (!withdrawn && outlook.standing().committed() > lastHuddledEpoch) {
             fail(why);
-        } else if (!withdrawn && !closed) {
+        } else if (!closed) {
+            // The flags come first, since all that follows allocates, and may fail.
             withdrawn = true;
-            dismissAll();
             reporter.withdraw();
+            dismissAll();
             report();
             LOG.log(Level.WARNING, "a huddled run has outgrown this node, and will go on without it");
         }
@@ -235,6 +240,9 @@ public final class RunHost implements AutoCloseable {
         }
         outlook = next;
         backlog.see(next.standing());
+        if (next.standing().huddled() && !runners.isEmpty()) {
+            lastHuddledEpoch = next.standing().epoch();
+        }
         if (!changes.isEmpty()) {
             switchboard.follow(next.owners());
         }
@@ -352,13 +360,12 @@ public final class RunHost implements AutoCloseable {
         }
 
         @Override
-        public void fail(String why) {
-            RunHost.this.fail(why);
-        }
-
-        @Override
-        public void outOfMemory(String why) {
-            RunHost.this.outOfMemory(why);
+        public void fail(String why, Throwable cause) {
+            if (Breakdowns.isLackOfMemory(cause)) {
+                outOfMemory(why);
+            } else {
+                RunHost.this.fail(why);
+            }
         }
     }
 

@@ -69,9 +69,7 @@ final class ShardRunner implements Driver {
 
         void wrote(long imageBytes, long batchBytes, long snapshotNs);
 
-        void fail(String why);
-
-        void outOfMemory(String why);
+        void fail(String why, Throwable cause);
     }
 
     ShardRunner(int incarnation, Rota rota, Overseer overseer) {
@@ -177,14 +175,10 @@ final class ShardRunner implements Driver {
     }
 
     @Override
-    public void fail(String why) {
-        giveUp(why, overseer::fail);
-    }
-
-    private void giveUp(String why, Consumer<String> tell) {
+    public void fail(String why, Throwable cause) {
         if (!dismissed) {
             dismissed = true;
-            tell.accept(why);
+            overseer.fail(why, cause);
         }
     }
 
@@ -282,8 +276,7 @@ final class ShardRunner implements Driver {
             String culprit = shard == null ? "" : shard.lastRunning();
             // Letting go of the shard first frees the memory that reporting needs.
             discard();
-            String why = Breakdowns.describe(thrown, culprit);
-            giveUp(why, thrown instanceof OutOfMemoryError ? overseer::outOfMemory : overseer::fail);
+            fail(Breakdowns.describe(thrown, culprit), thrown);
         }
     }
 }

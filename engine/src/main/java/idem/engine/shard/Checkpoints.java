@@ -88,9 +88,11 @@ final class Checkpoints {
                         return;
                     }
                     if (failure != null) {
-                        driver.fail("a checkpoint could not be stored: "
-                                + Objects.requireNonNullElse(failure.getCause(), failure)
-                                        .getMessage());
+                        driver.fail(
+                                "a checkpoint could not be stored: "
+                                        + Objects.requireNonNullElse(failure.getCause(), failure)
+                                                .getMessage(),
+                                failure);
                         return;
                     }
                     List<Layer> layers =

@@ -16,6 +16,6 @@ public interface Driver {
     /** The shard is storing a checkpoint, whose image kept it from running for {@code snapshotNs}. */
     void wrote(long imageBytes, long batchBytes, long snapshotNs);
 
-    /** The run can't go on. */
-    void fail(String why);
+    /** The shard can't go on. */
+    void fail(String why, Throwable cause);
 }

@@ -130,7 +130,7 @@ final class Results {
         result.storing = world.blobs().putLasting(result.content);
         var _ = result.storing.whenComplete((blob, failure) -> driver.post(() -> {
             if (blob == null) {
-                driver.fail("the result " + result.name + " could not be stored: " + failure.getMessage());
+                driver.fail("the result " + result.name + " could not be stored: " + failure.getMessage(), failure);
             }
             result.blob = blob;
         }));

@@ -131,8 +131,10 @@ public final class Shard {
             try {
                 arrivals.apply(packet);
             } catch (DivergenceException e) {
-                driver.fail(describe(e.channel()) + ": " + e.getMessage()
-                        + "; the program or a machine is not deterministic, and nothing more will be published");
+                driver.fail(
+                        describe(e.channel()) + ": " + e.getMessage()
+                                + "; the program or a machine is not deterministic, and nothing more will be published",
+                        e);
                 throw new Dismissal();
             }
         }

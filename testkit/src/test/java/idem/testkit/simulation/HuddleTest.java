@@ -5,23 +5,21 @@ import static idem.testkit.simulation.Timeline.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import idem.engine.host.HostSettings;
+import idem.engine.host.RunHost;
 import idem.engine.run.Course;
 import idem.engine.run.Phase;
 import idem.examples.stencil.Stencil;
 import java.util.Objects;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** A small program on many nodes with slow links, which is much faster on one. */
 class HuddleTest {
-    private static final Workload STENCIL =
-            Workload.sized(Stencil.class, "width=5", "height=4", "steps=6000", "report_every=300");
-
-    private static Script script(int machines, long backlogBytes, int faults) {
+    private static Script script(int steps, int machines, long backlogBytes, int faults) {
         var settings = new HostSettings(1, backlogBytes, Script.TUNING);
         return new Script(
-                STENCIL,
+                Workload.sized(Stencil.class, "width=5", "height=4", "steps=" + steps, "report_every=" + steps / 20),
                 new Conditions(machines, 20, settings, MS / 500, MS / 50, 20 * MS, MS, SECOND, faults, 6 * SECOND));
     }
 
@@ -42,8 +40,8 @@ class HuddleTest {
 
     @Test
     void itIsSeveralTimesFasterThanOnAClusterTooSmallForThat() {
-        Script large = script(20, 1 << 30, 0);
-        Script small = script(15, 1 << 30, 0);
+        Script large = script(3000, 20, 1 << 30, 0);
+        Script small = script(3000, 15, 1 << 30, 0);
         assertThat(large.finish().violations()).isEmpty();
         assertThat(small.finish().violations()).isEmpty();
         assertThat(large.cluster.timeline.nowNs()).isLessThan(small.cluster.timeline.nowNs() / 3);
@@ -51,7 +49,7 @@ class HuddleTest {
 
     @Test
     void itSurvivesTheLossOfThatNodeAndHuddlesOnAnother() {
-        Script script = script(20, 1 << 30, 0);
+        Script script = script(3000, 20, 1 << 30, 0);
         runUntilHuddled(script);
         script.cluster.crash(script.machineOf("cell-0-0"));
         script.runUntil(() -> script.state().recoveries() == 1);
@@ -64,7 +62,7 @@ class HuddleTest {
 
     @Test
     void itGoesOnWithoutANodeThatItHasFilledAndHuddlesNoMore() {
-        Script script = script(20, 1 << 30, 0);
+        Script script = script(6000, 20, 1 << 30, 0);
         runUntilHuddled(script);
         int saved = script.state().results().size();
         script.runUntilSaved(saved + 1);
@@ -83,14 +81,34 @@ class HuddleTest {
     }
 
     @Test
-    void aRunThatFillsANodeThoughItIsSpreadFails() {
-        Script script = script(15, 1 << 30, 0);
-        script.runUntilSaved(1);
+    void aNodeThatFillsUpWhileTheRunIsBeingSpreadWithdrawsToo() {
+        Script script = script(6000, 20, 1 << 30, 0);
+        runUntilHuddled(script);
+        RunHost host = script.cluster.nodes.get(script.state().ownerOf(0)).host;
+        long shards = script.state().course().shards().size();
+        script.runUntil(() -> owners(script) > 1 && host.counters().get("shards") < shards);
 
-        script.cluster.nodes.get(script.state().ownerOf(0)).host.outOfMemory("the heap is full");
+        host.outOfMemory("the heap is full");
+
+        assertThat(script.finish().violations()).isEmpty();
+        assertThat(script.state().phase()).isEqualTo(Phase.FINISHED);
+    }
+
+    @Test
+    void aRunThatFillsANodeOnceItHasBeenSpreadFails() {
+        Script script = script(6000, 20, 1 << 30, 0);
+        runUntilHuddled(script);
+        RunHost host = script.cluster.nodes.get(script.state().ownerOf(0)).host;
+        script.runUntil(() -> owners(script) > 1);
+        int firstSpread = script.state().course().epoch();
+        script.runUntil(() -> script.state().committedEpoch() > firstSpread);
+        assertThat(owners(script)).isGreaterThan(1);
+
+        host.outOfMemory("the heap is full");
         var _ = script.finish();
 
         assertThat(script.state().phase()).isEqualTo(Phase.FAILED);
+        assertThat(script.state().error()).isEqualTo("the heap is full");
     }
 
     @Test
@@ -106,8 +124,18 @@ class HuddleTest {
     }
 
     @ParameterizedTest
-    @ValueSource(ints = {17, 18, 19, 20, 22, 24})
-    void itKeepsEveryPromiseUnderFaults(int machines) {
-        assertThat(script(machines, 1 << 22, 12).finish().violations()).isEmpty();
+    @CsvSource({
+        "3000, 17",
+        "3000, 20",
+        "3000, 24",
+        "6000, 17",
+        "6000, 18",
+        "6000, 19",
+        "6000, 20",
+        "6000, 22",
+        "6000, 24"
+    })
+    void itKeepsEveryPromiseUnderFaults(int steps, int machines) {
+        assertThat(script(steps, machines, 1 << 22, 12).finish().violations()).isEmpty();
     }
 }
