@@ -60,10 +60,6 @@ public final class Node implements AutoCloseable {
 
     /** Opens the node's folder and port, and returns. The node joins in the background, whenever it finds a leader. */
     public static Node start(NodeSettings settings) throws IOException {
-        // Linking the call takes memory, which a thousand nodes on one machine can't spare.
-        if (!Crowding.isCrowded()) {
-            TimeSlices.shorten();
-        }
         DataFolder data = new DataFolder(settings.data(), settings.config());
         Transport transport = null;
         try {
