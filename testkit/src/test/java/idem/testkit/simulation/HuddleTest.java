@@ -38,6 +38,11 @@ class HuddleTest {
         script.runUntil(() -> script.state().committedEpoch() > 0 && owners(script) == 1);
     }
 
+    /** Its successor begins by spreading any huddle. */
+    private static void restartLeader(Script script) {
+        script.restart(Objects.requireNonNull(script.cluster.log.leader()).node.machine);
+    }
+
     @Test
     void itIsSeveralTimesFasterThanOnAClusterTooSmallForThat() {
         Script large = script(3000, 20, 1 << 30, 0);
@@ -70,7 +75,7 @@ class HuddleTest {
 
         script.cluster.nodes.get(filled).host.outOfMemory("the heap is full");
         script.runUntil(() -> owners(script) > 1);
-        script.restart(Objects.requireNonNull(script.cluster.log.leader()).node.machine);
+        restartLeader(script);
         script.runUntil(() -> script.state().results().size() >= saved + 3 || owners(script) == 1);
 
         assertThat(owners(script)).isGreaterThan(15);
@@ -86,6 +91,7 @@ class HuddleTest {
         runUntilHuddled(script);
         RunHost host = script.cluster.nodes.get(script.state().ownerOf(0)).host;
         long shards = script.state().course().shards().size();
+        restartLeader(script);
         script.runUntil(() -> owners(script) > 1 && host.counters().get("shards") < shards);
 
         host.outOfMemory("the heap is full");
@@ -99,6 +105,7 @@ class HuddleTest {
         Script script = script(6000, 20, 1 << 30, 0);
         runUntilHuddled(script);
         RunHost host = script.cluster.nodes.get(script.state().ownerOf(0)).host;
+        restartLeader(script);
         script.runUntil(() -> owners(script) > 1);
         int firstSpread = script.state().course().epoch();
         script.runUntil(() -> script.state().committedEpoch() > firstSpread);
