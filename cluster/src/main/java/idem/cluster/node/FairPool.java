@@ -15,6 +15,7 @@ import java.util.concurrent.atomic.AtomicInteger;
 final class FairPool implements AutoCloseable {
     private final ThreadPoolExecutor pool;
     private final FairShares shares = new FairShares();
+    private final AtomicInteger waitingOfLightRuns = new AtomicInteger();
 
     FairPool(int threads) {
         AtomicInteger made = new AtomicInteger();
@@ -40,6 +41,11 @@ final class FairPool implements AutoCloseable {
         return !pool.getQueue().isEmpty();
     }
 
+    /** Even the rest of one slice is long to wait, for a run that does little but pass requests on. */
+    boolean hasWaitingLightRun() {
+        return waitingOfLightRuns.get() > 0;
+    }
+
     /** Returns the pool as one run sees it. That run's tasks begin in the order in which they came. */
     Executor newAccount() {
         FairShares.Account account = shares.new Account();
@@ -54,16 +60,24 @@ final class FairPool implements AutoCloseable {
     private final class Turn implements Runnable, Comparable<Turn> {
         private final FairShares.Account account;
         private final FairShares.Rank rank;
+        private final boolean light;
         private final Runnable task;
 
         Turn(FairShares.Account account, Runnable task) {
             this.account = account;
             this.task = task;
             rank = account.nextRank();
+            light = shares.isLight(rank);
+            if (light) {
+                waitingOfLightRuns.incrementAndGet();
+            }
         }
 
         @Override
         public void run() {
+            if (light) {
+                waitingOfLightRuns.decrementAndGet();
+            }
             shares.serve(rank);
             long startNs = System.nanoTime();
             task.run();

@@ -43,6 +43,11 @@ final class RunWorkers implements Threads {
         return held || pool.hasWaitingTasks();
     }
 
+    @Override
+    public boolean areUrgentlyWanted() {
+        return pool.hasWaitingLightRun();
+    }
+
     /** Says whether a task is on a core, or waiting for one. */
     boolean hasWork() {
         return unfinished.get() > 0;

@@ -34,4 +34,29 @@ class FairPoolTest {
             assertThat(order).containsExactly("light", "first", "second");
         }
     }
+
+    @Test
+    void onlyALightRunIsWorthCuttingASliceShortFor() {
+        try (var pool = new FairPool(1)) {
+            Executor busy = pool.newAccount();
+            CompletableFuture.runAsync(() -> LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(30)), busy)
+                    .join();
+            CompletableFuture.runAsync(() -> {}, busy).join();
+            var holding = new CompletableFuture<Void>();
+            var release = new CompletableFuture<Void>();
+            busy.execute(() -> {
+                holding.complete(null);
+                release.join();
+            });
+            holding.join();
+
+            CompletableFuture<Void> last = CompletableFuture.runAsync(() -> {}, busy);
+            assertThat(pool.hasWaitingLightRun()).isFalse();
+            pool.newAccount().execute(() -> {});
+            assertThat(pool.hasWaitingLightRun()).isTrue();
+            release.complete(null);
+            last.join();
+            assertThat(pool.hasWaitingLightRun()).isFalse();
+        }
+    }
 }

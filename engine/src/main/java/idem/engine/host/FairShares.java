@@ -29,6 +29,11 @@ public final class FairShares {
         levelNs.accumulateAndGet(mostUsedNs.get() + MOST_CREDIT_NS, Math::max);
     }
 
+    /** Says whether the account of a rank that is new has most of its credit left. */
+    public boolean isLight(Rank rank) {
+        return rank.usedNs < levelNs.get() - MOST_CREDIT_NS / 2;
+    }
+
     public void serve(Rank rank) {
         levelNs.accumulateAndGet(rank.usedNs, Math::max);
     }

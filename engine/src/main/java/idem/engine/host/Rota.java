@@ -124,6 +124,10 @@ final class Rota {
             return workers.areWanted();
         }
 
+        boolean areUrgentlyWanted() {
+            return workers.areUrgentlyWanted();
+        }
+
         /** The time used goes with the place in the queue, so that a swap changes nobody else's share. */
         private void swapAccountsWith(Seat other) {
             FairShares.Account own = account;

@@ -165,6 +165,11 @@ final class ShardRunner implements Driver {
     }
 
     @Override
+    public boolean isHurried() {
+        return workers.areUrgentlyWanted();
+    }
+
+    @Override
     public void checkpointed(int epoch, Report.Checkpoint checkpoint) {
         overseer.checkpointed(epoch, checkpoint);
     }

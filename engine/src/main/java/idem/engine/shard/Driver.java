@@ -10,6 +10,9 @@ public interface Driver {
     /** Says whether the shard is no longer wanted, so that even an endless loop must be left. */
     boolean isDismissed();
 
+    /** Says whether the shard should give its thread back before its slice is over. */
+    boolean isHurried();
+
     /** The shard's checkpoint of {@code epoch} is stored. */
     void checkpointed(int epoch, Report.Checkpoint checkpoint);
 

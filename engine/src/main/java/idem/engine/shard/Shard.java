@@ -45,6 +45,9 @@ import org.jspecify.annotations.Nullable;
  * events, then {@link #advance}, all on one thread.
  */
 public final class Shard {
+    /** The share of a slice that another run may cut off. With all of it, a shard might get nothing done. */
+    private static final double MOST_GIVEN_UP = 0.95;
+
     private final int index;
     private final Surroundings world;
     private final Driver driver;
@@ -337,7 +340,8 @@ public final class Shard {
         if (driver.isDismissed()) {
             throw new Dismissal();
         }
-        return world.nanoClock().getAsLong() - sliceEndNs >= 0;
+        long leftNs = sliceEndNs - world.nanoClock().getAsLong();
+        return leftNs <= 0 || (leftNs < MOST_GIVEN_UP * world.tuning().sliceNs() && driver.isHurried());
     }
 
     private String describe(Channel channel) {
