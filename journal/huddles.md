@@ -50,5 +50,10 @@ took 0.7 to 1 s there, and the ring ended 52 s after the cut. In the simulator, 
 **What an independent review found** in the first version. We judged a run's size by its checkpoints, which store zeros as nothing and repeats once, so 80 MiB of empty
 tables huddled. Images now say what they take in memory. And the node was chosen by the plan's hash, so all runs of one program chose the same.
 
+**When the guard is not enough.** An object can take much of a heap in one request, between two looks. We weighed three answers. A lower limit only moves the line. Giving the node a new host for the run
+would keep its room, but that host must not start the old incarnations. So the node withdraws from the run for good, the coordinator treats its shards as strays, and the run never huddles again. It
+costs one node of at least 16. A second review found three holes in our first version: the withdrawal itself allocated before it was recorded, which could hang the run; a node that filled up while the run was
+being spread still failed it; and so did a lack of memory that came wrapped in another error. That review's `Sluices` fills a real node on purpose.
+
 **Weak.** That seed now passes, but 11 of its 27 runs huddle, so it tests detours less than it did. A ring on a smaller cluster, or with a large state, is as slow as
 ever, and [such rings outlasted the same limit](../docs/promises.md#audits) on a machine that was overloaded. A huddled run that turns to many cheap requests stays on one node until its term ends, which is up to two minutes.

@@ -14,7 +14,7 @@ something else: each has a twentieth of a core but the usual timeouts, so they s
 the other side, twenty processes share each core's caches, so a packet costs more than it would. Heaps are 640 MiB, and the nodes start at full speed. When the machine's cores are all busy, every node has less than its core, and the times
 are too high. We did not calibrate it against a run on real VMs. **So it shows that the protocols hold up at this size, and does not measure the target.**
 
-## Three runs
+## The first three runs
 
 All had 600 one-core nodes, seed 1, and the standard faults and delay, but kills that keep unsynced writes. Seconds are those of the slow clocks.
 
@@ -50,3 +50,24 @@ Between faults a period took about 0.4 s, and the faults cost about 12 s a minut
 
 **What would be needed** for 120 s: cores as fast as the target assumes; the network's code optimised within seconds, not a minute, for which [lower thresholds](balancing-by-measurement.md) were no gain on small clusters; and a new
 leader that counts a silence from when it began, which needs the followers to hear heartbeats too.
+
+## `night` to its end
+
+Left to run for 40 minutes, at a factor of 13 and on `eb3084d`, **`night` finished under 17 faults in 176.9 s, with the right bytes.** Builds and other trials ran beside its first half.
+Our extrapolation above was too gloomy, because the pace doubled half-way, as `flood`'s had: a period took about 0.45 s at first, and 0.2 s after 115 s. These are a node's CPU times, as means of 60 nodes:
+
+| milliseconds a period | worker | network's thread | optimising JIT |
+| --- | --- | --- | --- |
+| the first 296 results, with the start | 147 | 63 | 16 |
+| results 296 to 348 | 108 | 20 | 3 |
+| results 348 to 399 | 93 | 16 | 3 |
+
+**A remedy: the JVM's own thresholds.** Ours are ten times as high, and among 600 nodes each sees so few packets that its code took 200 periods to reach them. So we ran it again, with the same faults and
+the usual thresholds, and stopped after 71 s. The network's thread was down to 33 ms a period between results 59 and 106, but the JIT took 38 ms a period there, and had used 9.9 s where the first run's used 5.2 in all.
+It had 74 results after 55 s, where an undisturbed run at our thresholds had 86, and 108 at the end, where this disturbed one had 87. So the one cost replaces the other, and ours stay.
+
+**A wrong guess** was that the worker's 147 ms were cold code too. In a profile, three quarters of its samples were in the optimised sampling loop. The same loop in C, timed beside the second run, took 2.4 to 2.8 ns a sample
+while the machine was full, and 1.1 to 1.5 ns now and then, mostly during a stall. So a node's arithmetic here depends on what shares its hardware, by a factor of two, and we can't say how much of the faster second half is the JIT's doing.
+
+At the pace of its last minute, faults included, the whole would take about 110 s. **What would be needed** is that pace from the start: code that is optimised before the run, which a cluster that stays up has for everything but the program itself, and which a
+cold JDK 25 can't load. We did not measure a second run on a warm cluster.
