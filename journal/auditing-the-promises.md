@@ -161,6 +161,26 @@ two commits are level. That explains the failures, but does not undo them.
 
 Seed 517004's ring was seen on one node 11 s after the cut, and had all 144 results within a minute of it.
 
+## An eighth review
+
+One reviewer read the change that lets a node withdraw from a huddle, [found three holes](huddles.md#chosen-dont-spread-it), and wrote `Sluices`. Another audited `1fbad2b`, and read everything since `eb3084d`.
+
+Since [a light run now waits less](light-beside-heavy.md), the sitting in which three seeds had failed was repeated once, as it was. The load was 110 to 126. **The same three failed again.**
+
+| Seed | The ring, and its scale | Results in each 10 s of the cut | Once it had healed | Ended too late by |
+| --- | --- | --- | --- | --- |
+| 730101 | `Carousel`, 36 | 6 to 18 | 20, and 66 as the load fell | 22 s |
+| 730102 | `Carousel`, 39 | 6 | 8 to 30 | 100 s |
+| 730104 | two `Granaries`, 19 and 23 | 1 to 2 | 1 to 3 | 28 and 70 s |
+
+None stalled. The auditor blames mainly the test, whose fixed 90 s then measure how fast a starved machine is, and in 730102 the system too, since detours made that ring two or three times as slow.
+We looked for a replacement that would be as strict, and found none: any limit that allows for the load is looser for the audits that load the machine themselves. So the test stays, and so do the failures.
+What is untried is huddling on 12 nodes, and compiling sooner: in 730104 each node sees only about a thousand hops, so by reasoning much of its code is never optimised.
+
+**Tests.** None is less strict. `HuddleTest` has again the six sizes and 6,000 steps that were cut before it first landed, beside its shorter cases. Two of its new cases first failed because their run ended before
+it was spread; they now restart the leader to bring that about, which the auditor judged sound. They caught five planted bugs. They would not notice if a shard's own lack of memory were taken for another failure, and no test shows
+that a slice is really cut short.
+
 ## Bugs found earlier
 
 All are fixed.
@@ -187,6 +207,11 @@ All are fixed.
 | P5 | When an epoch was abandoned, the first shard to hear of it cancelled a blob that it shared, and a neighbour could then fail the run. | reading, and a run on 1,000 nodes | `EagerWorkersTest` |
 | Malformed bytes | A routed frame that named a stop twice went round for ever. Only a holder of the credentials could send one. | reading | `AdmissionTest` |
 | P1, in theory | Builds of different sources accepted each other, and a run carried on after its cluster restarted on another build. | reading | `BuildTest`, `RunsTest` |
+| A run | A run was judged small by its checkpoints, which store zeros and repeats for nothing. One with large, empty arrays would huddle, and could run that node out of memory. | reading | `HuddleTest` |
+| Only time | Running out of memory once, in the loop that ticks a node's runs, would have ended all their ticks. | reading | nothing |
+| Only time | A node's pause was charged to the run that had the core, which then got no core for as long again, or longer. | reading | nothing |
+| Only time | All runs of one program huddled on the same node. | reading | nothing |
+| Only time | Young garbage counted towards a full collection, so a node with many cores would have made little else. | reading | nothing |
 
 ## Earlier audits
 
@@ -243,6 +268,16 @@ the control group's log for up to a second.
 | `42831eb` | `--seed 626538 --minutes 6 --nodes 50` | 20 | 36 | 2,332 | all held |
 | `42831eb` | `--seed 626539 --minutes 4 --nodes 5 --scale 50 --faults 'kill\|pause\|resets\|lose-check\|drain'` | 24 | 18 | 4,157 | all held |
 | `42831eb` | `--seed 517004 --minutes 1.2 --nodes 50 --runs 5 --faults many` | 1 | 27 | 2,927 | a run outlasted 90 s of a cut |
+| `eb3084d` | `--seed 517004 --minutes 1.2 --nodes 50 --runs 5 --faults many` | 2 | 27 | 2,783 | all held |
+| `eb3084d` | `--seed 730101 --minutes 3.5` | 10 | 24 | 1,418 | a run outlasted 90 s of a cut |
+| `eb3084d` | `--seed 730102 --minutes 3.5 --nodes 12 --direct-up-to 0` | 2 | 9 | 762 | a run outlasted 90 s of a cut |
+| `eb3084d` | `--seed 730103 --minutes 3.5 --faults 'clock\|kill\|pause\|restart\|disk-(old\|empty)$\|cut-(one\|both)'`, under libfaketime (three jumps) | 18 | 14 | 981 | all held |
+| `eb3084d` | `--seed 730104 --minutes 3.5 --nodes 20 --programs LIGHT --aim` | 2 | 4 | 460 | a run outlasted 90 s of a cut |
+| `eb3084d` | `--seed 730105 --minutes 3.5 --nodes 20 --aim` | 12 | 5 | 963 | all held |
+| `eb3084d` | `--seed 730106 --minutes 4 --nodes 50` | 13 | 27 | 1,443 | all held |
+| `eb3084d` | `--seed 730107 --minutes 3 --nodes 17 --runs 2 --scale 12 --programs LIGHT --aim --faults 'kill\|pause\|cut-(one\|both)\|disk-empty$\|drain'` | 17 | 8 | 444 | all held |
+| `eb3084d` | `--seed 864201 --minutes 4` | 25 | 54 | 4,794 | all held, run by the runtime's author |
+| `eb3084d` | `--seed 864202 --minutes 4 --nodes 12 --direct-up-to 0` | 30 | 44 | 3,693 | all held, run by the runtime's author |
 
 No byte was wrong or lost in any. The seeds from 90201 to 90303, and the first repeat of 88106, were the fourth review's. At `b53e655`, 24,000 new simulated
 schedules kept every promise, with four of `fanout`'s excused as slow.
