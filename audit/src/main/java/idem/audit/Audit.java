@@ -50,7 +50,7 @@ public final class Audit implements Callable<Integer> {
 
     @Option(
             names = "--programs",
-            description = "USUAL; LIGHT for long runs that huddle on 16 nodes or more; or SUDDEN, with --runs 1, for"
+            description = "USUAL; LIGHT for long runs that huddle on 7 nodes or more; or SUDDEN, with --runs 1, for"
                     + " runs that then fill their node.")
     private Repertoire programs = Repertoire.USUAL;
 

@@ -49,7 +49,7 @@ final class FairPool implements AutoCloseable {
     /** Returns the pool as one run sees it. That run's tasks begin in the order in which they came. */
     Executor newAccount() {
         FairShares.Account account = shares.new Account();
-        return task -> pool.execute(new Turn(account, task));
+        return task -> new Turn(account, task).queue();
     }
 
     @Override
@@ -68,6 +68,11 @@ final class FairPool implements AutoCloseable {
             this.task = task;
             rank = account.nextRank();
             light = shares.isLight(rank);
+        }
+
+        /** The count goes up last, since queueing can fail for lack of memory. A worker may have taken it down first. */
+        void queue() {
+            pool.execute(this);
             if (light) {
                 waitingOfLightRuns.incrementAndGet();
             }

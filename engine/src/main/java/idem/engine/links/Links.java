@@ -3,6 +3,7 @@ package idem.engine.links;
 import idem.engine.futures.FutureName;
 import idem.engine.ports.Network;
 import idem.engine.run.Owner;
+import idem.engine.run.Report;
 import idem.engine.wire.PacketKind;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -50,6 +51,16 @@ public final class Links {
     /** Counts the batches that were sent to other nodes. */
     public long remoteBatches() {
         return remoteBatches;
+    }
+
+    /** Returns what {@link Report.Usage#mainReceiver} describes. */
+    public int mainReceiver() {
+        long all = outgoing.values().stream().mapToLong(OutLink::end).sum();
+        return outgoing.entrySet().stream()
+                .filter(link -> 2 * link.getValue().end() > all)
+                .mapToInt(Map.Entry::getKey)
+                .findAny()
+                .orElse(Report.Usage.NO_RECEIVER);
     }
 
     public int nodeOf(int peer) {

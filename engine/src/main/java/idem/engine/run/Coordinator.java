@@ -48,7 +48,7 @@ public final class Coordinator {
     private Stillness stillness = Stillness.UNKNOWN;
 
     /** That of the last epoch, until placement has been reviewed in its light. */
-    private Huddle.@Nullable Pulse unreviewed;
+    private @Nullable Pulse unreviewed;
 
     private boolean checkpointWanted;
     private boolean deciding;
@@ -125,7 +125,7 @@ public final class Coordinator {
         now.epoch.hear(node, status);
         if (status.withdrawn()) {
             withdrawn.add(node);
-            steward.forbidHuddles();
+            steward.keepApart();
         }
         int epoch = now.epoch.number();
         if (status.epoch() == epoch && status.checkpointing() && !checkpointWanted) {
@@ -185,7 +185,7 @@ public final class Coordinator {
         } else if (now.epoch.isComplete()) {
             commit(now);
         } else if (!checkpointWanted && unreviewed != null) {
-            Huddle.Pulse pulse = unreviewed;
+            Pulse pulse = unreviewed;
             unreviewed = null;
             reviewPlacement(now, pulse);
         } else if (!checkpointWanted && (now.epoch.isUrgent() || cadence.isDue(nanoClock.getAsLong()))) {
@@ -193,7 +193,7 @@ public final class Coordinator {
         }
     }
 
-    private void reviewPlacement(Known now, Huddle.Pulse pulse) {
+    private void reviewPlacement(Known now, Pulse pulse) {
         List<RunCommand.Move> moves =
                 steward.review(now.state.course(), now.loads, pulse, admitted(), nanoClock.getAsLong());
         if (!moves.isEmpty()) {

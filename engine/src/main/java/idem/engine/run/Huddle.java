@@ -8,7 +8,7 @@ import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Moves a small run that leaves a large cluster idle onto one node, for a term. Such a run spends its time waiting for
+ * Moves a small run that leaves a cluster idle onto one node, for a term. Such a run spends its time waiting for
  * packets, and on one node it has none to wait for.
  *
  * <p>Only a trial shows whether that is faster, and a program may change its ways. So the run is spread again when its
@@ -16,13 +16,8 @@ import org.jspecify.annotations.Nullable;
  * they don't. A new leader knows of no term, and so begins by spreading the run.
  */
 final class Huddle {
-    /** On fewer, a packet is cheaper and a part of them stay on their node, so there is less to gain. */
-    private static final int LEAST_NODES = 16;
-
-    /** What a run may be using, in all and on any one node. Much of that is the cost of the packets themselves. */
-    private static final double MOST_CORES = 2;
-
-    private static final double MOST_SHARE = 0.25;
+    /** Any run that is submitted to enough nodes has more. A few shards may come to share a node by chance. */
+    private static final int LEAST_SHARDS = 16;
 
     private static final long MOST_BYTES = 16 << 20;
 
@@ -35,6 +30,9 @@ final class Huddle {
     /** A run that is starting, ending or recovering is idle too, but not for this long. */
     private static final long LEAST_LIGHT_NS = 2_500_000_000L;
 
+    /** A run's first moments on its node go on restoring its shards, and say nothing of its pace. */
+    private static final long SETTLING_NS = 3_000_000_000L;
+
     private static final long FIRST_TERM_NS = 15_000_000_000L;
     private static final long LONGEST_TERM_NS = 8 * FIRST_TERM_NS;
 
@@ -46,24 +44,23 @@ final class Huddle {
 
     private @Nullable Term term;
 
-    private record Term(long endNs, double spreadStepsPerSecond) {}
+    private record Term(long settledNs, long endNs, double spreadStepsPerSecond) {}
 
-    /** What a run's shards did before their last checkpoints, their size, and the least room on their nodes. */
-    record Pulse(double cores, double busiestShare, double stepsPerSecond, long heapBytes, long backlogLimitBytes) {}
-
-    /** Says whether one node has all of a run, though there are many. Some of those may have failed since it began to. */
+    /** Says whether one node has all of a run, though there are others. Some may have failed since it began to. */
     static boolean holds(Course course, List<Member> members) {
         int node = course.shards().getFirst().owner().node();
-        return course.shards().size() >= LEAST_NODES
-                && members.stream().filter(member -> !member.draining()).count() >= LEAST_NODES / 2
+        return course.shards().size() >= LEAST_SHARDS
+                && members.stream().filter(member -> !member.draining()).count() >= Pulse.LEAST_NODES / 2
                 && course.shards().stream().allMatch(shard -> shard.owner().node() == node);
     }
 
     /** Says whether a run that {@link #holds} should stay where it is. Ask just after a commit. */
     boolean goesOn(Course course, Pulse pulse, long nowNs) {
         // A run that stands still is about to end, or to be given more slack.
-        boolean slower =
-                term != null && pulse.stepsPerSecond() > 0 && pulse.stepsPerSecond() < term.spreadStepsPerSecond;
+        boolean slower = term != null
+                && nowNs - term.settledNs >= 0
+                && pulse.stepsPerSecond() > 0
+                && pulse.stepsPerSecond() < term.spreadStepsPerSecond;
         boolean pays = isSmall(course, pulse) && !slower;
         if (term != null && pays && nowNs - term.endNs < 0) {
             return true;
@@ -80,18 +77,16 @@ final class Huddle {
                 .filter(member -> !member.draining() && !member.voter())
                 .toList();
         term = null;
-        boolean light = Math.min(members.size(), course.shards().size()) >= LEAST_NODES
-                && willing.size() >= LEAST_NODES / 2
-                && pulse.stepsPerSecond() > 0
-                && pulse.cores() <= MOST_CORES
-                && pulse.busiestShare() <= MOST_SHARE
+        boolean light = course.shards().size() >= LEAST_SHARDS
+                && !willing.isEmpty()
+                && pulse.isLight(members)
                 && isSmall(course, pulse);
         lightSinceNs = light ? OptionalLong.of(lightSinceNs.orElse(nowNs)) : OptionalLong.empty();
         if (nowNs - lightSinceNs.orElse(nowNs) < pauseNs) {
             return List.of();
         }
         lightSinceNs = OptionalLong.empty();
-        term = new Term(nowNs + termNs, pulse.stepsPerSecond());
+        term = new Term(nowNs + SETTLING_NS, nowNs + termNs, pulse.stepsPerSecond());
         // Drawn, so that runs don't all choose the same.
         int node =
                 willing.get(new SplittableRandom(nowNs).nextInt(willing.size())).node();

@@ -73,17 +73,10 @@ final class OpenEpoch {
         return shares.values().stream().mapToDouble(each -> each).summaryStatistics();
     }
 
-    /** A shard's usage reaches back for a second or more, so the caller must say if the run is still {@code moving}. */
-    Huddle.Pulse pulse(double busiestShare, boolean moving) {
-        double cores = 0;
-        double stepsPerSecond = 0;
-        long heapBytes = 0;
-        for (Report.Checkpoint checkpoint : checkpoints.values()) {
-            cores += checkpoint.usage().load();
-            stepsPerSecond += checkpoint.usage().stepsPerSecond();
-            heapBytes += checkpoint.usage().heapBytes();
-        }
-        return new Huddle.Pulse(cores, busiestShare, moving ? stepsPerSecond : 0, heapBytes, leastBacklogLimitBytes);
+    Pulse pulse(double busiestShare, boolean moving) {
+        List<Report.Usage> usages =
+                checkpoints.values().stream().map(Report.Checkpoint::usage).toList();
+        return new Pulse(usages, busiestShare, moving, leastBacklogLimitBytes);
     }
 
     long longestSnapshotNs() {

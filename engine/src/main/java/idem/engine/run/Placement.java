@@ -33,7 +33,7 @@ final class Placement {
     private static final int PARTNERS_TRIED = 8;
 
     /** A small machine takes many seconds to fetch more, and may seem dead meanwhile. Its other shards can go instead. */
-    private static final long MAX_MOVED_BYTES = 16 << 20;
+    static final long MAX_MOVED_BYTES = 16 << 20;
 
     private final Course course;
     private final Loads loads;
@@ -182,11 +182,7 @@ final class Placement {
     }
 
     private boolean isSmall(int shard) {
-        long bytes = 0;
-        for (Layer layer : course.shards().get(shard).checkpoint()) {
-            bytes += layer.blob().size();
-        }
-        return bytes <= MAX_MOVED_BYTES;
+        return course.shards().get(shard).checkpointBytes() <= MAX_MOVED_BYTES;
     }
 
     private static final class Host {

@@ -59,6 +59,9 @@ public sealed interface Report {
      * @param stepsPerSecond how often it started or resumed a request, over the same time
      * @param snapshotNs how long this checkpoint kept it from running
      * @param heapBytes about how much memory its state takes
+     * @param mainReceiver the shard that has had more of its batches than all others together, or {@link #NO_RECEIVER}
      */
-    record Usage(double load, double stepsPerSecond, long snapshotNs, long heapBytes) {}
+    record Usage(double load, double stepsPerSecond, long snapshotNs, long heapBytes, int mainReceiver) {
+        public static final int NO_RECEIVER = -1;
+    }
 }

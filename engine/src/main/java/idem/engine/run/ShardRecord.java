@@ -7,4 +7,9 @@ import java.util.List;
  *
  * @param checkpoint its latest committed one, oldest layer first; empty means the state that the wiring left
  */
-public record ShardRecord(Owner owner, List<Layer> checkpoint) {}
+public record ShardRecord(Owner owner, List<Layer> checkpoint) {
+    /** Returns what a new owner must fetch. */
+    long checkpointBytes() {
+        return checkpoint.stream().mapToLong(layer -> layer.blob().size()).sum();
+    }
+}

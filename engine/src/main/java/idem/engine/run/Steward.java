@@ -8,18 +8,18 @@ import java.util.stream.IntStream;
 final class Steward {
     private final Cadence cadence;
     private final Huddle huddle = new Huddle();
-    private boolean mayHuddle = true;
+    private boolean mayGather = true;
 
     Steward(Cadence cadence) {
         this.cadence = cadence;
     }
 
     /** A run that has filled one node without warning could fill one after another. */
-    void forbidHuddles() {
-        mayHuddle = false;
+    void keepApart() {
+        mayGather = false;
     }
 
-    List<RunCommand.Move> review(Course course, Loads loads, Huddle.Pulse pulse, List<Member> members, long nowNs) {
+    List<RunCommand.Move> review(Course course, Loads loads, Pulse pulse, List<Member> members, long nowNs) {
         if (Huddle.holds(course, members)) {
             boolean stays = Placement.evacuate(course, loads, members).isEmpty() && huddle.goesOn(course, pulse, nowNs);
             List<Integer> all =
@@ -27,8 +27,11 @@ final class Steward {
             return stays ? List.of() : Placement.place(all, course, loads, members);
         }
         List<RunCommand.Move> moves = Placement.evacuate(course, loads, members);
-        if (moves.isEmpty() && mayHuddle) {
+        if (moves.isEmpty() && mayGather) {
             moves = huddle.begin(course, pulse, members, nowNs);
+        }
+        if (moves.isEmpty() && cadence.allowsBalancing(nowNs) && mayGather && pulse.isLight(members)) {
+            moves = Procession.lineUp(course, pulse);
         }
         if (moves.isEmpty() && cadence.allowsBalancing(nowNs)) {
             moves = Placement.improve(course, loads, members);

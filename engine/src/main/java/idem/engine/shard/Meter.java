@@ -28,7 +28,7 @@ final class Meter {
     }
 
     /** Returns the usage up to a checkpoint, given the shard's totals of {@code steps} and {@code packets}. */
-    Report.Usage checkpoint(long nowNs, long snapshotNs, long heapBytes, long steps, long packets) {
+    Report.Usage checkpoint(long nowNs, long snapshotNs, long heapBytes, int mainReceiver, long steps, long packets) {
         checkpointedCostNs = costNs(packets);
         var now = new Reading(nowNs, checkpointedCostNs, steps);
         if (nowNs - newer.atNs >= LEAST_WINDOW_NS) {
@@ -40,7 +40,8 @@ final class Meter {
                 (double) (now.costNs - older.costNs) / elapsedNs,
                 (double) (now.steps - older.steps) * 1e9 / elapsedNs,
                 snapshotNs,
-                heapBytes);
+                heapBytes,
+                mainReceiver);
     }
 
     void commit() {

@@ -309,8 +309,8 @@ public final class Shard {
         var census =
                 new Census(activity(), population.awake() + results.unsaved(), population.held(), post.imbalance());
         long endNs = world.nanoClock().getAsLong();
-        Report.Usage usage =
-                meter.checkpoint(endNs, endNs - startNs, image.heapBytes(), server.steps(), remotePackets());
+        Report.Usage usage = meter.checkpoint(
+                endNs, endNs - startNs, image.heapBytes(), links.mainReceiver(), server.steps(), remotePackets());
         enteredNs = endNs;
         checkpoints.taken(new Checkpoints.Taken(epoch, image, census, usage));
     }

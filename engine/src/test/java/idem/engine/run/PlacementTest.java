@@ -1,5 +1,8 @@
 package idem.engine.run;
 
+import static idem.engine.run.Courses.members;
+import static idem.engine.run.Courses.moved;
+import static idem.engine.run.Courses.placed;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import idem.engine.ports.Member;
@@ -91,7 +94,12 @@ class PlacementTest {
                                     shard,
                                     layer,
                                     Census.NOTHING,
-                                    new Report.Usage(0.08 * slownessOfNode.applyAsDouble(ownerOf(shard)), 1_000, 0, 0)))
+                                    new Report.Usage(
+                                            0.08 * slownessOfNode.applyAsDouble(ownerOf(shard)),
+                                            1_000,
+                                            0,
+                                            0,
+                                            Report.Usage.NO_RECEIVER)))
                             .toList(),
                     course);
             course = moved(course, Placement.improve(course, loads, members));
@@ -106,21 +114,5 @@ class PlacementTest {
         return course.shards().stream()
                 .filter(shard -> shard.owner().node() == node)
                 .count();
-    }
-
-    private static Course placed(int shards, Loads loads, List<Member> members) {
-        Course unplaced = Course.unplaced(shards);
-        return moved(
-                unplaced, Placement.place(IntStream.range(0, shards).boxed().toList(), unplaced, loads, members));
-    }
-
-    private static Course moved(Course course, List<RunCommand.Move> moves) {
-        return course.reassign(new RunCommand.Reassign(course.epoch(), RunCommand.Cause.PLACEMENT, moves));
-    }
-
-    private static List<Member> members(int count) {
-        return IntStream.range(0, count)
-                .mapToObj(node -> new Member(node, node, 1, node < 5, false))
-                .toList();
     }
 }

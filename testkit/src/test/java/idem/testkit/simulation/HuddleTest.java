@@ -46,7 +46,7 @@ class HuddleTest {
     @Test
     void itIsSeveralTimesFasterThanOnAClusterTooSmallForThat() {
         Script large = script(3000, 20, 1 << 30, 0);
-        Script small = script(3000, 15, 1 << 30, 0);
+        Script small = script(3000, 6, 1 << 30, 0);
         assertThat(large.finish().violations()).isEmpty();
         assertThat(small.finish().violations()).isEmpty();
         assertThat(large.cluster.timeline.nowNs()).isLessThan(small.cluster.timeline.nowNs() / 3);
@@ -132,6 +132,9 @@ class HuddleTest {
 
     @ParameterizedTest
     @CsvSource({
+        "3000, 7",
+        "3000, 9",
+        "3000, 12",
         "3000, 17",
         "3000, 20",
         "3000, 24",

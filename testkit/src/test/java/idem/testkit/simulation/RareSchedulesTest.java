@@ -10,6 +10,7 @@ import idem.engine.run.Layer;
 import java.util.List;
 import java.util.function.Function;
 import java.util.function.Predicate;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 /**
@@ -20,12 +21,29 @@ class RareSchedulesTest {
     private static final int SCHEDULES = Integer.getInteger("idem.schedules", 12);
     private static final int SKIPPED = Integer.getInteger("idem.skip", 0);
 
+    /** The shorter ring often ends before a fault finds it on one node. */
     @Test
     void aRunThatHuddlesKeepsEveryPromise() {
-        Subject ring = Workload.sized(Ring.class, "stops=40", "tokens=2", "laps=1500", "table_words=8", "filled=0")
-                .subject();
-        assertThat(countMoves(ring, RareSchedulesTest::large, RareSchedulesTest::isOnOneNode))
+        long moves = IntStream.of(1500, 6000)
+                .mapToLong(
+                        laps -> countMoves(smallRing(laps), RareSchedulesTest::large, RareSchedulesTest::isOnOneNode))
+                .sum();
+        assertThat(moves).as("times that a huddle was broken up").isGreaterThan(SCHEDULES);
+    }
+
+    @Test
+    void aRunThatHuddlesOnASmallClusterKeepsEveryPromise() {
+        assertThat(countMoves(smallRing(1500), RareSchedulesTest::middling, RareSchedulesTest::isOnOneNode))
                 .as("times that a huddle was broken up")
+                .isGreaterThan(SCHEDULES / 2);
+    }
+
+    @Test
+    void aRingThatIsLinedUpKeepsEveryPromise() {
+        Subject ring = Workload.sized(Ring.class, "stops=40", "tokens=1", "laps=60", "table_words=60000", "filled=0")
+                .subject();
+        assertThat(countMoves(ring, RareSchedulesTest::middling, RareSchedulesTest::isLinedUp))
+                .as("times that shards moved out of line")
                 .isGreaterThan(SCHEDULES / 2);
     }
 
@@ -38,8 +56,17 @@ class RareSchedulesTest {
                 .isGreaterThan(SCHEDULES / 2);
     }
 
+    private static Subject smallRing(int laps) {
+        return Workload.sized(Ring.class, "stops=40", "tokens=2", "laps=" + laps, "table_words=8", "filled=0")
+                .subject();
+    }
+
     private static Conditions large(Dice dice) {
         return conditions(dice, dice.between(17, 24), 20, 10 * SECOND);
+    }
+
+    private static Conditions middling(Dice dice) {
+        return conditions(dice, dice.between(7, 12), 40, 10 * SECOND);
     }
 
     private static Conditions small(Dice dice) {
@@ -62,6 +89,16 @@ class RareSchedulesTest {
 
     private static boolean isOnOneNode(Course course) {
         return course.committed() > 0 && HuddleTest.owners(course) == 1;
+    }
+
+    /** Shards that were dealt out are seldom on the same node as the next. */
+    private static boolean isLinedUp(Course course) {
+        List<Integer> nodes =
+                course.shards().stream().map(shard -> shard.owner().node()).toList();
+        long together = IntStream.range(1, nodes.size())
+                .filter(shard -> nodes.get(shard).equals(nodes.get(shard - 1)))
+                .count();
+        return HuddleTest.owners(course) > 1 && 2 * together > nodes.size();
     }
 
     /** Survivors are large, and come before the image of their epoch. Only batches come after it. */
