@@ -30,7 +30,7 @@ None gains a fifth. So there had to be fewer hops between nodes.
 ## Chosen: trade places
 
 Each checkpoint now names the shard that gets most of its batches, if one does. When a run is light, `Procession` follows those names, and gives the line the same places in a better order. It is a permutation, so no node gets more shards,
-the shards stay small, and nothing need be undone. It also mends the line after faults have scattered it.
+and the shards stay small. Once faults have scattered a third of the line, it is made again.
 
 | `Granaries`, 19,200 hops on 20 nodes | before | lined up |
 | --- | --- | --- |
@@ -39,7 +39,13 @@ the shards stay small, and nothing need be undone. It also mends the line after 
 
 A lap crosses 20 times, not 48. The gain is less than that, because the first seconds come before the move, and a hop within a node is not free.
 
-**What it risks.** Neighbours that grow at once now do so on one node, where dealing had happened to keep them apart. A node is given no more than a quarter of its heap, which leaves room for that state to treble.
+**What an independent review found** in `723411e`, mostly by driving it with made-up loads:
+
+- It stacked a pipeline's busy stages on one node, and then fought the balancer. Now no node may end up busy enough to be balanced, and each lining up doubles the wait for the next.
+- Chains that had long been idle counted as a gain, so that one working shard could have 5,989 moved. Only working shards count now.
+- A run on a lone node whose cluster grew to three was taken for a huddle, and all its shards were restarted. A huddle is now known by its shards' having come together.
+- Neighbours that grow at once do so on one node, where dealing had kept them apart, and can fail the run. **That is left, and [documented](../docs/failures.md#programs-that-take-too-much).** A node could withdraw, as from a huddle, but here many may fill
+  together, and leave too few. Any recovery can put two neighbours together as well. Those that grow past 16 MiB can't be parted by balancing either.
 
 ## Huddles from seven nodes
 
@@ -49,7 +55,7 @@ Lining up does nothing for `Carousel`, most of whose packets are for its childre
 | --- | --- | --- | --- | --- |
 | seconds: a first run, and a second | 5.0, 3.3 | 9.7, 4.3 | 13.1, 6.5 | 14.2, 7.5 |
 
-So a run may now huddle wherever two nodes have no seat in the control group. Two first attempts were too timid. At a load of about 120:
+So a run may now huddle from seven nodes, which leaves two without a seat in the control group. Two first attempts were too timid. At a load of about 120:
 
 - **We asked for an eighth of a core a node**, and at most a quarter on any one. But loads are measured by the clock, and a worker that is kept waiting in mid-slice seems busy. The rings hovered about those limits, and took 20 to 40 s to be moved. With a quarter and a half, that was 8 to 17 s.
 - **One huddle was given up after two seconds**, as slower than before, when its node had barely restored it. The pace is now judged only after three.

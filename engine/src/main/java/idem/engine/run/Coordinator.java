@@ -64,7 +64,7 @@ public final class Coordinator {
         this.propose = propose;
         this.nanoClock = nanoClock;
         cadence = new Cadence(nanoClock.getAsLong());
-        steward = new Steward(cadence);
+        steward = new Steward(cadence, nanoClock.getAsLong());
     }
 
     /** Takes the latest state and the live nodes. Call it after every change to either, and every 20 ms. */

@@ -46,12 +46,16 @@ final class Huddle {
 
     private record Term(long settledNs, long endNs, double spreadStepsPerSecond) {}
 
-    /** Says whether one node has all of a run, though there are others. Some may have failed since it began to. */
+    /**
+     * Says whether all of a run was moved onto one node at once, though there are others. Some of those may have failed
+     * since. A run that began on a lone node, or was left on it as the others failed, did not huddle there.
+     */
     static boolean holds(Course course, List<Member> members) {
-        int node = course.shards().getFirst().owner().node();
+        Owner owner = course.shards().getFirst().owner();
         return course.shards().size() >= LEAST_SHARDS
+                && owner.incarnation() > Course.FIRST_INCARNATION
                 && members.stream().filter(member -> !member.draining()).count() >= Pulse.LEAST_NODES / 2
-                && course.shards().stream().allMatch(shard -> shard.owner().node() == node);
+                && course.shards().stream().allMatch(shard -> shard.owner().equals(owner));
     }
 
     /** Says whether a run that {@link #holds} should stay where it is. Ask just after a commit. */
@@ -95,7 +99,7 @@ final class Huddle {
                 .toList();
     }
 
-    private static boolean isSmall(Course course, Pulse pulse) {
+    static boolean isSmall(Course course, Pulse pulse) {
         long bytes = pulse.heapBytes() + SHARD_BYTES * course.shards().size();
         return bytes <= Math.min(MOST_BYTES, pulse.backlogLimitBytes() / STATES_PER_BACKLOG);
     }

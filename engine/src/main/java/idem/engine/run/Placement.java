@@ -83,6 +83,12 @@ final class Placement {
         return new Placement(course, loads, live, Set.of()).balance();
     }
 
+    /** Says whether no node would have enough to do after {@code moves} for {@link #improve} to relieve it. */
+    static boolean staysCalm(List<RunCommand.Move> moves, Course course, Loads loads, List<Member> live) {
+        Course moved = course.reassign(new RunCommand.Reassign(course.epoch(), RunCommand.Cause.PLACEMENT, moves));
+        return new Placement(moved, loads, live, Set.of()).isCalm();
+    }
+
     /** Says whether enough nodes run nothing for it to be worth finding them work at once. */
     static boolean hasManyIdle(Course course, Loads loads, List<Member> live) {
         return new Placement(course, loads, live, Set.of()).areMany(host -> host.movable.isEmpty());
@@ -112,7 +118,7 @@ final class Placement {
                         .mapToDouble(loads::of)
                         .sum()
                 / hosts.stream().mapToDouble(host -> host.capacity).sum();
-        if (before * loads.meanCores() < BUSY) {
+        if (isCalm()) {
             return List.of();
         }
         hosts.forEach(host -> host.roomy = host.share(0) < mean / 2);
@@ -125,6 +131,10 @@ final class Placement {
             relieved = relieve(hosts.last());
         }
         return 1 - hosts.last().share(0) / before > worthwhile ? moves : List.of();
+    }
+
+    private boolean isCalm() {
+        return hosts.last().share(0) * loads.meanCores() < BUSY;
     }
 
     /** A few nodes among many add little. */

@@ -15,8 +15,8 @@ import java.util.stream.IntStream;
 
 /**
  * Lines up the shards of a light run that passes requests along a chain or round a ring, so that neighbours share a node.
- * They only trade places, and every node keeps as many as it had. So this suits a run that is too large to
- * {@link Huddle}, and needs no undoing if the run turns busy.
+ * They only trade places, and every node keeps as many as it had, so this suits a run that is too large to
+ * {@link Huddle}. If some of them turn busy, it is left to {@link Placement} to part them.
  */
 final class Procession {
     /** Most shards move, so for at least one in this many of those at work, the next must come to be on its node. */
@@ -29,7 +29,9 @@ final class Procession {
     private Procession(Course course, Pulse pulse) {
         this.course = course;
         this.pulse = pulse;
-        nextOf = pulse.usages().stream().mapToInt(Report.Usage::mainReceiver).toArray();
+        nextOf = pulse.usages().stream()
+                .mapToInt(usage -> usage.stepsPerSecond() > 0 ? usage.mainReceiver() : Report.Usage.NO_RECEIVER)
+                .toArray();
     }
 
     /** Returns the moves, or none if they would gain too little or ask too much of a node. */

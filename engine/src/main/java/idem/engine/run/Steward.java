@@ -6,12 +6,17 @@ import java.util.stream.IntStream;
 
 /** Chooses the moves that a run makes of its own accord. They come just after a commit, when there is least to replay. */
 final class Steward {
+    private static final long FIRST_LINE_UP_GAP_NS = 10_000_000_000L;
+
     private final Cadence cadence;
     private final Huddle huddle = new Huddle();
     private boolean mayGather = true;
+    private long lineUpGapNs = FIRST_LINE_UP_GAP_NS;
+    private long lineUpDueNs;
 
-    Steward(Cadence cadence) {
+    Steward(Cadence cadence, long nowNs) {
         this.cadence = cadence;
+        lineUpDueNs = nowNs;
     }
 
     /** A run that has filled one node without warning could fill one after another. */
@@ -30,8 +35,8 @@ final class Steward {
         if (moves.isEmpty() && mayGather) {
             moves = huddle.begin(course, pulse, members, nowNs);
         }
-        if (moves.isEmpty() && cadence.allowsBalancing(nowNs) && mayGather && pulse.isLight(members)) {
-            moves = Procession.lineUp(course, pulse);
+        if (moves.isEmpty() && mayGather && cadence.allowsBalancing(nowNs)) {
+            moves = lineUp(course, loads, pulse, members, nowNs);
         }
         if (moves.isEmpty() && cadence.allowsBalancing(nowNs)) {
             moves = Placement.improve(course, loads, members);
@@ -39,6 +44,20 @@ final class Steward {
         if (!moves.isEmpty()) {
             cadence.balanced(nowNs);
         }
+        return moves;
+    }
+
+    /** Each time makes the next wait twice as long, in case balancing keeps undoing it. */
+    private List<RunCommand.Move> lineUp(Course course, Loads loads, Pulse pulse, List<Member> members, long nowNs) {
+        if (nowNs - lineUpDueNs < 0 || !pulse.isLight(members) || Huddle.isSmall(course, pulse)) {
+            return List.of();
+        }
+        List<RunCommand.Move> moves = Procession.lineUp(course, pulse);
+        if (moves.isEmpty() || !Placement.staysCalm(moves, course, loads, members)) {
+            return List.of();
+        }
+        lineUpDueNs = nowNs + lineUpGapNs;
+        lineUpGapNs *= 2;
         return moves;
     }
 }

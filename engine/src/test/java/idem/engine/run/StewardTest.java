@@ -10,6 +10,8 @@ import idem.engine.ports.BlobRef;
 import idem.engine.ports.Member;
 import java.util.Collections;
 import java.util.List;
+import java.util.Map;
+import java.util.function.IntToDoubleFunction;
 import java.util.function.IntUnaryOperator;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -22,13 +24,13 @@ class StewardTest {
     private static final long TOO_LARGE_TO_HUDDLE = 4 << 20;
     private static final IntUnaryOperator RING = shard -> (shard + 1) % SHARDS;
 
-    private final Steward steward = new Steward(new Cadence(0));
+    private final Steward steward = new Steward(new Cadence(0), 0);
     private final Loads loads = new Loads(SHARDS);
     private List<Member> members = members(NODES);
     private Course course = placed(SHARDS, loads, members);
     private long nowNs = 10_000_000_000L;
-    private double coresPerShard = 0.01;
-    private double stepsPerSecond = 10;
+    private IntToDoubleFunction coresOf = _ -> 0.01;
+    private IntToDoubleFunction stepsPerSecondOf = _ -> 10;
     private long bytesPerShard = TOO_LARGE_TO_HUDDLE;
 
     @Test
@@ -53,8 +55,36 @@ class StewardTest {
 
     @Test
     void aBusyRingStaysPut() {
-        coresPerShard = 0.05;
+        coresOf = _ -> 0.05;
         assertThat(review(0, RING)).isEmpty();
+    }
+
+    @Test
+    void busyNeighboursAreNotPutOnOneNode() {
+        coresOf = shard -> shard < 6 ? 0.2 : 0.001;
+        assertThat(review(0, RING)).isEmpty();
+    }
+
+    @Test
+    void aChainThatNoLongerWorksStaysPut() {
+        stepsPerSecondOf = shard -> shard == 0 ? 10 : 0;
+        assertThat(review(0, RING)).isEmpty();
+    }
+
+    @Test
+    void aRingThatKeepsBeingScatteredIsLinedUpEverMoreSeldom() {
+        Course scattered = course;
+        long times = 0;
+        for (int round = 0; round < 100; round++) {
+            course = scattered;
+            times += review(10, RING).isEmpty() ? 0 : 1;
+        }
+        assertThat(times).isEqualTo(7);
+    }
+
+    @Test
+    void aRunThatBeganOnALoneNodeHasNotHuddled() {
+        assertThat(Huddle.holds(placed(SHARDS, loads, members(1)), members)).isFalse();
     }
 
     @Test
@@ -83,7 +113,7 @@ class StewardTest {
     void aHuddleIsJudgedOnlyOnceItHasSettled() {
         huddle();
         assertThat(owners()).containsOnly(owners().getFirst());
-        stepsPerSecond /= 2;
+        stepsPerSecondOf = _ -> 5;
         assertThat(review(1, RING)).isEmpty();
         assertThat(review(3, RING)).hasSize(SHARDS);
     }
@@ -112,14 +142,39 @@ class StewardTest {
 
     private List<RunCommand.Move> review(int secondsLater, IntUnaryOperator receiverOf) {
         nowNs += secondsLater * 1_000_000_000L;
-        List<Report.Usage> usages = IntStream.range(0, SHARDS)
-                .map(receiverOf)
-                .mapToObj(receiver -> new Report.Usage(coresPerShard, stepsPerSecond, 0, bytesPerShard, receiver))
+        List<Report.Checkpoint> checkpoints = IntStream.range(0, SHARDS)
+                .mapToObj(shard -> new Report.Checkpoint(
+                        shard, new RunCommand.NewLayer(List.of(), 0), Census.NOTHING, usage(shard, receiverOf)))
                 .toList();
-        var pulse = new Pulse(usages, coresPerShard * SHARDS / members.size(), true, ROOM_BYTES);
+        loads.measure(checkpoints, course);
+        var epoch = new OpenEpoch(course);
+        epoch.hear(
+                owners().getFirst(),
+                new Report.Status(
+                        course.epoch(),
+                        true,
+                        false,
+                        false,
+                        false,
+                        false,
+                        ROOM_BYTES,
+                        List.of(),
+                        new Progress(0, 0),
+                        Exposure.NONE,
+                        checkpoints));
+        Pulse pulse = epoch.pulse(epoch.busyShares(Map.of()).getMax(), true);
         List<RunCommand.Move> moves = steward.review(course, loads, pulse, members, nowNs);
         course = moved(course, moves);
         return moves;
+    }
+
+    private Report.Usage usage(int shard, IntUnaryOperator receiverOf) {
+        return new Report.Usage(
+                coresOf.applyAsDouble(shard),
+                stepsPerSecondOf.applyAsDouble(shard),
+                0,
+                bytesPerShard,
+                receiverOf.applyAsInt(shard));
     }
 
     private long crossings(IntUnaryOperator receiverOf) {

@@ -49,7 +49,7 @@ class HuddleTest {
         Script small = script(3000, 6, 1 << 30, 0);
         assertThat(large.finish().violations()).isEmpty();
         assertThat(small.finish().violations()).isEmpty();
-        assertThat(large.cluster.timeline.nowNs()).isLessThan(small.cluster.timeline.nowNs() / 3);
+        assertThat(large.cluster.timeline.nowNs()).isLessThan(small.cluster.timeline.nowNs() / 4);
     }
 
     @Test
