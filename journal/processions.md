@@ -44,8 +44,10 @@ A lap crosses 20 times, not 48. The gain is less than that, because the first se
 - It stacked a pipeline's busy stages on one node, and then fought the balancer. Now no node may end up busy enough to be balanced, and each lining up doubles the wait for the next.
 - Chains that had long been idle counted as a gain, so that one working shard could have 5,989 moved. Only working shards count now.
 - A run on a lone node whose cluster grew to three was taken for a huddle, and all its shards were restarted. A huddle is now known by its shards' having come together.
-- Neighbours that grow at once do so on one node, where dealing had kept them apart, and can fail the run. **That is left, and [documented](../docs/failures.md#programs-that-take-too-much).** A node could withdraw, as from a huddle, but here many may fill
-  together, and leave too few. Any recovery can put two neighbours together as well. Those that grow past 16 MiB can't be parted by balancing either.
+- Neighbours that grow at once do so on one node, where dealing had kept them apart, and can fail the run. **We first left that, and only documented it,** since any recovery can put two neighbours together too. That was wrong: the audit of `a03fe60` then wrote such a ring,
+  which failed where `1fbad2b` finished. Now the node withdraws, as from a huddle, and all shards are dealt out in turn. Recording the lining up in the ledger would have made older ledgers unreadable, so a new leader assumes it.
+
+Neighbours that turn busy and grow past 16 MiB can't be parted by balancing. That is left, and costs only time.
 
 ## Huddles from seven nodes
 

@@ -56,8 +56,8 @@ public final class RunHost implements AutoCloseable {
 
     private @Nullable String failure;
 
-    /** The run's last epoch on this node alone. Until a later one commits, its memory may still be taken up. */
-    private int lastHuddledEpoch = -1;
+    /** The last epoch with shards gathered here by choice. Until a later one commits, they may still take up memory. */
+    private int lastGatheredEpoch = -1;
 
     private boolean withdrawn;
     private boolean closed;
@@ -146,11 +146,12 @@ public final class RunHost implements AutoCloseable {
     }
 
     /**
-     * Stops running the program here, and has the run failed. But a huddled run may have room once it is spread, so then
-     * this node only withdraws from it. That is for good, since the lack of memory may have left work half done.
+     * Stops running the program here, and has the run failed. But one that was huddled or lined up may have room once it
+     * is spread, so then this node only withdraws from it. That is for good, since the lack of memory may have left work
+     * half done.
      */
     public synchronized void outOfMemory(String why) {
-        if (!withdrawn && outlook.standing().committed() > lastHuddledEpoch) {
+        if (!withdrawn && outlook.standing().committed() > lastGatheredEpoch) {
             fail(why);
         } else if (!closed) {
             // The flags come first, since all that follows allocates, and may fail.
@@ -158,7 +159,7 @@ public final class RunHost implements AutoCloseable {
             reporter.withdraw();
             dismissAll();
             report();
-            LOG.log(Level.WARNING, "a huddled run has outgrown this node, and will go on without it");
+            LOG.log(Level.WARNING, "a run that was gathered here has outgrown this node, and will go on without it");
         }
     }
 
@@ -240,8 +241,8 @@ public final class RunHost implements AutoCloseable {
         }
         outlook = next;
         backlog.see(next.standing());
-        if (next.standing().huddled() && !runners.isEmpty()) {
-            lastHuddledEpoch = next.standing().epoch();
+        if ((next.standing().huddled() || next.standing().linedUp()) && !runners.isEmpty()) {
+            lastGatheredEpoch = next.standing().epoch();
         }
         if (!changes.isEmpty()) {
             switchboard.follow(next.owners());

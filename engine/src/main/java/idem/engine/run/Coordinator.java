@@ -6,6 +6,7 @@ import idem.engine.ports.Network;
 import idem.engine.wire.RecordCodec;
 import idem.verifier.outcome.Outcome;
 import java.lang.System.Logger.Level;
+import java.util.Collections;
 import java.util.DoubleSummaryStatistics;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -87,7 +88,11 @@ public final class Coordinator {
             // A new leader guesses that the hosts are up to date, since the whole view is large.
             int previous = known == null ? course.epoch() : known.epoch.number();
             Loads loads = known == null ? new Loads(course.shards().size()) : known.loads;
-            known = new Known(state, new OpenEpoch(course), new Views(state, live), loads);
+            var epoch = new OpenEpoch(course);
+            if (known == null) {
+                steward.takeOver(course, epoch.owners().size());
+            }
+            known = new Known(state, epoch, new Views(state, live, steward.mayBeLinedUp(course)), loads);
             checkpointWanted = false;
             announce(known, previous);
         }
@@ -158,6 +163,10 @@ public final class Coordinator {
     }
 
     private void decide(Known now) {
+        if (withdrawn.size() > 1 && withdrawn.containsAll(coresByNode.keySet()) && !live.isEmpty()) {
+            attempt(() -> propose.apply(new RunCommand.Fail(
+                    "every node ran out of memory; give nodes a larger heap, or keep less in each object")));
+        }
         if (deciding || admitted().isEmpty()) {
             return;
         }
@@ -167,7 +176,10 @@ public final class Coordinator {
             quarantine.judge(statuses, now.epoch.owners(), nanoClock.getAsLong());
         }
         List<Integer> strays = shardsOutside(now, admitted());
-        if (!lost.isEmpty()) {
+        if (!Collections.disjoint(now.epoch.owners(), withdrawn) && steward.mayBeLinedUp(course)) {
+            // The neighbours on other nodes could fill those too.
+            move(course, RunCommand.Cause.PLACEMENT, Placement.deal(course, admitted()));
+        } else if (!lost.isEmpty()) {
             boolean first = now.epoch.owners().contains(Owner.NOBODY.node());
             reassign(now, first ? RunCommand.Cause.PLACEMENT : RunCommand.Cause.LOST_NODE, lost);
         } else if (!strays.isEmpty()) {
@@ -253,10 +265,7 @@ public final class Coordinator {
     private void startAfresh(Known now, Report.CheckpointLost lost) {
         List<ShardRecord> shards = now.state.course().shards();
         if (!admitted().isEmpty() && shards.get(lost.shard()).owner().incarnation() == lost.incarnation()) {
-            reassign(
-                    now,
-                    RunCommand.Cause.LOST_CHECKPOINT,
-                    IntStream.range(0, shards.size()).boxed().toList());
+            reassign(now, RunCommand.Cause.LOST_CHECKPOINT, now.state.course().allShards());
         }
     }
 

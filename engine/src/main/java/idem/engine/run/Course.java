@@ -4,6 +4,7 @@ import idem.engine.snapshot.Image;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.stream.IntStream;
 
 /**
  * The part of a run's state that changes from epoch to epoch.
@@ -31,6 +32,10 @@ public record Course(
 
     static Course unplaced(int shards) {
         return new Course(1, 0, 0, false, 0, 0, Collections.nCopies(shards, new ShardRecord(Owner.NOBODY, List.of())));
+    }
+
+    List<Integer> allShards() {
+        return IntStream.range(0, shards.size()).boxed().toList();
     }
 
     Course reassign(RunCommand.Reassign command) {

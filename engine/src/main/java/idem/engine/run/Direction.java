@@ -45,6 +45,7 @@ public sealed interface Direction {
      *
      * @param checkpointWanted whether the open epoch's checkpoints are to be taken now
      * @param huddled whether one node has all the shards, by choice
+     * @param linedUp whether shards that call each other may share a node by choice
      * @param reportGapNs how often a host may report when it has nothing urgent to say
      */
     record Standing(
@@ -54,8 +55,9 @@ public sealed interface Direction {
             long slackWords,
             boolean ended,
             boolean huddled,
+            boolean linedUp,
             long reportGapNs) {
-        public static final Standing UNKNOWN = new Standing(0, 0, false, 0, false, false, 500_000_000);
+        public static final Standing UNKNOWN = new Standing(0, 0, false, 0, false, false, false, 500_000_000);
 
         public boolean isAfter(Standing other) {
             return epoch > other.epoch || (epoch == other.epoch && checkpointWanted && !other.checkpointWanted);

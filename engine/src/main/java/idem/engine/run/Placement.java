@@ -72,6 +72,11 @@ final class Placement {
         return new Placement(course, loads, live, new HashSet<>(shards)).house(shards);
     }
 
+    /** Deals all the shards out in turn, as at the start, which parts those with neighbouring numbers. */
+    static List<RunCommand.Move> deal(Course course, List<Member> live) {
+        return place(course.allShards(), course, new Loads(course.shards().size()), live);
+    }
+
     /** Returns moves that empty the nodes that should run nothing. */
     static List<RunCommand.Move> evacuate(Course course, Loads loads, List<Member> live) {
         var placement = new Placement(course, loads, live, Set.of());

@@ -2,7 +2,6 @@ package idem.engine.run;
 
 import idem.engine.ports.Member;
 import java.util.List;
-import java.util.stream.IntStream;
 
 /** Chooses the moves that a run makes of its own accord. They come just after a commit, when there is least to replay. */
 final class Steward {
@@ -14,6 +13,9 @@ final class Steward {
     private long lineUpGapNs = FIRST_LINE_UP_GAP_NS;
     private long lineUpDueNs;
 
+    /** Shards of this incarnation or an older one may have been lined up. */
+    private int linedUpIn = -1;
+
     Steward(Cadence cadence, long nowNs) {
         this.cadence = cadence;
         lineUpDueNs = nowNs;
@@ -24,12 +26,21 @@ final class Steward {
         mayGather = false;
     }
 
+    /** An earlier leader may have lined the run up, and lost a node since. */
+    void takeOver(Course course, int owners) {
+        if (course.committed() > 0 && owners >= Pulse.LEAST_NODES - 1) {
+            linedUpIn = course.epoch();
+        }
+    }
+
+    boolean mayBeLinedUp(Course course) {
+        return course.shards().stream().anyMatch(shard -> shard.owner().incarnation() <= linedUpIn);
+    }
+
     List<RunCommand.Move> review(Course course, Loads loads, Pulse pulse, List<Member> members, long nowNs) {
         if (Huddle.holds(course, members)) {
             boolean stays = Placement.evacuate(course, loads, members).isEmpty() && huddle.goesOn(course, pulse, nowNs);
-            List<Integer> all =
-                    IntStream.range(0, course.shards().size()).boxed().toList();
-            return stays ? List.of() : Placement.place(all, course, loads, members);
+            return stays ? List.of() : Placement.place(course.allShards(), course, loads, members);
         }
         List<RunCommand.Move> moves = Placement.evacuate(course, loads, members);
         if (moves.isEmpty() && mayGather) {
@@ -58,6 +69,7 @@ final class Steward {
         }
         lineUpDueNs = nowNs + lineUpGapNs;
         lineUpGapNs *= 2;
+        linedUpIn = course.epoch() + 1;
         return moves;
     }
 }

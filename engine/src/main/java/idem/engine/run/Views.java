@@ -19,12 +19,14 @@ final class Views {
     private final Map<Integer, Retention> retentionsByNode = new HashMap<>();
     private final long reportGapNs;
     private final boolean huddled;
+    private final boolean linedUp;
     private final Map<Integer, Changes> changesBySince = new HashMap<>();
 
     private record Changes(NewOwners owners, Map<Integer, List<Direction.Start>> startsByNode) {}
 
-    Views(RunState state, List<Member> hosts) {
+    Views(RunState state, List<Member> hosts, boolean linedUp) {
         this.state = state;
+        this.linedUp = linedUp;
         huddled = Huddle.holds(state.course(), hosts);
         Map<Integer, List<Long>> layersByDisk = layersByDisk(state.course());
         for (Member host : hosts) {
@@ -50,6 +52,7 @@ final class Views {
                 course.slackWords(),
                 course.ended(),
                 huddled,
+                linedUp,
                 reportGapNs);
         // A host that joined during this epoch tidies its disk in the next.
         Retention retention = since < course.epoch()

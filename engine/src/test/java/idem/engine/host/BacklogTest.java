@@ -27,7 +27,7 @@ class BacklogTest {
     });
 
     private void see(int epoch, int committed, boolean huddled) {
-        backlog.see(new Direction.Standing(epoch, committed, false, 0, false, huddled, 0));
+        backlog.see(new Direction.Standing(epoch, committed, false, 0, false, huddled, false, 0));
     }
 
     @Test

@@ -42,7 +42,7 @@ class RareSchedulesTest {
     void aRingThatIsLinedUpKeepsEveryPromise() {
         Subject ring = Workload.sized(Ring.class, "stops=40", "tokens=1", "laps=60", "table_words=60000", "filled=0")
                 .subject();
-        assertThat(countMoves(ring, RareSchedulesTest::middling, RareSchedulesTest::isLinedUp))
+        assertThat(countMoves(ring, RareSchedulesTest::middling, ProcessionTest::isLinedUp))
                 .as("times that shards moved out of line")
                 .isGreaterThan(SCHEDULES / 2);
     }
@@ -89,16 +89,6 @@ class RareSchedulesTest {
 
     private static boolean isOnOneNode(Course course) {
         return course.committed() > 0 && HuddleTest.owners(course) == 1;
-    }
-
-    /** Shards that were dealt out are seldom on the same node as the next. */
-    private static boolean isLinedUp(Course course) {
-        List<Integer> nodes =
-                course.shards().stream().map(shard -> shard.owner().node()).toList();
-        long together = IntStream.range(1, nodes.size())
-                .filter(shard -> nodes.get(shard).equals(nodes.get(shard - 1)))
-                .count();
-        return HuddleTest.owners(course) > 1 && 2 * together > nodes.size();
     }
 
     /** Survivors are large, and come before the image of their epoch. Only batches come after it. */
