@@ -50,8 +50,8 @@ public final class Audit implements Callable<Integer> {
 
     @Option(
             names = "--programs",
-            description = "USUAL; LIGHT for long runs that huddle on 7 nodes or more; or SUDDEN, with --runs 1, for"
-                    + " runs that then fill their node.")
+            description = "USUAL; LIGHT for long runs that huddle on 7 nodes or more; SUDDEN, with --runs 1, for"
+                    + " runs that then fill their node; or SPREAD for rings that are too large to huddle.")
     private Repertoire programs = Repertoire.USUAL;
 
     @Option(names = "--aim", description = "Strike the node that runs all of some run, whenever there is one.")

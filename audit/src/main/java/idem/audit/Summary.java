@@ -43,6 +43,11 @@ final class Summary {
                         .count()
                 + ", faults aimed at such a node: "
                 + logbook.all(Observation.Aimed.class).size());
+        out.println("runs seen lined up: "
+                + logbook.all(Observation.LinedUp.class).stream()
+                        .map(Observation.LinedUp::run)
+                        .distinct()
+                        .count());
         out.println("results saved: "
                 + runs.stream().mapToInt(run -> run.results().size()).sum() + ", listings: " + listings.size()
                 + ", fetches: " + logbook.all(Observation.Fetched.class).size());

@@ -1,6 +1,7 @@
 package idem.audit.clients;
 
 import idem.api.Program;
+import idem.audit.programs.Caravans;
 import idem.audit.programs.Carousel;
 import idem.audit.programs.Clearing;
 import idem.audit.programs.Granaries;
@@ -15,13 +16,15 @@ import java.util.random.RandomGenerator;
 public enum Repertoire {
     USUAL,
     LIGHT,
-    SUDDEN;
+    SUDDEN,
+    SPREAD;
 
     Class<? extends Program> draw(RandomGenerator random) {
         List<Class<? extends Program>> programs = switch (this) {
             case USUAL -> List.of(Clearing.class, Carousel.class, Locks.class, Harvest.class, Vaults.class);
             case LIGHT -> List.of(Carousel.class, Granaries.class, Granaries.class);
             case SUDDEN -> List.of(Sluices.class);
+            case SPREAD -> List.of(Caravans.class);
         };
         return programs.get(random.nextInt(programs.size()));
     }

@@ -72,6 +72,9 @@ record Witness(ClusterClient client, Logbook logbook) implements AutoCloseable {
         if (Observation.Huddled.is(status)) {
             logbook.add(new Observation.Huddled(askedMs, status.id()));
         }
+        if (Observation.LinedUp.is(status)) {
+            logbook.add(new Observation.LinedUp(askedMs, status.id()));
+        }
         return answer;
     }
 

@@ -5,6 +5,7 @@ import idem.engine.run.Phase;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.IntStream;
 
 /** One line of the record. Times are milliseconds on the auditor's own monotonic clock. */
 public sealed interface Observation {
@@ -51,6 +52,17 @@ public sealed interface Observation {
                     && run.committedEpoch() > 0
                     && run.owners().size() > 1
                     && Set.copyOf(run.owners()).size() == 1;
+        }
+    }
+
+    /** A run was seen spread, but with many shards on the same node as the next, which dealing them out seldom brings about. */
+    record LinedUp(long atMs, long run) implements Observation {
+        public static boolean is(RunStatus run) {
+            List<Integer> owners = run.owners();
+            long together = IntStream.range(1, owners.size())
+                    .filter(shard -> owners.get(shard).equals(owners.get(shard - 1)))
+                    .count();
+            return run.phase() == Phase.RUNNING && Set.copyOf(owners).size() > 4 && 3 * together > owners.size();
         }
     }
 

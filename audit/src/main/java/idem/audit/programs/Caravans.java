@@ -1,0 +1,85 @@
+package idem.audit.programs;
+
+import idem.api.Future;
+import idem.api.Idem;
+import idem.api.Program;
+import idem.api.Publisher;
+import idem.api.Wiring;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * Two caravans go round a ring of inns that together hold too much for a huddle, so the run stays spread, and is lined up
+ * instead. Now and then an inn waits for a child, so that it needs other links than those between neighbours.
+ */
+public final class Caravans implements Program {
+    private static final int INNS = 48;
+    private static final int CARAVANS = 2;
+    private static final int CELLAR_WORDS = 80_000;
+    private static final int VISITS_PER_ERRAND = 8;
+    private static final int VISITS_PER_REPORT = 40;
+
+    public interface Inn {
+        void lodge(long number, long load);
+    }
+
+    public interface Well {
+        Future<Long> draw(long bucket);
+    }
+
+    @Override
+    public void wire(Wiring wiring) {
+        Terms terms = Terms.in(wiring.input());
+        List<Inn> ring = new ArrayList<>();
+        for (int i = 0; i < INNS; i++) {
+            ring.add(wiring.declare("inn-" + i, Inn.class));
+        }
+        for (int i = 0; i < INNS; i++) {
+            Publisher results = wiring.publisher("inn-" + i + ".*");
+            wiring.define(ring.get(i), new Yard(terms, i, ring.get((i + 1) % INNS), results));
+        }
+        for (int number = 0; number < CARAVANS; number++) {
+            ring.getFirst().lodge(number, terms.seed());
+        }
+    }
+
+    private static final class Yard implements Inn {
+        private final Terms terms;
+        private final int id;
+        private final Inn next;
+        private final Publisher results;
+        private final long[] cellar = new long[CELLAR_WORDS];
+        private long due;
+
+        Yard(Terms terms, int id, Inn next, Publisher results) {
+            this.terms = terms;
+            this.id = id;
+            this.next = next;
+            this.results = results;
+        }
+
+        @Override
+        public void lodge(long number, long load) {
+            Terms.requireTurn(number, due++);
+            int shelf = Math.floorMod(load, 64) * (CELLAR_WORDS / 64);
+            long goods = Terms.stir(cellar[shelf], load);
+            if ((due + id) % VISITS_PER_ERRAND == 0) {
+                goods = Idem.spawn(Well.class, Shaft::new, load).draw(goods).get();
+            }
+            cellar[shelf] = goods;
+            if (id % 12 == 0 && due % VISITS_PER_REPORT == 0) {
+                terms.publish(results, "inn-" + id + "." + due, Long.toString(goods));
+            }
+            if (due <= (long) VISITS_PER_REPORT * terms.scale()) {
+                next.lodge(number + (id == INNS - 1 ? CARAVANS : 0), goods);
+            }
+        }
+    }
+
+    private record Shaft(Long level) implements Well {
+        @Override
+        public Future<Long> draw(long bucket) {
+            return Future.of(Terms.stir(level, bucket));
+        }
+    }
+}
