@@ -51,7 +51,8 @@ public final class Audit implements Callable<Integer> {
     @Option(
             names = "--programs",
             description = "USUAL; LIGHT for long runs that huddle on 7 nodes or more; SUDDEN, with --runs 1, for"
-                    + " runs that then fill their node; or SPREAD for rings that are too large to huddle.")
+                    + " runs that then fill their node; SPREAD for rings that are too large to huddle; or FLOODED, with"
+                    + " --runs 1 and 12 nodes, for such rings that then fill a node.")
     private Repertoire programs = Repertoire.USUAL;
 
     @Option(names = "--aim", description = "Strike the node that runs all of some run, whenever there is one.")

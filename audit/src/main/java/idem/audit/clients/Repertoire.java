@@ -7,6 +7,7 @@ import idem.audit.programs.Clearing;
 import idem.audit.programs.Granaries;
 import idem.audit.programs.Harvest;
 import idem.audit.programs.Locks;
+import idem.audit.programs.Monsoon;
 import idem.audit.programs.Sluices;
 import idem.audit.programs.Vaults;
 import java.util.List;
@@ -17,7 +18,8 @@ public enum Repertoire {
     USUAL,
     LIGHT,
     SUDDEN,
-    SPREAD;
+    SPREAD,
+    FLOODED;
 
     Class<? extends Program> draw(RandomGenerator random) {
         List<Class<? extends Program>> programs = switch (this) {
@@ -25,6 +27,7 @@ public enum Repertoire {
             case LIGHT -> List.of(Carousel.class, Granaries.class, Granaries.class);
             case SUDDEN -> List.of(Sluices.class);
             case SPREAD -> List.of(Caravans.class);
+            case FLOODED -> List.of(Monsoon.class);
         };
         return programs.get(random.nextInt(programs.size()));
     }

@@ -7,6 +7,7 @@ import idem.api.Publisher;
 import idem.api.Wiring;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 
 /**
  * Two caravans go round a ring of inns that together hold too much for a huddle, so the run stays spread, and is lined up
@@ -30,13 +31,19 @@ public final class Caravans implements Program {
     @Override
     public void wire(Wiring wiring) {
         Terms terms = Terms.in(wiring.input());
+        wire(wiring, terms, terms.scale(), Set.of());
+    }
+
+    /** The {@code flooded} inns each take much of a heap at once, two reports before the end. */
+    static void wire(Wiring wiring, Terms terms, int reports, Set<Integer> flooded) {
         List<Inn> ring = new ArrayList<>();
         for (int i = 0; i < INNS; i++) {
             ring.add(wiring.declare("inn-" + i, Inn.class));
         }
         for (int i = 0; i < INNS; i++) {
             Publisher results = wiring.publisher("inn-" + i + ".*");
-            wiring.define(ring.get(i), new Yard(terms, i, ring.get((i + 1) % INNS), results));
+            wiring.define(
+                    ring.get(i), new Yard(terms, i, reports, flooded.contains(i), ring.get((i + 1) % INNS), results));
         }
         for (int number = 0; number < CARAVANS; number++) {
             ring.getFirst().lodge(number, terms.seed());
@@ -46,14 +53,19 @@ public final class Caravans implements Program {
     private static final class Yard implements Inn {
         private final Terms terms;
         private final int id;
+        private final long visits;
+        private final boolean floods;
         private final Inn next;
         private final Publisher results;
         private final long[] cellar = new long[CELLAR_WORDS];
+        private long[] water = new long[1];
         private long due;
 
-        Yard(Terms terms, int id, Inn next, Publisher results) {
+        Yard(Terms terms, int id, int reports, boolean floods, Inn next, Publisher results) {
             this.terms = terms;
             this.id = id;
+            visits = (long) VISITS_PER_REPORT * reports;
+            this.floods = floods;
             this.next = next;
             this.results = results;
         }
@@ -61,6 +73,10 @@ public final class Caravans implements Program {
         @Override
         public void lodge(long number, long load) {
             Terms.requireTurn(number, due++);
+            if (floods && due == visits - 2 * VISITS_PER_REPORT) {
+                water = new long[Sluices.FLOOD_WORDS];
+            }
+            water[0] = load;
             int shelf = Math.floorMod(load, 64) * (CELLAR_WORDS / 64);
             long goods = Terms.stir(cellar[shelf], load);
             if ((due + id) % VISITS_PER_ERRAND == 0) {
@@ -70,7 +86,7 @@ public final class Caravans implements Program {
             if (id % 12 == 0 && due % VISITS_PER_REPORT == 0) {
                 terms.publish(results, "inn-" + id + "." + due, Long.toString(goods));
             }
-            if (due <= (long) VISITS_PER_REPORT * terms.scale()) {
+            if (due <= visits) {
                 next.lodge(number + (id == INNS - 1 ? CARAVANS : 0), goods);
             }
         }

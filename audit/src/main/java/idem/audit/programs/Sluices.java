@@ -22,7 +22,7 @@ public final class Sluices implements Program {
     private static final int STIRS_PER_PASSAGE = 30_000;
 
     /** More than the young generation holds, and more than half of the old one. */
-    private static final int FLOOD_WORDS = (190 << 20) / Long.BYTES;
+    static final int FLOOD_WORDS = (190 << 20) / Long.BYTES;
 
     /** Enough for a huddled run's node to ask for a checkpoint, but not to stop the run. */
     private static final int SPRAY_WORDS = (31 << 20) / Long.BYTES;
