@@ -46,6 +46,7 @@ A lap crosses 20 times, not 48. The gain is less than that, because the first se
 - A run on a lone node whose cluster grew to three was taken for a huddle, and all its shards were restarted. A huddle is now known by its shards' having come together.
 - Neighbours that grow at once do so on one node, where dealing had kept them apart, and can fail the run. **We first left that, and only documented it,** since any recovery can put two neighbours together too. That was wrong: the audit of `a03fe60` then wrote such a ring,
   which failed where `1fbad2b` finished. Now the node withdraws, as from a huddle, and all shards are dealt out in turn. Recording the lining up in the ledger would have made older ledgers unreadable, so a new leader assumes it.
+- The audit of that fix, `57fca26`, found two more. An object that fits nowhere filled all twelve nodes in turn. And our rule for ending that, to fail once every live node had withdrawn, also failed a sound run whose other nodes were only down. Now the fourth withdrawal fails the run, whoever is live.
 
 Neighbours that turn busy and grow past 16 MiB can't be parted by balancing. That is left, and costs only time.
 

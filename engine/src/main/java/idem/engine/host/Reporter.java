@@ -35,7 +35,7 @@ final class Reporter {
     private long reportedNs;
     private boolean reportedIdle;
     private boolean reportedCrowded;
-    private boolean withdrawn;
+    private String withdrawal = "";
     private List<Integer> reportedUnreachable = List.of();
     private volatile boolean doubted;
     private int gaps = 1;
@@ -74,8 +74,8 @@ final class Reporter {
     }
 
     /** Hears that this host will run no more of the run's shards. */
-    void withdraw() {
-        withdrawn = true;
+    void withdraw(String why) {
+        withdrawal = why;
     }
 
     /** Says whether there is news for the coordinator, or it has heard nothing for too long. */
@@ -109,7 +109,7 @@ final class Reporter {
                         reportedIdle,
                         crowded,
                         network.isSwamped(),
-                        withdrawn,
+                        withdrawal,
                         backlogLimitBytes,
                         unreachable,
                         progress,

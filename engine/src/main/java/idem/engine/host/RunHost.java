@@ -156,7 +156,7 @@ public final class RunHost implements AutoCloseable {
         } else if (!closed) {
             // The flags come first, since all that follows allocates, and may fail.
             withdrawn = true;
-            reporter.withdraw();
+            reporter.withdraw(why);
             dismissAll();
             report();
             LOG.log(Level.WARNING, "a run that was gathered here has outgrown this node, and will go on without it");

@@ -28,6 +28,10 @@ import org.jspecify.annotations.Nullable;
 public final class Coordinator {
     private static final long REMINDER_GAP_NS = 400_000_000;
     private static final long SENDING_NS_PER_BYTE = 200;
+
+    /** A few nodes may fill at once. But what fits nowhere would otherwise fill every node in turn. */
+    private static final int MOST_WITHDRAWN = 3;
+
     private static final System.Logger LOG = System.getLogger(Coordinator.class.getName());
 
     private final Network network;
@@ -128,9 +132,12 @@ public final class Coordinator {
     private void hear(Known now, int node, Report.Status status) {
         statuses.put(node, status);
         now.epoch.hear(node, status);
-        if (status.withdrawn()) {
+        if (!status.withdrawal().isEmpty()) {
             withdrawn.add(node);
             steward.keepApart();
+            if (withdrawn.size() > MOST_WITHDRAWN) {
+                attempt(() -> propose.apply(new RunCommand.Fail(status.withdrawal())));
+            }
         }
         int epoch = now.epoch.number();
         if (status.epoch() == epoch && status.checkpointing() && !checkpointWanted) {
@@ -163,10 +170,6 @@ public final class Coordinator {
     }
 
     private void decide(Known now) {
-        if (withdrawn.size() > 1 && withdrawn.containsAll(coresByNode.keySet()) && !live.isEmpty()) {
-            attempt(() -> propose.apply(new RunCommand.Fail(
-                    "every node ran out of memory; give nodes a larger heap, or keep less in each object")));
-        }
         if (deciding || admitted().isEmpty()) {
             return;
         }

@@ -20,7 +20,7 @@ public sealed interface Report {
      * @param idle whether nothing has moved there lately; a hint that it is worth looking for the end
      * @param crowded whether it needs an epoch to commit soon, to free memory
      * @param swamped whether so much is arriving there that answers may be late
-     * @param withdrawn whether the run filled its memory while huddled or lined up there, so that it runs no shard any more
+     * @param withdrawal empty, or how the run filled its memory while gathered there, so that it runs no shard any more
      * @param backlogLimitBytes how much may pile up there before its objects wait for a commit
      * @param unreachable the nodes that its shards are waiting for, and that have long been silent
      * @param checkpoints of all its shards once all are stored, and otherwise empty
@@ -31,7 +31,7 @@ public sealed interface Report {
             boolean idle,
             boolean crowded,
             boolean swamped,
-            boolean withdrawn,
+            String withdrawal,
             long backlogLimitBytes,
             List<Integer> unreachable,
             Progress progress,

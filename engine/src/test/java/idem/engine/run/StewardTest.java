@@ -156,7 +156,7 @@ class StewardTest {
                         false,
                         false,
                         false,
-                        false,
+                        "",
                         ROOM_BYTES,
                         List.of(),
                         new Progress(0, 0),

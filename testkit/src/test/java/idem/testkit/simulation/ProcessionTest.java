@@ -10,6 +10,7 @@ import idem.engine.run.Phase;
 import java.util.List;
 import java.util.Objects;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -75,7 +76,42 @@ class ProcessionTest {
         script.cluster.nodes.forEach(node -> node.host.outOfMemory("the heap is full"));
         var _ = script.finish();
 
-        assertThat(script.state().error()).startsWith("every node ran out of memory");
+        assertThat(script.state().error()).isEqualTo("the heap is full");
+    }
+
+    @Test
+    void whatFitsNowhereFillsOnlyAFewNodes() {
+        for (int i = 0; i < 3; i++) {
+            int filled = fillNodeOfFirstShard();
+            script.runUntil(() -> script.state().ownerOf(0) != filled);
+        }
+        var _ = fillNodeOfFirstShard();
+        var _ = script.finish();
+
+        assertThat(script.state().error()).isEqualTo("the heap is full");
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {2, 3})
+    void itWaitsForNodesThatAreOnlyDown(int filled) {
+        Machine leader = Objects.requireNonNull(script.cluster.log.leader()).node.machine;
+        List<Machine> staying = Stream.concat(Stream.of(leader), script.cluster.machines.stream())
+                .distinct()
+                .limit(3)
+                .toList();
+        staying.stream()
+                .limit(filled)
+                .forEach(machine -> Objects.requireNonNull(machine.node).host.outOfMemory("the heap is full"));
+        runUntilCommitted();
+
+        List<Machine> others = script.cluster.machines.stream()
+                .filter(machine -> !staying.contains(machine))
+                .toList();
+        others.forEach(script.cluster::crash);
+        script.cluster.timeline.after(10 * SECOND, () -> others.forEach(script.cluster::boot));
+
+        assertThat(script.finish().violations()).isEmpty();
+        assertThat(script.state().phase()).isEqualTo(Phase.FINISHED);
     }
 
     private int fillNodeOfFirstShard() {
