@@ -181,6 +181,22 @@ What is untried is huddling on 12 nodes, and compiling sooner: in 730104 each no
 it was spread; they now restart the leader to bring that about, which the auditor judged sound. They caught five planted bugs. They would not notice if a shard's own lack of memory were taken for another failure, and no test shows
 that a slice is really cut short.
 
+## A ninth review
+
+[Lining up rings, and huddling from seven nodes,](processions.md) was meant to mend those three failures, and did. A reviewer read it, and three auditors followed one another, since each of the first two found something that had to be fixed.
+
+| Commit | The overloaded sitting | Lasting cuts cleared in, for 730101, 730102 and 730104 | What else was found |
+| --- | --- | --- | --- |
+| `a03fe60` | all five held, at loads of up to 124 | 31 and 27 s; 52 and 19; 66 and 10 | A lined-up ring that floods failed, where `1fbad2b` finished it. |
+| `57fca26` | all five held, at 107 to 120 | 47 and 30; 52 and 20; 81 and 48 | The fix could fail a sound run during an outage, and let one object fill every node. |
+| `aa975df` | not repeated | | Four nodes that fill at once fail a run that `57fca26` finished. That is left. |
+
+Every one of these was found by a probe that the auditor wrote after reading the change, and none by the audit's usual programs. `Caravans` and `Monsoon` came from them.
+
+**Tests.** `aRunThatHuddlesKeepsEveryPromise` failed on the new runtime, with no promise broken. It demands that more than 6 huddles be broken up in its 12 schedules, and got 6, where it had got 7: in one schedule the run now huddled
+0.2 s sooner, and escaped a fault. The reviewer showed that the old code fails that count too, in two of four blocks of seeds. The test now runs those same schedules and 12 of a longer ring, and demands more than 12; it gets 17. The reviewer and the first auditor both judged that as strict, though the
+shorter ring has lost its own floor, and the count is still fragile under `-Didem.skip`. `HuddleTest` compares its speed with 6 nodes in place of 15, which can now huddle, and demands a factor of four in place of three.
+
 ## Bugs found earlier
 
 All are fixed.
@@ -212,6 +228,10 @@ All are fixed.
 | Only time | A node's pause was charged to the run that had the core, which then got no core for as long again, or longer. | reading | nothing |
 | Only time | All runs of one program huddled on the same node. | reading | nothing |
 | Only time | Young garbage counted towards a full collection, so a node with many cores would have made little else. | reading | nothing |
+| A run | A huddled run whose objects each took much of a heap at once filled its node and failed, though the cluster had room. | reading | `HuddleTest`, `--programs SUDDEN` |
+| A run | The node allocated before it had recorded its withdrawal. If that failed too, the run hung. | reading | nothing |
+| A run | A node that filled up while the run was being spread again still failed it. | reading | `HuddleTest` |
+| A run | So did a lack of memory that came wrapped in another error. | reading | nothing |
 
 ## Earlier audits
 
@@ -278,6 +298,30 @@ the control group's log for up to a second.
 | `eb3084d` | `--seed 730107 --minutes 3 --nodes 17 --runs 2 --scale 12 --programs LIGHT --aim --faults 'kill\|pause\|cut-(one\|both)\|disk-empty$\|drain'` | 17 | 8 | 444 | all held |
 | `eb3084d` | `--seed 864201 --minutes 4` | 25 | 54 | 4,794 | all held, run by the runtime's author |
 | `eb3084d` | `--seed 864202 --minutes 4 --nodes 12 --direct-up-to 0` | 30 | 44 | 3,693 | all held, run by the runtime's author |
+| `1fbad2b` | `--seed 730101 --minutes 3.5` | 10 | 19 | 988 | a run outlasted 90 s of a cut |
+| `1fbad2b` | `--seed 730102 --minutes 3.5 --nodes 12 --direct-up-to 0` | 2 | 10 | 779 | a run outlasted 90 s of a cut |
+| `1fbad2b` | `--seed 730103 --minutes 3.5 --faults 'clock\|kill\|pause\|restart\|disk-(old\|empty)$\|cut-(one\|both)'`, under libfaketime (dealt once) | 17 | 14 | 976 | all held |
+| `1fbad2b` | `--seed 730104 --minutes 3.5 --nodes 20 --programs LIGHT --aim` | 2 | 4 | 460 | a run outlasted 90 s of a cut |
+| `1fbad2b` | `--seed 730105 --minutes 3.5 --nodes 20 --aim` | 14 | 11 | 1,708 | all held |
+| `1fbad2b` | `--seed 951301 --minutes 4` | 20 | 69 | 5,931 | all held |
+| `1fbad2b` | `--seed 951302 --minutes 4 --nodes 12 --direct-up-to 0` | 26 | 46 | 3,493 | all held |
+| `1fbad2b` | `--seed 951303 --minutes 4 --nodes 20 --runs 1 --programs SUDDEN --faults '^kill$\|^pause$'` | 51 | 9 | 403 | all held |
+| `1fbad2b` | `--seed 517004 --minutes 1.2 --nodes 50 --runs 5 --faults many` | 2 | 39 | 3,801 | all held |
+| `1fbad2b` | `--seed 951304 --minutes 3 --nodes 50` | 16 | 24 | 2,181 | all held |
+| `a03fe60` | `--seed 730101 --minutes 3.5` | 18 | 40 | 2,965 | all held |
+| `a03fe60` | `--seed 730102 --minutes 3.5 --nodes 12 --direct-up-to 0` | 16 | 42 | 2,994 | all held |
+| `a03fe60` | `--seed 730103 --minutes 3.5 --faults 'clock\|kill\|pause\|restart\|disk-(old\|empty)$\|cut-(one\|both)'`, under libfaketime | 22 | 32 | 1,974 | all held |
+| `a03fe60` | `--seed 730104 --minutes 3.5 --nodes 20 --programs LIGHT --aim` | 12 | 10 | 1,204 | all held |
+| `a03fe60` | `--seed 730105 --minutes 3.5 --nodes 20 --aim` | 15 | 15 | 2,015 | all held |
+| `a03fe60` | `--seed 864201 --minutes 3.5 --programs SPREAD --faults lasting` | 8 | 37 | 2,600 | all held |
+| `a03fe60` | `--seed 864202 --minutes 3.5 --nodes 12 --direct-up-to 0 --programs SPREAD --faults lasting` | 9 | 36 | 2,380 | all held |
+| `a03fe60` | `--seed 864203 --minutes 4 --nodes 6` | 24 | 75 | 6,582 | all held |
+| `a03fe60` | `--seed 864204 --minutes 4 --aim` | 17 | 77 | 5,898 | all held |
+| `a03fe60` | `--seed 864205 --minutes 3.5 --nodes 14 --runs 1 --programs SUDDEN --faults '^kill$\|^pause$'` | 42 | 7 | 268 | all held |
+| `a03fe60` | `--seed 864206 --minutes 3.5 --nodes 50` | 19 | 49 | 3,691 | all held |
+| `a03fe60` | `--seed 864207 --minutes 4 --programs SPREAD` | 22 | 29 | 1,556 | all held |
+| `a03fe60` | `--seed 864208 --minutes 4 --nodes 12 --direct-up-to 0 --programs SPREAD` | 29 | 20 | 1,496 | all held |
+| `a03fe60` | `--seed 517004 --minutes 1.2 --nodes 50 --runs 5 --faults many` | 2 | 32 | 3,194 | all held |
 
 No byte was wrong or lost in any. The seeds from 90201 to 90303, and the first repeat of 88106, were the fourth review's. At `b53e655`, 24,000 new simulated
 schedules kept every promise, with four of `fanout`'s excused as slow.

@@ -45,7 +45,7 @@ took 0.7 to 1 s there, and the ring ended 52 s after the cut. In the simulator, 
   then after twice as long each time, or at once if it serves fewer requests than before.
 - **It must not fail a run that would have succeeded.** A program may chat for a while and then fill the cluster's memory. So `Backlog` counts all that a huddled
   run allocates, and stops it at an eighth of the heap until a checkpoint has shown its size.
-- **Only from 16 nodes.** That is a choice, not a measurement. It also leaves the simulator's usual schedules and the smaller audits testing runs that are spread.
+- **Only from 16 nodes** ([later seven](processions.md#huddles-from-seven-nodes)). That is a choice, not a measurement. It also leaves the simulator's usual schedules and the smaller audits testing runs that are spread.
 
 **What an independent review found** in the first version. We judged a run's size by its checkpoints, which store zeros as nothing and repeats once, so 80 MiB of empty
 tables huddled. Images now say what they take in memory. And the node was chosen by the plan's hash, so all runs of one program chose the same.
