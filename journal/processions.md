@@ -47,12 +47,13 @@ A lap crosses 20 times, not 48. The gain is less than that, because the first se
 - Neighbours that grow at once do so on one node, where dealing had kept them apart, and can fail the run. **We first left that, and only documented it,** since any recovery can put two neighbours together too. That was wrong: the audit of `a03fe60` then wrote such a ring,
   which failed where `1fbad2b` finished. Now the node withdraws, as from a huddle, and all shards are dealt out in turn. Recording the lining up in the ledger would have made older ledgers unreadable, so a new leader assumes it.
 - The audit of that fix, `57fca26`, found two more. An object that fits nowhere filled all twelve nodes in turn. And our rule for ending that, to fail once every live node had withdrawn, also failed a sound run whose other nodes were only down. Now the fourth withdrawal fails the run, whoever is live.
+- The audit of `aa975df` showed what that costs: neighbours that fill four nodes at once fail a run that might have had room. That is not mended. Counting the deals, and not the nodes, is untried.
 
 Neighbours that turn busy and grow past 16 MiB can't be parted by balancing. That is left, and costs only time.
 
 ## Huddles from seven nodes
 
-Lining up does nothing for `Carousel`, most of whose packets are for its children. We had guessed that a small cluster has little to gain from a huddle. It has:
+By reasoning, lining up does little for `Carousel`, most of whose packets are for its children. We had guessed that a small cluster has little to gain from a huddle. It has:
 
 | `Carousel` at scale 20, side by side | 1 node | 3 | 7 | 12 |
 | --- | --- | --- | --- | --- |

@@ -10,8 +10,7 @@ final class Courses {
 
     static Course placed(int shards, Loads loads, List<Member> members) {
         Course unplaced = Course.unplaced(shards);
-        return moved(
-                unplaced, Placement.place(IntStream.range(0, shards).boxed().toList(), unplaced, loads, members));
+        return moved(unplaced, Placement.place(unplaced.allShards(), unplaced, loads, members));
     }
 
     static Course moved(Course course, List<RunCommand.Move> moves) {

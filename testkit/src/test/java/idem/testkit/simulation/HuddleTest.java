@@ -39,7 +39,7 @@ class HuddleTest {
     }
 
     /** Its successor begins by spreading any huddle. */
-    private static void restartLeader(Script script) {
+    static void restartLeader(Script script) {
         script.restart(Objects.requireNonNull(script.cluster.log.leader()).node.machine);
     }
 

@@ -47,12 +47,11 @@ class ProcessionTest {
     @ValueSource(booleans = {false, true})
     void itIsDealtOutAgainWithoutANodeThatItHasFilled(boolean underNewLeader) {
         if (underNewLeader) {
-            script.restart(Objects.requireNonNull(script.cluster.log.leader()).node.machine);
+            HuddleTest.restartLeader(script);
             runUntilCommitted();
             assertThat(isLinedUp(course())).isTrue();
         }
-        int filled = fillNodeOfFirstShard();
-        script.runUntil(() -> script.state().ownerOf(0) != filled);
+        fillAndAwaitDeal();
 
         assertThat(neighboursTogether(course())).isZero();
         assertThat(script.finish().violations()).isEmpty();
@@ -61,8 +60,7 @@ class ProcessionTest {
 
     @Test
     void itFailsIfItFillsAnotherOnceItHasBeenDealtOut() {
-        int filled = fillNodeOfFirstShard();
-        script.runUntil(() -> script.state().ownerOf(0) != filled);
+        fillAndAwaitDeal();
         runUntilCommitted();
 
         var _ = fillNodeOfFirstShard();
@@ -82,8 +80,7 @@ class ProcessionTest {
     @Test
     void whatFitsNowhereFillsOnlyAFewNodes() {
         for (int i = 0; i < 3; i++) {
-            int filled = fillNodeOfFirstShard();
-            script.runUntil(() -> script.state().ownerOf(0) != filled);
+            fillAndAwaitDeal();
         }
         var _ = fillNodeOfFirstShard();
         var _ = script.finish();
@@ -112,6 +109,11 @@ class ProcessionTest {
 
         assertThat(script.finish().violations()).isEmpty();
         assertThat(script.state().phase()).isEqualTo(Phase.FINISHED);
+    }
+
+    private void fillAndAwaitDeal() {
+        int filled = fillNodeOfFirstShard();
+        script.runUntil(() -> script.state().ownerOf(0) != filled);
     }
 
     private int fillNodeOfFirstShard() {
