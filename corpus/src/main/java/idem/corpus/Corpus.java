@@ -1,5 +1,6 @@
 package idem.corpus;
 
+import idem.api.Program;
 import java.util.Comparator;
 import java.util.List;
 import java.util.stream.Stream;
@@ -10,12 +11,13 @@ public final class Corpus {
 
     /** {@return everyday Java, which must publish what it computes as plain Java} */
     public static List<Class<? extends Scenario>> ordinary() {
-        return within(Language.class, Libraries.class, LookupTables.class, Reports.class, Waiting.class);
+        return within(
+                Scenario.class, Language.class, Libraries.class, LookupTables.class, Reports.class, Waiting.class);
     }
 
     /** {@return code that varies as plain Java, but is accepted because a rewrite makes it stable} */
     public static List<Class<? extends Scenario>> neutralised() {
-        return within(Addresses.class, HostDependence.class, Corners.class);
+        return within(Scenario.class, Addresses.class, HostDependence.class, Corners.class);
     }
 
     /** {@return every scenario that the check accepts} */
@@ -25,14 +27,25 @@ public final class Corpus {
 
     /** {@return the scenarios that the check refuses, each annotated with {@link Refused}} */
     public static List<Class<? extends Scenario>> refused() {
-        return within(OutsideWorld.class, MutableStatics.class, BadWaits.class, Disguises.class, Detours.class);
+        return within(
+                Scenario.class,
+                OutsideWorld.class,
+                MutableStatics.class,
+                BadWaits.class,
+                Disguises.class,
+                Detours.class);
     }
 
-    private static List<Class<? extends Scenario>> within(Class<?>... themes) {
+    /** {@return programs that try to give two answers, and must be refused or give one; each has an {@link Ends}} */
+    public static List<Class<? extends Program>> hostile() {
+        return within(Program.class, Overflows.class);
+    }
+
+    private static <T> List<Class<? extends T>> within(Class<T> kind, Class<?>... themes) {
         return Stream.of(themes)
                 .flatMap(theme -> Stream.of(theme.getDeclaredClasses()))
-                .filter(Scenario.class::isAssignableFrom)
-                .<Class<? extends Scenario>>map(type -> type.asSubclass(Scenario.class))
+                .filter(kind::isAssignableFrom)
+                .<Class<? extends T>>map(type -> type.asSubclass(kind))
                 .sorted(Comparator.comparing(Class::getName))
                 .toList();
     }

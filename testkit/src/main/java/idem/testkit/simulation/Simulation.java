@@ -5,6 +5,7 @@ import idem.engine.ports.BlobRef;
 import idem.engine.run.Phase;
 import idem.engine.run.RunCommand;
 import idem.engine.run.RunState;
+import idem.engine.shard.Tuning;
 import idem.engine.wire.RecordCodec;
 import idem.testkit.simulation.Violation.Promise;
 import idem.verifier.outcome.Outcome;
@@ -50,8 +51,17 @@ public final class Simulation {
      * exception, whose stack trace would otherwise make the schedule depend on who called.
      */
     public static Verdict run(Subject subject, long seed) {
+        return run(subject, Conditions.draw(new Dice(seed)), seed);
+    }
+
+    /** Runs without faults, but suspends objects at every poll, and each time replaces them with a restored snapshot. */
+    public static Verdict runWithRoundTrips(Subject subject) {
+        return run(subject, Conditions.calm(3, 3, new Tuning(0, 1, 1 << 20, true)), 1);
+    }
+
+    private static Verdict run(Subject subject, Conditions conditions, long seed) {
         return CompletableFuture.supplyAsync(
-                        () -> new Simulation(subject, Conditions.draw(new Dice(seed)), seed).finish(),
+                        () -> new Simulation(subject, conditions, seed).finish(),
                         task -> new StrandThread(task, "schedule").start())
                 .join();
     }

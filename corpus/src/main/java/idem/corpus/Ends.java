@@ -1,0 +1,14 @@
+package idem.corpus;
+
+import java.lang.annotation.Retention;
+import java.lang.annotation.RetentionPolicy;
+
+/**
+ * Text that the outcome of a {@linkplain Corpus#hostile hostile} program must contain. An outcome reads {@code refused:
+ * CODES}, or {@code the run fails}, or has a line {@code NAME = TEXT} for each result and one for each object that halted
+ * or was left waiting.
+ */
+@Retention(RetentionPolicy.RUNTIME)
+public @interface Ends {
+    String value();
+}
