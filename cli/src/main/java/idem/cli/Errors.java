@@ -6,6 +6,7 @@ import idem.cli.report.RefusalReport;
 import idem.cluster.client.ClusterException;
 import idem.reference.RunAbortedException;
 import idem.verifier.BadProgramException;
+import idem.verifier.UnsuitableJvmException;
 import idem.verifier.refusal.RefusedException;
 import java.io.IOException;
 import java.io.PrintWriter;
@@ -80,7 +81,7 @@ final class Errors {
     private static CommandException explain(Throwable cause) {
         return switch (cause) {
             case CommandException known -> known;
-            case InvalidInputException _, BadProgramException _ ->
+            case InvalidInputException _, BadProgramException _, UnsuitableJvmException _ ->
                 CommandException.badUsage(String.valueOf(cause.getMessage()));
             case ClusterException _, RunAbortedException _ ->
                 CommandException.runFailed(String.valueOf(cause.getMessage()));

@@ -45,6 +45,7 @@ public final class Verifier {
      * @throws RefusedException if the program can't be shown to be deterministic
      * @throws InvalidInputException if the wiring refuses the input
      * @throws BadProgramException if the code is malformed, or the wiring throws, loops, or runs out of memory or stack
+     * @throws UnsuitableJvmException if this JVM was started with a setting that a program could notice
      */
     public static CheckedProgram check(ProgramSource source, Input input) {
         return check(source, input, DEFAULT_LIMIT);
@@ -52,6 +53,7 @@ public final class Verifier {
 
     /** Does as {@link #check(ProgramSource, Input)}, but gives up after {@code limit}. */
     public static CheckedProgram check(ProgramSource source, Input input, Duration limit) {
+        JvmSettings.require();
         Confinement confinement = new Confinement(limit);
         Verifier verifier = new Verifier(source, input, confinement);
         try {

@@ -3,6 +3,7 @@ package idem.cluster.local;
 import idem.cluster.net.ClusterConfig;
 import idem.cluster.node.Node;
 import idem.cluster.node.NodeSettings;
+import idem.verifier.UnsuitableJvmException;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.file.Files;
@@ -36,7 +37,7 @@ public final class NodeMain {
                     Boolean.parseBoolean(arguments[3])));
             Files.writeString(files.listening(), "");
             System.err.println(node.refusal().join());
-        } catch (IOException e) {
+        } catch (IOException | UnsuitableJvmException e) {
             System.err.println(e.getMessage());
         }
         Runtime.getRuntime().halt(1);

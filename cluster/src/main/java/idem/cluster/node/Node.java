@@ -19,6 +19,7 @@ import idem.cluster.protocol.Request;
 import idem.cluster.protocol.Vitals;
 import idem.cluster.store.BlobStore;
 import idem.cluster.store.Repairer;
+import idem.verifier.JvmSettings;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
@@ -60,6 +61,7 @@ public final class Node implements AutoCloseable {
 
     /** Opens the node's folder and port, and returns. The node joins in the background, whenever it finds a leader. */
     public static Node start(NodeSettings settings) throws IOException {
+        JvmSettings.require();
         DataFolder data = new DataFolder(settings.data(), settings.config());
         Transport transport = null;
         try {

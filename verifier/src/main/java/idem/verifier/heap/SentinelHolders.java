@@ -1,6 +1,8 @@
 package idem.verifier.heap;
 
+import java.time.DayOfWeek;
 import java.time.temporal.TemporalAdjusters;
+import java.time.temporal.WeekFields;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -49,7 +51,7 @@ final class SentinelHolders {
             "java.util.stream.Collectors");
 
     /** The lambdas without captures that a program can get from the JDK. Each is one object, which no field holds. */
-    static final List<Object> LAMBDAS = List.of(
+    private static final List<Object> LAMBDAS = List.of(
             Function.identity(),
             UnaryOperator.identity(),
             IntUnaryOperator.identity(),
@@ -65,6 +67,24 @@ final class SentinelHolders {
             TemporalAdjusters.firstDayOfNextYear());
 
     private SentinelHolders() {}
+
+    /** Returns the objects that the JDK shares, although no static field holds them directly. */
+    static List<Object> unnamed() {
+        List<Object> shared = new ArrayList<>(LAMBDAS);
+        for (DayOfWeek firstDay : DayOfWeek.values()) {
+            for (int minimalDays = 1; minimalDays <= 7; minimalDays++) {
+                WeekFields week = WeekFields.of(firstDay, minimalDays);
+                shared.addAll(List.of(
+                        week,
+                        week.dayOfWeek(),
+                        week.weekOfMonth(),
+                        week.weekOfYear(),
+                        week.weekOfWeekBasedYear(),
+                        week.weekBasedYear()));
+            }
+        }
+        return shared;
+    }
 
     /** Returns the holders, initialized, in the order of their names. */
     static List<Class<?>> of(SortedMap<String, byte[]> classes, ClassLoader loader) {

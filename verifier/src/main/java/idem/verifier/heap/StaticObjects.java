@@ -59,7 +59,7 @@ public final class StaticObjects {
         } catch (ClassNotFoundException e) {
             throw new IllegalArgumentException("the loader does not define the program's classes", e);
         }
-        SentinelHolders.LAMBDAS.forEach(index::add);
+        SentinelHolders.unnamed().forEach(index::add);
         Set<Object> sentinels = Collections.newSetFromMap(new IdentityHashMap<>());
         sentinels.addAll(index.numbers.keySet());
         index.walk(sentinels, (field, object) -> index.add(object));

@@ -1,11 +1,7 @@
 package idem.verifier.runtime;
 
-import java.time.DateTimeException;
-import java.time.format.DateTimeParseException;
 import java.util.List;
 import java.util.Objects;
-import java.util.regex.Matcher;
-import java.util.regex.Pattern;
 import java.util.regex.PatternSyntaxException;
 import org.jspecify.annotations.Nullable;
 
@@ -18,9 +14,6 @@ public final class Exceptions {
     private static final String BAD_ARITHMETIC = "/ by zero, or overflow";
 
     private static final List<String> ARITHMETIC_WORDINGS = List.of("/ by zero", "integer overflow", "long overflow");
-
-    /** What follows these in a message of {@code java.time} is in the order of a table keyed by enums. */
-    private static final Pattern PARSED_FIELDS = Pattern.compile("(?<=Conflict found):.*|:? \\{.*}.*", Pattern.DOTALL);
 
     private static final List<String> NULL_POINTER_WORDINGS = List.of(
             "Cannot invoke \"",
@@ -106,31 +99,8 @@ public final class Exceptions {
             return BAD_ARITHMETIC.equals(thrown.getMessage()) ? null : new ArithmeticException(BAD_ARITHMETIC);
         } else if (type == PatternSyntaxException.class) {
             return new BadPatternException((PatternSyntaxException) thrown);
-        } else if (type == DateTimeException.class || type == DateTimeParseException.class) {
-            return reworded(thrown);
         }
         return null;
-    }
-
-    /** A formatter wraps whatever a program's query throws, unseen by any handler, and ends its message with that one's. */
-    private static @Nullable Throwable reworded(Throwable thrown) {
-        String message = String.valueOf(thrown.getMessage());
-        Throwable cause = thrown.getCause();
-        Throwable settledCause = cause == null ? null : replacement(cause);
-        if (cause != null && settledCause != null) {
-            String quoted = String.valueOf(cause.getMessage());
-            if (message.endsWith(quoted)) {
-                message = message.substring(0, message.length() - quoted.length()) + settledCause.getMessage();
-            }
-        }
-        Matcher fields = PARSED_FIELDS.matcher(message);
-        if (!fields.find() && settledCause == null) {
-            return null;
-        }
-        return thrown instanceof DateTimeParseException parsing
-                ? new DateTimeParseException(
-                        fields.replaceFirst(""), parsing.getParsedString(), parsing.getErrorIndex())
-                : new DateTimeException(fields.replaceFirst(""));
     }
 
     private static boolean isImplicit(Throwable thrown, List<String> wordings) {

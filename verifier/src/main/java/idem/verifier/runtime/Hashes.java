@@ -4,6 +4,8 @@ import idem.api.spi.Activity;
 import idem.api.spi.NamedFuture;
 import idem.api.spi.Ready;
 import java.math.MathContext;
+import java.time.Period;
+import java.time.chrono.ChronoPeriod;
 import java.time.chrono.Chronology;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -80,6 +82,9 @@ public final class Hashes {
             case BitSet bits -> bits.hashCode();
             case MathContext context -> context.getPrecision();
             case Chronology _ -> OPAQUE;
+            // Other calendars' periods mix in the hash of their chronology's class.
+            case ChronoPeriod period
+            when !(period instanceof Period) -> period.toString().hashCode();
             default -> Identities.isPlainValue(object) ? object.hashCode() : OPAQUE;
         };
     }

@@ -1,0 +1,99 @@
+package idem.verifier;
+
+import com.sun.management.HotSpotDiagnosticMXBean;
+import java.lang.management.ManagementFactory;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.regex.Pattern;
+
+/**
+ * The settings of a JVM that a program could notice through the members that it may use. The JDK reads most of them once,
+ * perhaps before Idem is loaded, so they can't be put right later.
+ * A JVM that has one wrong checks no program and starts no node.
+ */
+public final class JvmSettings {
+    /** The system properties that must not be set. */
+    public static final List<String> PROPERTIES = List.of(
+            "java.locale.providers",
+            "java.locale.useOldISOCodes",
+            "java.time.zone.DefaultZoneRulesProvider",
+            "java.util.Arrays.useLegacyMergeSort",
+            "java.util.currency.data",
+            "jdk.calendar.japanese.supplemental.era");
+
+    /**
+     * Lets hot code throw shared exceptions with no message, which the JDK quotes in its own. It is the one setting whose
+     * default is wrong, and only the compiler reads it, so it is turned off here for whoever starts a JVM in the usual way.
+     */
+    private static final String FAST_THROW = "OmitStackTraceInFastThrow";
+
+    private static final Map<String, String> FLAGS = new TreeMap<>(Map.of(
+            // A snapshot holds a StringBuilder's bytes as they are.
+            "CompactStrings",
+            "true",
+            FAST_THROW,
+            "false",
+            // The report of a failure names its line.
+            "StackTraceInThrowable",
+            "true",
+            "MaxJavaStackTraceDepth",
+            "1024"));
+
+    /** A runtime that was linked without these formats numbers and dates otherwise, and knows fewer charsets. */
+    private static final List<String> MODULES = List.of("jdk.charsets", "jdk.localedata");
+
+    /** A comparator that breaks its contract can trip the JDK's own assertions. */
+    private static final Pattern JDK_ASSERTIONS =
+            Pattern.compile("-esa|-enablesystemassertions|-(ea|enableassertions):(java|jdk|sun)\\..*");
+
+    private static final List<String> REMEDIES = remedies();
+
+    private JvmSettings() {}
+
+    /** Throws {@link UnsuitableJvmException} unless this JVM may run programs. */
+    public static void require() {
+        if (!REMEDIES.isEmpty()) {
+            throw new UnsuitableJvmException("this JVM's settings could change a program's results; start it "
+                    + String.join(", and ", REMEDIES));
+        }
+    }
+
+    private static List<String> remedies() {
+        List<String> remedies = new ArrayList<>();
+        HotSpotDiagnosticMXBean jvm = ManagementFactory.getPlatformMXBean(HotSpotDiagnosticMXBean.class);
+        if (Boolean.parseBoolean(jvm.getVMOption(FAST_THROW).getValue())) {
+            HotSpotFlags.turnOff(FAST_THROW);
+        }
+        FLAGS.forEach((flag, value) -> {
+            if (!jvm.getVMOption(flag).getValue().equals(value)) {
+                remedies.add("with " + option(flag, value));
+            }
+        });
+        for (String property : PROPERTIES) {
+            if (System.getProperty(property) != null) {
+                remedies.add("without -D" + property);
+            }
+        }
+        for (String option : ManagementFactory.getRuntimeMXBean().getInputArguments()) {
+            if (JDK_ASSERTIONS.matcher(option).matches()) {
+                remedies.add("without " + option);
+            }
+        }
+        for (String module : MODULES) {
+            if (ModuleLayer.boot().findModule(module).isEmpty()) {
+                remedies.add("with the module " + module);
+            }
+        }
+        return remedies;
+    }
+
+    private static String option(String flag, String value) {
+        return switch (value) {
+            case "true" -> "-XX:+" + flag;
+            case "false" -> "-XX:-" + flag;
+            default -> "-XX:" + flag + "=" + value;
+        };
+    }
+}
