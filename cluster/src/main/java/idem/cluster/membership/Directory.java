@@ -3,7 +3,7 @@ package idem.cluster.membership;
 import idem.cluster.ledger.NodeRecord;
 import idem.cluster.net.Address;
 import idem.cluster.net.ClusterConfig;
-import idem.cluster.net.Grid;
+import idem.cluster.overlay.Grid;
 import idem.cluster.protocol.Reply;
 import idem.cluster.protocol.Request;
 import idem.cluster.store.Disk;

@@ -31,7 +31,7 @@ public record Address(String host, int port) {
     }
 
     /** Names this address in eight bytes, by FNV-1a. */
-    long key() {
+    public long key() {
         long hash = 0xcbf29ce484222325L;
         for (int i = 0; i <= host.length(); i++) {
             hash = (hash ^ (i < host.length() ? host.charAt(i) : port)) * 0x100000001b3L;

@@ -12,6 +12,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicLong;
 import javax.net.ssl.SSLException;
 import org.jspecify.annotations.Nullable;
 
@@ -26,12 +27,12 @@ final class Connection extends ChannelInboundHandlerAdapter {
     /** How many buffers one connection may write before others get their turn. */
     private static final int BUFFERS_PER_TURN = 8;
 
-    private final Links links;
+    private final TcpLinks links;
     private final EventLoop loop;
     private final boolean dialled;
     private final Outbox outbox;
     private final FrameReader reader = new FrameReader();
-    private final PendingCalls calls = new PendingCalls();
+    private final PendingCalls calls;
     private final AtomicBoolean drainPending = new AtomicBoolean();
 
     private volatile @Nullable Route route;
@@ -39,14 +40,17 @@ final class Connection extends ChannelInboundHandlerAdapter {
     private volatile @Nullable IOException failure;
     private volatile long writtenNs = System.nanoTime();
     private @Nullable Channel channel;
+    private @Nullable AtomicLong tally;
+    private boolean heardSinceSweep = true;
 
     /** Takes a null route for an accepted connection, which learns its route from the greeting. */
-    Connection(Links links, EventLoop loop, @Nullable Route route, Outbox outbox) {
+    Connection(TcpLinks links, EventLoop loop, @Nullable Route route, Outbox outbox) {
         this.links = links;
         this.loop = loop;
         this.route = route;
         this.dialled = route != null;
         this.outbox = outbox;
+        this.calls = new PendingCalls(links.loop());
     }
 
     /** Returns null if the other end is a client, or is yet to say. */
@@ -72,7 +76,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
             links.counters().framesDropped.increment();
             return false;
         }
-        if (outbox.fillsBuffer() || !links.pace().holdsBack(this, loop, frame, links.grid())) {
+        if (outbox.fillsBuffer() || !links.pace().holdsBack(this, loop, frame, links.degree())) {
             writeSoon();
         }
         return true;
@@ -102,6 +106,16 @@ final class Connection extends ChannelInboundHandlerAdapter {
         }
     }
 
+    /** Closes the connection if nothing has come on it since the last call, and no answer is awaited. */
+    void closeIfIdle() {
+        onLoop(() -> {
+            if (peer != null && !heardSinceSweep && calls.isEmpty()) {
+                fail(new IOException("the connection was idle"));
+            }
+            heardSinceSweep = false;
+        });
+    }
+
     /** Breaks the connection, from any thread. */
     void reset(String why) {
         onLoop(() -> fail(new IOException(why)));
@@ -127,6 +141,10 @@ final class Connection extends ChannelInboundHandlerAdapter {
         try {
             if (!isCutOff()) {
                 links.counters().bytesReceived.add(in.readableBytes());
+                heardSinceSweep = true;
+                if (tally != null) {
+                    tally.addAndGet(in.readableBytes());
+                }
             }
             while (in.isReadable() && failure == null) {
                 Peer from = peer;
@@ -200,6 +218,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
             throw new TurnedAwayException("it differs in cluster, JDK or build");
         }
         peer = theirs.peer();
+        tally = links.tallyOf(theirs.peer());
         if (!dialled) {
             Address address = theirs.peer().address();
             route = address == null ? null : new Route(address, theirs.lane());
@@ -216,16 +235,10 @@ final class Connection extends ChannelInboundHandlerAdapter {
         if (frame.kind() == Frame.Kind.HELLO || frame.kind() == Frame.Kind.TURNED_AWAY) {
             throw new ProtocolException("a greeting came twice");
         }
-        Route source = route;
-        Envelope envelope = frame.envelope();
-        Router router = links.router();
-        if (envelope == null) {
-            links.handlers().take(from, frame, calls, this::send);
-        } else if (source != null && router != null) {
-            router.receive(source.address(), frame, envelope);
-        } else {
+        if (frame.envelope() != null && (from.address() == null || links.self().address() == null)) {
             throw new ProtocolException("a routed frame came to or from a client");
         }
+        links.receiver().receive(from, frame, calls, this::send);
     }
 
     private boolean isCutOff() {
@@ -235,7 +248,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
 
     private boolean isPaced() {
         Route to = route;
-        return to != null && to.lane() == Lane.BULK && links.grid().isLarge();
+        return to != null && to.lane() == Lane.BULK && links.forwards();
     }
 
     /** Writes what is due with one flush, however many sends there have been since the last. */
@@ -257,7 +270,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
         }
         Route to = route;
         if (outbox.recoveredFromOverflow() && to != null) {
-            links.handlers().reset(to.address());
+            links.receiver().overflowed(to.address());
         }
     }
 

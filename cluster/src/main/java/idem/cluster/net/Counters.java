@@ -5,17 +5,17 @@ import java.util.TreeMap;
 import java.util.concurrent.atomic.LongAdder;
 
 /** What a transport has done since it started. */
-final class Counters {
-    final LongAdder bytesSent = new LongAdder();
-    final LongAdder bytesReceived = new LongAdder();
-    final LongAdder framesDropped = new LongAdder();
-    final LongAdder writes = new LongAdder();
-    final LongAdder framesForwarded = new LongAdder();
+public final class Counters {
+    public final LongAdder bytesSent = new LongAdder();
+    public final LongAdder bytesReceived = new LongAdder();
+    public final LongAdder framesDropped = new LongAdder();
+    public final LongAdder writes = new LongAdder();
+    public final LongAdder framesForwarded = new LongAdder();
     final LongAdder bytesForwarded = new LongAdder();
-    final LongAdder scouts = new LongAdder();
-    final LongAdder reroutes = new LongAdder();
-    final LongAdder losses = new LongAdder();
-    final LongAdder resets = new LongAdder();
+    public final LongAdder scouts = new LongAdder();
+    public final LongAdder reroutes = new LongAdder();
+    public final LongAdder losses = new LongAdder();
+    public final LongAdder resets = new LongAdder();
     final LongAdder turnedAway = new LongAdder();
 
     Map<String, Long> read(long connections) {

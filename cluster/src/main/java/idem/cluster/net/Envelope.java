@@ -19,15 +19,16 @@ import java.util.Arrays;
  * @param received the highest number that has come the other way
  * @param gapAt the last number that came the other way without the one before it
  */
-record Envelope(long life, long number, long received, long gapAt, long[] stops) {
-    static final long UNNUMBERED = 0;
+public record Envelope(long life, long number, long received, long gapAt, long[] stops) {
+    public static final long UNNUMBERED = 0;
+    public static final int MOST_STOPS = 6;
 
     static int bytesFor(int stops) {
         return stops == 0 ? 0 : (4 + stops) * Long.BYTES;
     }
 
     /** Each life counts on from a number of its own, so that a word meant for an earlier one confirms nothing. */
-    static long numberBeforeFirst(long life) {
+    public static long numberBeforeFirst(long life) {
         return life >>> 2;
     }
 

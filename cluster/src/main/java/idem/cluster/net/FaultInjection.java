@@ -1,12 +1,10 @@
 package idem.cluster.net;
 
-import io.netty.channel.EventLoop;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadLocalRandom;
-import java.util.concurrent.TimeUnit;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
@@ -39,8 +37,8 @@ public final class FaultInjection {
         return ask(transport, node, RESET);
     }
 
-    static void serve(Links links, EventLoop loop) {
-        links.handlers().onRequest(Service.FAULTS, (_, body) -> {
+    static void serve(Transport transport, TcpLinks links) {
+        transport.onRequest(Service.FAULTS, (_, body) -> {
             String text = new String(body, StandardCharsets.UTF_8);
             if (text.equals(RESET)) {
                 links.resetIf(_ -> true);
@@ -49,11 +47,10 @@ public final class FaultInjection {
             }
             return CompletableFuture.completedFuture(new byte[0]);
         });
-        var _ = loop.scheduleWithFixedDelay(
-                () -> resetAtRandom(links), RESET_DRAW_MS, RESET_DRAW_MS, TimeUnit.MILLISECONDS);
+        links.loop().every(() -> Duration.ofMillis(RESET_DRAW_MS), () -> resetAtRandom(links));
     }
 
-    private static void resetAtRandom(Links links) {
+    private static void resetAtRandom(TcpLinks links) {
         double chance = links.faults().resetsPerSecond() * RESET_DRAW_MS / 1_000;
         if (chance > 0) {
             links.resetIf(_ -> ThreadLocalRandom.current().nextDouble() < chance);

@@ -17,18 +17,18 @@ import org.jspecify.annotations.Nullable;
  * The last three numbers are a message's {@link Label}. In a request and in its answer, the tag is the call's number.
  * Only a routed frame has stops, and an {@link Envelope}.
  */
-record Frame(
+public record Frame(
         Kind kind,
         Service service,
         Label label,
         byte[] body,
         @Nullable Envelope envelope) {
     static final int HEADER_BYTES = 23;
-    static final int LONGEST_HEADER_BYTES = HEADER_BYTES + Envelope.bytesFor(Path.MOST_STOPS);
+    static final int LONGEST_HEADER_BYTES = HEADER_BYTES + Envelope.bytesFor(Envelope.MOST_STOPS);
 
     private static final byte[] NOTHING = {};
 
-    enum Kind {
+    public enum Kind {
         HELLO,
         TURNED_AWAY,
         MESSAGE,
@@ -39,18 +39,22 @@ record Frame(
         RECEIPT,
         /** Tries a path, and is answered at once along the same one. */
         SCOUT,
-        SCOUT_BACK
+        SCOUT_BACK,
+        /** Follows a broken connection. It is answered like a scout, and by a numbered one, so that both ends see any loss. */
+        RESUME,
+        /** A routed message that is neither numbered nor confirmed. */
+        DATAGRAM
     }
 
-    Frame(Kind kind, Service service, Label label, byte[] body) {
+    public Frame(Kind kind, Service service, Label label, byte[] body) {
         this(kind, service, label, body, null);
     }
 
-    static Frame ofSignal(Kind kind) {
+    public static Frame ofSignal(Kind kind) {
         return new Frame(kind, Service.HOST, Label.NONE, NOTHING);
     }
 
-    static Frame ofCall(Kind kind, Service service, long call, byte[] body) {
+    public static Frame ofCall(Kind kind, Service service, long call, byte[] body) {
         return new Frame(kind, service, new Label(call, 0, 0), body);
     }
 
@@ -58,11 +62,11 @@ record Frame(
         return new Frame(kind, Service.MEMBERSHIP, Label.NONE, text.getBytes(StandardCharsets.UTF_8));
     }
 
-    Frame in(Envelope wrapping) {
+    public Frame in(Envelope wrapping) {
         return new Frame(kind, service, label, body, wrapping);
     }
 
-    long call() {
+    public long call() {
         return label.run();
     }
 
@@ -70,7 +74,7 @@ record Frame(
         return new String(body, StandardCharsets.UTF_8);
     }
 
-    long wireBytes() {
+    public long wireBytes() {
         return (long) headerBytes() + body.length;
     }
 

@@ -45,7 +45,7 @@ final class FrameReader {
 
     private int stops() throws ProtocolException {
         int stops = header.get(STOPS_OFFSET);
-        if (stops < 0 || stops == 1 || stops > Path.MOST_STOPS) {
+        if (stops < 0 || stops == 1 || stops > Envelope.MOST_STOPS) {
             throw new ProtocolException("a frame is malformed");
         }
         return stops;

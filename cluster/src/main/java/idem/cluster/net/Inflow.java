@@ -1,5 +1,6 @@
 package idem.cluster.net;
 
+import idem.cluster.time.Loop;
 import java.util.concurrent.TimeUnit;
 import java.util.function.LongSupplier;
 
@@ -11,17 +12,20 @@ final class Inflow {
     private static final long SAMPLE_NS = TimeUnit.MILLISECONDS.toNanos(400);
 
     private final LongSupplier receivedBytes;
-    private long sampledNs = System.nanoTime();
+    private final Loop loop;
+    private long sampledNs;
     private long sampledBytes;
     private boolean heavy;
 
-    Inflow(LongSupplier receivedBytes) {
+    Inflow(LongSupplier receivedBytes, Loop loop) {
+        this.loop = loop;
+        sampledNs = loop.nanoTime();
         this.receivedBytes = receivedBytes;
     }
 
     /** Judges by the time since it was last asked, if that is long enough to tell. */
     synchronized boolean isHeavy() {
-        long nowNs = System.nanoTime();
+        long nowNs = loop.nanoTime();
         if (nowNs - sampledNs >= SAMPLE_NS) {
             long bytes = receivedBytes.getAsLong();
             heavy = (bytes - sampledBytes) * 1e9 / (nowNs - sampledNs) >= HEAVY_BYTES_PER_SECOND;

@@ -1,7 +1,7 @@
 package idem.cluster.net;
 
 /** Which of a pair's two connections a frame takes. A heartbeat must never wait behind a checkpoint. */
-enum Lane {
+public enum Lane {
     CONTROL,
     BULK
 }

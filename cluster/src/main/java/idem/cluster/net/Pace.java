@@ -25,12 +25,12 @@ final class Pace {
     private volatile long gapNs;
 
     /** Says whether a frame that has just been queued can wait. If so, its connection will be told when to write. */
-    boolean holdsBack(Connection connection, EventLoop loop, Frame frame, Grid grid) {
+    boolean holdsBack(Connection connection, EventLoop loop, Frame frame, int neighbours) {
         if (frame.kind() == Frame.Kind.RECEIPT) {
             receipts.add(connection, loop, RECEIPT_LINGER_NS);
             return true;
         }
-        long lingerNs = (grid.degree() - UNHELD_NEIGHBOURS) * LINGER_PER_NEIGHBOUR_NS;
+        long lingerNs = (neighbours - UNHELD_NEIGHBOURS) * LINGER_PER_NEIGHBOUR_NS;
         if (frame.service() != Service.UNHURRIED_HOST || lingerNs <= 0) {
             return false;
         }

@@ -4,7 +4,7 @@ import java.io.IOException;
 
 /** A request arrived, and its handler failed. */
 public final class RequestFailedException extends IOException {
-    RequestFailedException(String message) {
+    public RequestFailedException(String message) {
         super(message);
     }
 }

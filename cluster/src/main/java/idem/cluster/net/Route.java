@@ -1,7 +1,7 @@
 package idem.cluster.net;
 
 /** One of the two ways to a peer. */
-record Route(Address address, Lane lane) {
+public record Route(Address address, Lane lane) {
     @Override
     public String toString() {
         return address.toString();

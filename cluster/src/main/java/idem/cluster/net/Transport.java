@@ -1,13 +1,15 @@
 package idem.cluster.net;
 
-import io.netty.channel.EventLoop;
+import idem.cluster.overlay.Grid;
+import idem.cluster.overlay.Handlers;
+import idem.cluster.overlay.Router;
+import idem.cluster.time.Loop;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.RejectedExecutionException;
-import java.util.concurrent.ThreadLocalRandom;
-import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -19,18 +21,21 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Transport implements AutoCloseable {
     private final Peer self;
-    private final Sockets sockets;
     private final Links links;
+    private final Loop loop;
+    private final Handlers handlers = new Handlers();
     private final Inflow inflow;
-    /** Carries what this process sends to itself, so that a handler never runs inside its sender's call. */
-    private final EventLoop ownLoop;
+    /** Null at a client, which reaches every node directly. */
+    private final @Nullable Router router;
 
-    private Transport(ClusterConfig config, @Nullable Address address, int threads, long heapBytes) throws IOException {
-        self = new Peer(address, ThreadLocalRandom.current().nextLong());
-        sockets = new Sockets(config.credentials(), threads);
-        links = new Links(config, self, sockets, heapBytes);
-        inflow = new Inflow(links.counters().bytesReceived::sum);
-        ownLoop = sockets.nextLoop();
+    public Transport(Links links) {
+        this.links = links;
+        self = links.self();
+        loop = links.loop();
+        inflow = new Inflow(links.counters().bytesReceived::sum, loop);
+        Address address = self.address();
+        router = address == null ? null : new Router(address, links, handlers);
+        links.deliverTo(new Arrivals());
     }
 
     /** Opens a node's port. Until a service has a handler, its messages are dropped and its requests fail. */
@@ -44,13 +49,14 @@ public final class Transport implements AutoCloseable {
     static Transport listen(ClusterConfig config, Address address, int threads, boolean allowFaults, long heapBytes)
             throws IOException {
         config.checkAllowed(address);
-        Transport transport = new Transport(config, address, threads, heapBytes);
+        var links = new TcpLinks(config, address, threads, heapBytes);
+        var transport = new Transport(links);
         transport.onRequest(Service.PING, (_, body) -> CompletableFuture.completedFuture(body));
         if (allowFaults) {
-            FaultInjection.serve(transport.links, transport.ownLoop);
+            FaultInjection.serve(transport, links);
         }
         try {
-            transport.sockets.listen(address, transport.links::accept);
+            links.listen(address);
         } catch (IOException e) {
             transport.close();
             throw e;
@@ -60,42 +66,60 @@ public final class Transport implements AutoCloseable {
 
     /** Makes an end that has no port, and so hears only the answers to its own requests. */
     public static Transport client(ClusterConfig config) throws IOException {
-        return new Transport(config, null, 1, Runtime.getRuntime().maxMemory());
+        return new Transport(new TcpLinks(config, null, 1, Runtime.getRuntime().maxMemory()));
     }
 
     public Peer self() {
         return self;
     }
 
+    /** Returns a loop on the network's thread. Its tasks must be short. */
+    public Loop loop() {
+        return loop;
+    }
+
     public Grid grid() {
-        return links.grid();
+        return router == null ? Grid.UNKNOWN : router.grid();
     }
 
     /** Routes by a new view of the cluster. Until the first, every peer is reached directly. */
     public void follow(Grid grid) {
-        links.follow(grid);
+        Objects.requireNonNull(router).follow(grid);
     }
 
     public void onMessage(Service service, MessageHandler handler) {
-        links.handlers().onMessage(service, handler);
+        handlers.onMessage(service, handler);
     }
 
     public void onRequest(Service service, RequestHandler handler) {
-        links.handlers().onRequest(service, handler);
+        handlers.onRequest(service, handler);
     }
 
     public void addListener(LinkListener listener) {
-        links.handlers().addListener(listener);
+        handlers.addListener(listener);
     }
 
     public void send(Address to, Service service, Label label, byte[] body) {
-        Router router = links.router();
+
         if (to.equals(self.address())) {
-            locally(() -> links.handlers().deliver(self, service, label, body));
+            // A handler never runs inside its sender's call.
+            loop.execute(() -> handlers.deliver(self, service, label, body));
         } else if (router != null && service.isRouted()) {
             router.send(to, new Frame(Frame.Kind.MESSAGE, service, label, body));
         } else {
-            links.to(new Route(to, service.lane())).send(new Frame(Frame.Kind.MESSAGE, service, label, body));
+            links.send(new Route(to, service.lane()), new Frame(Frame.Kind.MESSAGE, service, label, body));
+        }
+    }
+
+    /**
+     * Sends a small message along several paths at once, so that it arrives even if nodes on the way have just failed. It
+     * may come twice, and nobody is told if it is lost.
+     */
+    public void sendEveryWay(Address to, Service service, byte[] body) {
+        if (router == null || to.equals(self.address())) {
+            send(to, service, Label.NONE, body);
+        } else {
+            router.sendEveryWay(to, new Frame(Frame.Kind.DATAGRAM, service, Label.NONE, body));
         }
     }
 
@@ -106,19 +130,19 @@ public final class Transport implements AutoCloseable {
      */
     public CompletableFuture<byte[]> request(Address to, Service service, byte[] body, Duration timeout) {
         CompletableFuture<byte[]> answer = new CompletableFuture<>();
-        Router router = links.router();
+
         if (to.equals(self.address())) {
-            locally(() -> {
-                var _ = links.handlers().answer(self, service, body).whenComplete((reply, error) -> {
+            loop.execute(() -> {
+                var _ = handlers.answer(self, service, body).whenComplete((reply, error) -> {
                     var _ = error == null ? answer.complete(reply) : answer.completeExceptionally(error);
                 });
             });
         } else if (router != null && service.isRouted()) {
             router.call(to, service, body, answer);
         } else {
-            links.to(new Route(to, service.lane())).call(service, body, answer);
+            links.call(new Route(to, service.lane()), service, body, answer);
         }
-        return answer.orTimeout(timeout.toNanos(), TimeUnit.NANOSECONDS);
+        return loop.limit(answer, timeout);
     }
 
     /** Says whether so much has lately been arriving that any one answer may be waiting behind it. */
@@ -126,21 +150,54 @@ public final class Transport implements AutoCloseable {
         return inflow.isHeavy();
     }
 
-    public Map<String, Long> counters() {
-        return links.counters().read(links.openConnections());
+    /** Counts the bytes that one life of a node has sent or passed on to this process. */
+    public long bytesFrom(Peer node) {
+        return links.bytesFrom(node);
     }
 
-    private void locally(Runnable delivery) {
-        try {
-            ownLoop.execute(delivery);
-        } catch (RejectedExecutionException closed) {
-            links.counters().framesDropped.increment();
-        }
+    public long bytesFromNodes() {
+        return links.bytesFromNodes();
+    }
+
+    public Map<String, Long> counters() {
+        return links.counters().read(links.openConnections());
     }
 
     @Override
     public void close() {
         links.close();
-        sockets.close();
+        if (router != null) {
+            router.close();
+        }
+    }
+
+    private final class Arrivals implements Links.Receiver {
+        @Override
+        public void receive(Peer from, Frame frame, PendingCalls calls, Consumer<Frame> back) {
+            Envelope envelope = frame.envelope();
+            if (envelope == null) {
+                handlers.take(from, frame, calls, back);
+            } else {
+                Objects.requireNonNull(router).receive(Objects.requireNonNull(from.address()), frame, envelope);
+            }
+        }
+
+        @Override
+        public void broke(Route route, boolean wasOpen, IOException why) {
+            if (router != null && route.lane() == Lane.BULK) {
+                router.connectionBroke(route.address(), wasOpen, why);
+            }
+            handlers.reset(route.address());
+        }
+
+        @Override
+        public void overflowed(Address peer) {
+            handlers.reset(peer);
+        }
+
+        @Override
+        public void refused(Address peer) {
+            handlers.refused(peer);
+        }
     }
 }

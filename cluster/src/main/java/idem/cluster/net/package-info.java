@@ -3,8 +3,5 @@
  *
  * <p>Delivery is best effort. Order and exactly-once come from the numbers that the engine puts in its packets, so a
  * connection that breaks simply takes its queue with it, tells the listeners, and is opened again by the next send.
- *
- * <p>What any node may send to any other follows a {@link idem.cluster.net.Grid}, so that each needs few connections.
- * {@code Router} passes such frames on, and a {@code Pair} at each end watches their path, and finds another if it fails.
  */
 package idem.cluster.net;

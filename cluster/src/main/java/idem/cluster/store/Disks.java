@@ -1,9 +1,9 @@
 package idem.cluster.store;
 
 import idem.cluster.net.Address;
-import idem.cluster.net.Grid;
 import idem.cluster.net.Service;
 import idem.cluster.net.Transport;
+import idem.cluster.overlay.Grid;
 import idem.engine.wire.RecordCodec;
 import java.time.Duration;
 import java.util.Collection;

@@ -3,6 +3,7 @@ package idem.cluster.net;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import idem.cluster.net.Ends.End;
+import idem.cluster.overlay.Grid;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -67,8 +68,7 @@ final class Mesh implements AutoCloseable {
     }
 
     int cornerOf(int from, int to) {
-        return config.founders()
-                .indexOf(grid.usual(node(from).address(), node(to).address()).firstHop());
+        return config.founders().indexOf(grid.firstHop(node(from).address(), node(to).address()));
     }
 
     void restart(int place) throws IOException {

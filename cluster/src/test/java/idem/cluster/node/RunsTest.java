@@ -12,7 +12,7 @@ import idem.cluster.ledger.Origin;
 import idem.cluster.net.Address;
 import idem.cluster.net.Build;
 import idem.cluster.net.Faults;
-import idem.cluster.net.Grid;
+import idem.cluster.overlay.Grid;
 import idem.cluster.protocol.ClusterStatus;
 import idem.cluster.protocol.Request;
 import idem.cluster.protocol.RunStatus;

@@ -1,7 +1,8 @@
-package idem.cluster.net;
+package idem.cluster.overlay;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import idem.cluster.net.Address;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;

@@ -1,5 +1,7 @@
-package idem.cluster.net;
+package idem.cluster.overlay;
 
+import idem.cluster.net.Address;
+import idem.cluster.net.Envelope;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
@@ -29,7 +31,7 @@ import org.jspecify.annotations.Nullable;
  * </pre>
  */
 public final class Grid {
-    static final Grid UNKNOWN = new Grid(List.of(), Set.of(), List.of(), false);
+    public static final Grid UNKNOWN = new Grid(List.of(), Set.of(), List.of(), false);
 
     private static final int DRAWS_PER_DETOUR = 16;
 
@@ -74,11 +76,6 @@ public final class Grid {
         return places;
     }
 
-    /** Returns about how many neighbours a node has. */
-    int degree() {
-        return large ? 2 * shell(places.size() - 1) : places.size() - 1;
-    }
-
     @Nullable
     Address addressOf(long key) {
         Integer place = placeByKey.get(key);
@@ -98,7 +95,7 @@ public final class Grid {
     int cost(Path path) {
         int[] stops = LongStream.of(path.stops()).mapToInt(this::placeOf).toArray();
         boolean keepsToGrid = IntStream.range(0, path.hops()).allMatch(i -> areNeighbours(stops[i], stops[i + 1]));
-        return keepsToGrid ? path.hops() : Path.MOST_STOPS + path.hops();
+        return keepsToGrid ? path.hops() : Envelope.MOST_STOPS + path.hops();
     }
 
     /** Returns the path to take while nothing is known against it. Half of all pairs take each corner. */
@@ -112,6 +109,11 @@ public final class Grid {
                 .or(() -> oneOf(shortest, ofPair))
                 .or(() -> detour(from, to, 1, ofPair))
                 .orElseGet(() -> Path.of(List.of(from, to)));
+    }
+
+    /** Returns the node that a frame goes to first, while nothing is known against its usual path. */
+    public Address firstHop(Address from, Address to) {
+        return usual(from, to).firstHop();
     }
 
     /** Lists the direct path between neighbours, and otherwise those through a live corner. */

@@ -1,10 +1,12 @@
-package idem.cluster.net;
+package idem.cluster.overlay;
 
+import idem.cluster.net.Address;
+import idem.cluster.net.Envelope;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /** What has come from one peer, and the receipt that it is owed. Its pair's lock guards it. */
-final class Arrivals {
+final class Receipts {
     /** Leaves time for a frame that is going that way anyhow to carry the receipt. */
     private static final long RECEIPT_AFTER_MS = 200;
 
@@ -45,6 +47,10 @@ final class Arrivals {
 
     boolean isReceiptDue(long nowMs) {
         return owed && nowMs - owedSinceMs >= RECEIPT_AFTER_MS;
+    }
+
+    boolean cameThrough(Address hop) {
+        return hop.equals(lastHop);
     }
 
     /** Returns the way by which the latest frame came, if any has. */

@@ -1,5 +1,16 @@
-package idem.cluster.net;
+package idem.cluster.overlay;
 
+import idem.cluster.net.Address;
+import idem.cluster.net.DistinctLog;
+import idem.cluster.net.Frame;
+import idem.cluster.net.Label;
+import idem.cluster.net.LinkListener;
+import idem.cluster.net.MessageHandler;
+import idem.cluster.net.Peer;
+import idem.cluster.net.PendingCalls;
+import idem.cluster.net.RequestFailedException;
+import idem.cluster.net.RequestHandler;
+import idem.cluster.net.Service;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.Map;
@@ -11,35 +22,35 @@ import java.util.function.Consumer;
 import java.util.stream.Stream;
 
 /** Hands frames and news of links to whoever asked for them. A handler that throws harms nobody else. */
-final class Handlers {
+public final class Handlers {
     private final Map<Service, MessageHandler> messages = new ConcurrentHashMap<>();
     private final Map<Service, RequestHandler> requests = new ConcurrentHashMap<>();
     private final List<LinkListener> listeners = new CopyOnWriteArrayList<>();
     private final DistinctLog log = new DistinctLog();
 
-    void onMessage(Service service, MessageHandler handler) {
+    public void onMessage(Service service, MessageHandler handler) {
         messages.put(service, handler);
     }
 
-    void onRequest(Service service, RequestHandler handler) {
+    public void onRequest(Service service, RequestHandler handler) {
         requests.put(service, handler);
     }
 
-    void addListener(LinkListener listener) {
+    public void addListener(LinkListener listener) {
         listeners.add(listener);
     }
 
     /** Acts on a message, a request or an answer that has reached its receiver. */
-    void take(Peer from, Frame frame, PendingCalls calls, Consumer<Frame> back) {
+    public void take(Peer from, Frame frame, PendingCalls calls, Consumer<Frame> back) {
         switch (frame.kind()) {
-            case MESSAGE -> deliver(from, frame.service(), frame.label(), frame.body());
+            case MESSAGE, DATAGRAM -> deliver(from, frame.service(), frame.label(), frame.body());
             case REQUEST -> reply(from, frame.service(), frame.call(), frame.body(), back);
             case REPLY, FAILURE -> calls.complete(frame);
-            case HELLO, TURNED_AWAY, RECEIPT, SCOUT, SCOUT_BACK -> {}
+            case HELLO, TURNED_AWAY, RECEIPT, SCOUT, SCOUT_BACK, RESUME -> {}
         }
     }
 
-    void deliver(Peer from, Service service, Label label, byte[] body) {
+    public void deliver(Peer from, Service service, Label label, byte[] body) {
         MessageHandler handler = messages.get(service);
         try {
             if (handler != null) {
@@ -51,7 +62,7 @@ final class Handlers {
     }
 
     /** Returns a future that fails only with a {@link RequestFailedException}. */
-    CompletableFuture<byte[]> answer(Peer from, Service service, byte[] body) {
+    public CompletableFuture<byte[]> answer(Peer from, Service service, byte[] body) {
         RequestHandler handler = requests.get(service);
         if (handler == null) {
             return CompletableFuture.failedFuture(new RequestFailedException("this node does not serve " + service));
@@ -71,11 +82,11 @@ final class Handlers {
         return answer;
     }
 
-    void reset(Address peer) {
+    public void reset(Address peer) {
         tell(listener -> listener.reset(peer));
     }
 
-    void refused(Address peer) {
+    public void refused(Address peer) {
         tell(listener -> listener.refused(peer));
     }
 

@@ -1,6 +1,10 @@
-package idem.cluster.net;
+package idem.cluster.overlay;
 
-import java.util.List;
+import idem.cluster.net.Address;
+import idem.cluster.net.Envelope;
+import idem.cluster.net.Frame;
+import idem.cluster.net.Links;
+import idem.cluster.net.PendingCalls;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -22,17 +26,17 @@ final class Pair {
     private static final long MOST_PENALTY_MS = 8_000;
     private static final long PENALTY_LASTS_MS = 15_000;
     private static final long SHORTCUT_EVERY_MS = 5_000;
-    private static final int SHORTCUTS_TRIED = 4;
-    private static final long LOSS_REPORT_EVERY_MS = 300;
+
+    private static final long LOSS_REPORT_GAP_NS = 100_000_000;
 
     private final Address self;
     private final Address peer;
     private final long life;
     private final Links links;
-    private final Temper temper;
-    private final Trails trails;
-    private final PendingCalls calls = new PendingCalls();
-    private final Arrivals arrivals = new Arrivals();
+    private final SearchLimits limits;
+
+    private final PendingCalls calls;
+    private final Receipts receipts = new Receipts();
 
     private Grid grid;
     private Path usual;
@@ -41,6 +45,7 @@ final class Pair {
     /** The path whose silence began the last search, until it is heard from. */
     private @Nullable Path doubted;
 
+    private long doubtedSinceMs;
     private long sent;
     private long confirmed;
     private long knownGapAt;
@@ -50,16 +55,17 @@ final class Pair {
     private long penaltyMs;
     private long shortcutTriedMs;
     private boolean lossUnreported;
-    private long nextLossReportMs;
+    private long lossReportedNs;
 
-    Pair(Address self, long life, Address peer, Grid grid, Links links, Temper temper, Trails trails) {
+    Pair(Address self, Address peer, Grid grid, Links links, SearchLimits limits) {
         this.self = self;
-        this.life = life;
+        this.life = links.self().life();
         this.peer = peer;
         this.grid = grid;
         this.links = links;
-        this.temper = temper;
-        this.trails = trails;
+        this.limits = limits;
+        calls = new PendingCalls(links.loop());
+        lossReportedNs = links.loop().nanoTime() - LOSS_REPORT_GAP_NS;
         usual = grid.usual(self, peer);
         path = usual;
         sent = Envelope.numberBeforeFirst(life);
@@ -86,56 +92,77 @@ final class Pair {
 
     /** Reads the envelope of a frame from the peer, which {@code hop} has handed over. */
     synchronized void receive(Frame.Kind kind, Envelope envelope, Address hop) {
-        if (arrivals.note(envelope, hop, temper.nowMs())) {
+        boolean gap = receipts.note(envelope, hop, limits.nowMs());
+        if (gap) {
             lossUnreported = true;
             noteIfDetour(Path.back(envelope.stops(), hop));
         }
-        if (kind == Frame.Kind.SCOUT) {
+        if (gap || kind == Frame.Kind.SCOUT || kind == Frame.Kind.RESUME) {
             signal(Frame.Kind.SCOUT_BACK, Path.back(envelope.stops(), hop));
         }
         if (kind != Frame.Kind.SCOUT_BACK || scoutCameBack(Path.back(envelope.stops(), hop))) {
             confirm(envelope);
         }
+        if (kind == Frame.Kind.RESUME && confirmed < sent) {
+            sendInOrder(Frame.ofSignal(Frame.Kind.SCOUT));
+        }
     }
 
-    /** Hears that the connection to {@code hop} has broken, and says whether it was this pair's own. */
-    synchronized boolean connectionBroke(Address hop) {
-        if (!path.firstHop().equals(hop)) {
+    /** Hears that the connection to {@code hop} has broken, and says whether the pending calls are lost with it. */
+    synchronized boolean connectionBroke(Address hop, boolean wasOpen) {
+        boolean first = path.firstHop().equals(hop);
+        if (wasOpen && (first || receipts.cameThrough(hop)) && isWorthSeeking()) {
+            sendInOrder(Frame.ofSignal(Frame.Kind.RESUME));
+        } else if (first && search == null && confirmed < sent) {
+            search = new Search(self, peer, limits);
+        }
+        return first && (wasOpen || path.hops() == 1);
+    }
+
+    /** Follows a new grid now if anybody is waiting, and says whether the pending calls were lost with a node. */
+    synchronized boolean gridChanged(Grid latest) {
+        if (confirmed == sent && calls.isEmpty()) {
             return false;
         }
-        if (search == null && confirmed < sent) {
-            beginSearch();
-        }
-        return path.hops() == 1;
+        boolean lost = grid.isLive(peer.key()) && (!latest.isLive(peer.key()) || !latest.isOpen(path));
+        follow(latest);
+        return lost;
     }
 
-    /** Runs the timers, and says whether it is time to report that frames were lost. */
-    synchronized boolean tick(Grid latest) {
-        long nowMs = temper.nowMs();
-        if (arrivals.isReceiptDue(nowMs)) {
-            arrivals.wayBack().ifPresent(back -> signal(Frame.Kind.RECEIPT, back));
-            arrivals.receiptSent();
+    synchronized void tick(Grid latest) {
+        long nowMs = limits.nowMs();
+        if (receipts.isReceiptDue(nowMs)) {
+            receipts.wayBack().ifPresent(back -> signal(Frame.Kind.RECEIPT, back));
+            receipts.receiptSent();
         }
         if (confirmed < sent) {
             follow(latest);
             watchPath(nowMs);
         }
-        if (!lossUnreported || nowMs < nextLossReportMs) {
+    }
+
+    /** Says whether it is time to report that frames were lost. */
+    synchronized boolean takeLoss() {
+        if (!lossUnreported || links.loop().nanoTime() - lossReportedNs < LOSS_REPORT_GAP_NS) {
             return false;
         }
         lossUnreported = false;
-        nextLossReportMs = nowMs + LOSS_REPORT_EVERY_MS;
+        lossReportedNs = links.loop().nanoTime();
         calls.giveUpAfter(patienceMs());
         return true;
     }
 
+    synchronized Path path() {
+        return path;
+    }
+
     synchronized boolean needsTicks() {
-        return lossUnreported || arrivals.owesReceipt() || (confirmed < sent && isWorthSeeking());
+        return lossUnreported || receipts.owesReceipt() || (confirmed < sent && isWorthSeeking());
     }
 
     private void noteIfDetour(Path taken) {
         if (!taken.equals(usual)) {
-            temper.detourTaken();
+            limits.detourTaken();
         }
     }
 
@@ -143,7 +170,7 @@ final class Pair {
         return grid.isLive(peer.key()) || !calls.isEmpty();
     }
 
-    /** With nothing on its way, the path can change without harm to order. */
+    /** With nothing on its way, the path can change without harm to order. One through a failed node changes anyway. */
     private void follow(Grid latest) {
         if (latest.equals(grid)) {
             return;
@@ -154,15 +181,16 @@ final class Pair {
         usual = grid.usual(self, peer);
         if (confirmed == sent && (wasUsual || !open)) {
             path = usual;
-        } else if (!open && search == null) {
-            beginSearch();
+        } else if (!open) {
+            change(usual);
         }
     }
 
     private void watchPath(long nowMs) {
         if (search == null && nowMs - silentSinceMs > patienceMs()) {
-            beginSearch();
+            search = new Search(self, peer, limits);
             doubted = path;
+            doubtedSinceMs = silentSinceMs;
         }
         Search current = search;
         if (current == null) {
@@ -176,23 +204,18 @@ final class Pair {
             noteIfDetour(found);
         } else if (current.isRoundDue() && isWorthSeeking()) {
             sendInOrder(Frame.ofSignal(Frame.Kind.SCOUT));
-            Set<Path> paths = current.nextRound(grid, !calls.isEmpty());
-            arrivals.wayBack().ifPresent(paths::add);
+            Set<Path> paths =
+                    current.nextRound(grid, !calls.isEmpty(), links.loop().random());
+            receipts.wayBack().ifPresent(paths::add);
             scout(paths);
         }
     }
 
-    private void beginSearch() {
-        search = new Search(self, peer, temper, trails);
-        trails.doubt(peer);
-    }
-
     private void tryShortcuts(long nowMs) {
-        if (nowMs - shortcutTriedMs >= SHORTCUT_EVERY_MS && temper.hasScoutsLeft()) {
+        if (nowMs - shortcutTriedMs >= SHORTCUT_EVERY_MS && limits.hasScoutsLeft()) {
             shortcutTriedMs = nowMs;
             if (grid.cost(path) > grid.cost(usual)) {
-                scout(Stream.of(List.of(usual), grid.shortest(self, peer), trails.towards(peer, grid, SHORTCUTS_TRIED))
-                        .flatMap(List::stream)
+                scout(Stream.concat(Stream.of(usual), grid.shortest(self, peer).stream())
                         .filter(other -> grid.cost(other) < grid.cost(path))
                         .collect(Collectors.toSet()));
             }
@@ -201,7 +224,7 @@ final class Pair {
 
     private void scout(Set<Path> paths) {
         paths.stream().filter(other -> !other.equals(path)).forEach(other -> signal(Frame.Kind.SCOUT, other));
-        temper.spendScouts(paths.size());
+        limits.spendScouts(paths.size());
         links.counters().scouts.add(paths.size());
     }
 
@@ -209,14 +232,14 @@ final class Pair {
     private boolean scoutCameBack(Path by) {
         if (by.equals(doubted)) {
             doubted = null;
-            temper.falseAlarm();
+            limits.timeout().observe(limits.nowMs() - doubtedSinceMs);
         }
         if (by.equals(path)) {
             return true;
         }
         if (search != null) {
             search.found(by, grid);
-        } else if (grid.cost(by) < grid.cost(path) && temper.nowMs() - changedMs >= SHORTCUT_EVERY_MS) {
+        } else if (grid.cost(by) < grid.cost(path) && limits.nowMs() - changedMs >= SHORTCUT_EVERY_MS) {
             change(by);
         }
         return false;
@@ -226,7 +249,7 @@ final class Pair {
     private void change(Path next) {
         path = next;
         search = null;
-        changedMs = temper.nowMs();
+        changedMs = limits.nowMs();
         shortcutTriedMs = changedMs;
         silentSinceMs = changedMs;
         sent++;
@@ -239,10 +262,8 @@ final class Pair {
             return;
         }
         confirmed = envelope.received();
-        if (path.isReverseOf(envelope.stops())) {
-            trails.confirm(peer, path);
-        }
-        silentSinceMs = temper.nowMs();
+
+        silentSinceMs = limits.nowMs();
         longestFrameBytes = confirmed == sent ? 0 : longestFrameBytes;
         search = null;
         if (envelope.gapAt() > knownGapAt) {
@@ -253,23 +274,22 @@ final class Pair {
 
     private boolean sendInOrder(Frame frame) {
         if (confirmed == sent) {
-            silentSinceMs = temper.nowMs();
+            silentSinceMs = limits.nowMs();
         }
         longestFrameBytes = Math.max(longestFrameBytes, frame.body().length);
-        arrivals.receiptSent();
-        return links.bulkTo(path.firstHop()).send(frame.in(arrivals.envelope(life, ++sent, path)));
+        receipts.receiptSent();
+        return links.send(path.route(), frame.in(receipts.envelope(life, ++sent, path)));
     }
 
     private void signal(Frame.Kind kind, Path along) {
-        links.bulkTo(along.firstHop())
-                .send(Frame.ofSignal(kind).in(arrivals.envelope(life, Envelope.UNNUMBERED, along)));
+        links.send(along.route(), Frame.ofSignal(kind).in(receipts.envelope(life, Envelope.UNNUMBERED, along)));
     }
 
     private long patienceMs() {
-        return temper.patienceMs() + recentPenaltyMs() + longestFrameBytes / BYTES_PER_MS;
+        return limits.timeout().millis() + recentPenaltyMs() + longestFrameBytes / BYTES_PER_MS;
     }
 
     private long recentPenaltyMs() {
-        return temper.nowMs() - changedMs < PENALTY_LASTS_MS ? penaltyMs : 0;
+        return limits.nowMs() - changedMs < PENALTY_LASTS_MS ? penaltyMs : 0;
     }
 }

@@ -1,5 +1,7 @@
-package idem.cluster.net;
+package idem.cluster.overlay;
 
+import idem.cluster.time.AdaptiveTimeout;
+import idem.cluster.time.Loop;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 
@@ -9,45 +11,38 @@ import java.util.concurrent.atomic.AtomicLong;
  *
  * <p>Its clock counts ticks. It stands still while the process is paused or starved, which is no fault of any path.
  */
-final class Temper {
+final class SearchLimits {
     static final long TICK_MS = 100;
 
-    private static final long LEAST_PATIENCE_MS = 1_000;
-    private static final double MOST_EXTRA_MS = 4_000;
-    private static final double EXTRA_PER_FALSE_ALARM_MS = 200;
-    /** Halves the extra patience in seven seconds. */
-    private static final double FADING_PER_TICK = 0.99;
-
+    private static final long LEAST_TIMEOUT_MS = 1_000;
     private static final int SCOUTS_PER_TICK = 64;
     private static final long LAST_RESORT_EVERY_MS = 2_000;
     private static final long SWEEP_EVERY_MS = 20_000;
 
-    private final AtomicBoolean falseAlarm = new AtomicBoolean();
+    private final AdaptiveTimeout timeout;
     private final AtomicBoolean detour = new AtomicBoolean();
     private final AtomicLong nowMs = new AtomicLong();
-    private volatile double extraMs;
+
     private int scoutsLeft;
     private long nextLastResortMs;
     private long nextSweepMs;
 
+    SearchLimits(Loop loop) {
+        timeout = new AdaptiveTimeout(LEAST_TIMEOUT_MS, loop);
+    }
+
     void tick() {
         nowMs.addAndGet(TICK_MS);
         scoutsLeft = SCOUTS_PER_TICK;
-        double raiseMs = falseAlarm.getAndSet(false) ? EXTRA_PER_FALSE_ALARM_MS : 0;
-        extraMs = Math.min(MOST_EXTRA_MS, extraMs * FADING_PER_TICK + raiseMs);
     }
 
     long nowMs() {
         return nowMs.get();
     }
 
-    long patienceMs() {
-        return LEAST_PATIENCE_MS + (long) extraMs;
-    }
-
-    /** Notes that a path which was doubted for its silence was only slow. */
-    void falseAlarm() {
-        falseAlarm.set(true);
+    /** Returns how long a path may be silent, which learns from those that turn out to be only slow. */
+    AdaptiveTimeout timeout() {
+        return timeout;
     }
 
     /** Notes that this node or a peer had to leave the usual path between them. */

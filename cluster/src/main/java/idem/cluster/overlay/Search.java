@@ -1,8 +1,9 @@
-package idem.cluster.net;
+package idem.cluster.overlay;
 
+import idem.cluster.net.Address;
+import idem.cluster.net.Envelope;
 import java.util.LinkedHashSet;
 import java.util.Set;
-import java.util.concurrent.ThreadLocalRandom;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
@@ -11,53 +12,50 @@ final class Search {
     private static final long FIRST_GAP_MS = 200;
     private static final long LONGEST_GAP_MS = 2_000;
     private static final int MOST_DETOURS = 8;
-    private static final int TRAILS_PER_ROUND = 6;
-    private static final int MOST_TRAILS = 12;
+
     private static final int NEAR_ROUNDS = 2;
     private static final int ROUNDS_WITHIN_GRID = 4;
 
     private final Address self;
     private final Address peer;
-    private final Temper temper;
-    private final Trails trails;
+    private final SearchLimits limits;
+
     private int round;
     private long gapMs = FIRST_GAP_MS;
     private long nextRoundMs;
     private @Nullable Path best;
     private long firstFoundMs;
 
-    Search(Address self, Address peer, Temper temper, Trails trails) {
+    Search(Address self, Address peer, SearchLimits limits) {
         this.self = self;
         this.peer = peer;
-        this.temper = temper;
-        this.trails = trails;
+        this.limits = limits;
     }
 
     boolean isRoundDue() {
-        return best == null && temper.nowMs() >= nextRoundMs && temper.hasScoutsLeft();
+        return best == null && limits.nowMs() >= nextRoundMs && limits.hasScoutsLeft();
     }
 
     /** Returns the paths to scout. A search may leave the grid only if it is {@code vital}. */
-    Set<Path> nextRound(Grid grid, boolean vital) {
-        RandomGenerator random = ThreadLocalRandom.current();
+    Set<Path> nextRound(Grid grid, boolean vital, RandomGenerator random) {
         Set<Path> paths = new LinkedHashSet<>(grid.shortest(self, peer));
         for (int i = 0; i < Math.min(2 * (round + 1), MOST_DETOURS); i++) {
-            int strays = round < NEAR_ROUNDS || i % 2 == 0 ? 1 : random.nextInt(2, Path.MOST_STOPS - 2);
+            int strays = round < NEAR_ROUNDS || i % 2 == 0 ? 1 : random.nextInt(2, Envelope.MOST_STOPS - 2);
             grid.detour(self, peer, strays, random).ifPresent(paths::add);
         }
-        paths.addAll(trails.towards(peer, grid, Math.min(TRAILS_PER_ROUND * round, MOST_TRAILS)));
-        if (vital && round >= ROUNDS_WITHIN_GRID && temper.spendLastResort()) {
+
+        if (vital && round >= ROUNDS_WITHIN_GRID && limits.spendLastResort()) {
             paths.add(grid.lastResort(self, peer, random));
         }
         round++;
-        nextRoundMs = temper.nowMs() + gapMs;
+        nextRoundMs = limits.nowMs() + gapMs;
         gapMs = Math.min(2 * gapMs, LONGEST_GAP_MS);
         return paths;
     }
 
     void found(Path path, Grid grid) {
         if (best == null) {
-            firstFoundMs = temper.nowMs();
+            firstFoundMs = limits.nowMs();
         }
         if (best == null || grid.cost(path) < grid.cost(best)) {
             best = path;
@@ -67,6 +65,6 @@ final class Search {
     /** Returns the best path found, once the others, and the old one, have had a whole tick to answer too. */
     @Nullable
     Path outcome() {
-        return temper.nowMs() - firstFoundMs > Temper.TICK_MS ? best : null;
+        return limits.nowMs() - firstFoundMs > SearchLimits.TICK_MS ? best : null;
     }
 }

@@ -1,0 +1,183 @@
+package idem.cluster.overlay;
+
+import idem.cluster.net.Address;
+import idem.cluster.net.Envelope;
+import idem.cluster.net.Frame;
+import idem.cluster.net.Lane;
+import idem.cluster.net.Links;
+import idem.cluster.net.Peer;
+import idem.cluster.net.Route;
+import idem.cluster.net.Service;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.stream.Stream;
+
+/** Sends a node's routed frames along the {@link Grid}, and passes on those of others. It is thread-safe. */
+public final class Router {
+    private static final int MOST_PROBES_PER_SWEEP = 64;
+
+    private final Address self;
+    private final long ownKey;
+    private final Links links;
+    private final Handlers handlers;
+    private final AtomicBoolean tickPending = new AtomicBoolean();
+    private final SearchLimits limits;
+    private final Map<Address, Pair> pairs = new ConcurrentHashMap<>();
+    private volatile Grid grid = Grid.UNKNOWN;
+
+    public Router(Address self, Links links, Handlers handlers) {
+        this.self = self;
+        this.ownKey = self.key();
+        this.links = links;
+        this.handlers = handlers;
+        limits = new SearchLimits(links.loop());
+    }
+
+    public Grid grid() {
+        return grid;
+    }
+
+    /** Routes by a new grid. What was on its way through a node that has failed is reported lost within a round trip. */
+    public void follow(Grid latest) {
+        grid = latest;
+        links.neighboursAre(Set.copyOf(latest.neighboursOf(self)), latest.isLarge());
+        pairs.forEach((peer, pair) -> {
+            if (pair.gridChanged(latest)) {
+                pair.calls().fail(new IOException(peer + ": it, or a node on the way to it, has failed"));
+            }
+        });
+        wake();
+    }
+
+    /** Takes both corners, the path that is in use, and, where those are all one, a detour that is drawn anew each time. */
+    public void sendEveryWay(Address to, Frame datagram) {
+        Grid now = grid;
+        Set<Path> paths = new LinkedHashSet<>(now.shortest(self, to));
+        paths.add(pairWith(to).path());
+        if (paths.size() < 2) {
+            now.detour(self, to, 1, links.loop().random()).ifPresent(paths::add);
+        }
+        for (Path path : paths) {
+            var envelope = new Envelope(links.self().life(), Envelope.UNNUMBERED, 0, 0, path.stops());
+            links.send(path.route(), datagram.in(envelope));
+        }
+    }
+
+    public void send(Address to, Frame message) {
+        send(pairWith(to), message);
+    }
+
+    public void call(Address to, Service service, byte[] body, CompletableFuture<byte[]> answer) {
+        Pair pair = pairWith(to);
+        if (!send(pair, pair.calls().open(service, body, answer))) {
+            answer.completeExceptionally(new IOException(to + ": the connection is broken, or too much waits for it"));
+        }
+    }
+
+    /** Takes a frame that {@code hop} has handed over. One that names a node not yet heard of here is dropped. */
+    public void receive(Address hop, Frame frame, Envelope envelope) {
+        long[] stops = envelope.stops();
+        for (int i = 1; i < stops.length - 1; i++) {
+            if (stops[i] == ownKey) {
+                forward(frame, stops[i + 1]);
+                return;
+            }
+        }
+        Address source = stops.length == 2 ? hop : grid.addressOf(stops[0]);
+        if (source == null || stops[stops.length - 1] != ownKey) {
+            links.counters().framesDropped.increment();
+            return;
+        }
+        Pair pair = pairWith(source);
+        if (frame.kind() != Frame.Kind.DATAGRAM) {
+            pair.receive(frame.kind(), envelope, hop);
+            reportLoss(source, pair);
+            wake();
+        }
+        handlers.take(new Peer(source, envelope.life()), frame, pair.calls(), reply -> send(pair, reply));
+    }
+
+    public void connectionBroke(Address hop, boolean wasOpen, IOException why) {
+        for (Pair pair : pairs.values()) {
+            if (pair.connectionBroke(hop, wasOpen)) {
+                pair.calls().fail(why);
+            }
+        }
+        wake();
+    }
+
+    public void close() {
+        pairs.values().forEach(pair -> pair.calls().fail(new IOException("this end is shutting down")));
+    }
+
+    /** Starts the timers, which stop whenever no pair needs them: a thousand idle nodes on one machine must cost little. */
+    private void wake() {
+        if (!tickPending.get() && tickPending.compareAndSet(false, true)) {
+            links.loop().after(Duration.ofMillis(SearchLimits.TICK_MS), this::tick);
+        }
+    }
+
+    private void reportLoss(Address peer, Pair pair) {
+        if (pair.takeLoss()) {
+            links.counters().losses.increment();
+            handlers.reset(peer);
+        }
+    }
+
+    private boolean send(Pair pair, Frame frame) {
+        boolean queued = pair.send(frame, grid);
+        wake();
+        return queued;
+    }
+
+    private void tick() {
+        limits.tick();
+        try {
+            pairs.forEach((peer, pair) -> {
+                pair.tick(grid);
+                reportLoss(peer, pair);
+            });
+            if (limits.spendSweep()) {
+                sweep();
+            }
+        } finally {
+            tickPending.set(false);
+            if (pairs.values().stream().anyMatch(Pair::needsTicks)) {
+                wake();
+            }
+        }
+    }
+
+    /**
+     * Where one link is broken, others may be. A chain of requests would meet them one after another, and wait a second or
+     * two at each, so they are all looked for at once. Peers that this node has talked to come first.
+     */
+    private void sweep() {
+        Stream.concat(List.copyOf(pairs.keySet()).stream(), grid.places().stream())
+                .filter(peer -> !peer.equals(self) && grid.isLive(peer.key()))
+                .distinct()
+                .limit(MOST_PROBES_PER_SWEEP)
+                .forEach(peer -> pairWith(peer).probe(grid));
+    }
+
+    private void forward(Frame frame, long nextKey) {
+        Address next = grid.addressOf(nextKey);
+        if (next == null) {
+            links.counters().framesDropped.increment();
+        } else {
+            links.forward(new Route(next, Lane.BULK), frame);
+        }
+    }
+
+    private Pair pairWith(Address peer) {
+        Pair known = pairs.get(peer);
+        return known != null ? known : pairs.computeIfAbsent(peer, _ -> new Pair(self, peer, grid, links, limits));
+    }
+}

@@ -1,0 +1,44 @@
+package idem.cluster.time;
+
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.TimeoutException;
+import java.util.function.Supplier;
+import java.util.random.RandomGenerator;
+
+/**
+ * Runs tasks one at a time, now or later, and is their clock and their source of chance. Any thread may call it. A task
+ * must not block. Once the process is stopping, tasks are dropped.
+ */
+public interface Loop extends Executor {
+    /** A task that is yet to run. */
+    interface Timer {
+        void cancel();
+    }
+
+    /** Reads a clock that never goes back, and starts anywhere. */
+    long nanoTime();
+
+    RandomGenerator random();
+
+    Timer after(Duration delay, Runnable task);
+
+    /** Fails a future with a {@link TimeoutException} unless it completes in time, and returns it. */
+    default <T> CompletableFuture<T> limit(CompletableFuture<T> future, Duration timeout) {
+        Timer timer = after(timeout, () -> future.completeExceptionally(new TimeoutException()));
+        var _ = future.whenComplete((_, _) -> timer.cancel());
+        return future;
+    }
+
+    /** Runs a task again and again, for as long as the process lives, even if it throws. */
+    default void every(Supplier<Duration> gap, Runnable task) {
+        after(gap.get(), () -> {
+            try {
+                task.run();
+            } finally {
+                every(gap, task);
+            }
+        });
+    }
+}

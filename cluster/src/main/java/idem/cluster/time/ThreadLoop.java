@@ -1,0 +1,83 @@
+package idem.cluster.time;
+
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.ScheduledFuture;
+import java.util.concurrent.ScheduledThreadPoolExecutor;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.TimeUnit;
+import java.util.random.RandomGenerator;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** A loop on a real thread and the real clock. */
+public final class ThreadLoop implements Loop, AutoCloseable {
+    private static final Logger LOG = LoggerFactory.getLogger(ThreadLoop.class);
+
+    private final ScheduledExecutorService thread;
+
+    /** Takes an executor that has one thread. */
+    public ThreadLoop(ScheduledExecutorService thread) {
+        this.thread = thread;
+    }
+
+    /** Makes a loop whose thread begins with its first task. */
+    public static ThreadLoop named(String name) {
+        var thread = new ScheduledThreadPoolExecutor(
+                1, Thread.ofPlatform().name(name).daemon().factory());
+        thread.setRemoveOnCancelPolicy(true);
+        thread.setExecuteExistingDelayedTasksAfterShutdownPolicy(false);
+        return new ThreadLoop(thread);
+    }
+
+    @Override
+    public long nanoTime() {
+        return System.nanoTime();
+    }
+
+    @Override
+    public RandomGenerator random() {
+        return ThreadLocalRandom.current();
+    }
+
+    @Override
+    public void execute(Runnable task) {
+        try {
+            thread.execute(() -> survive(task));
+        } catch (RejectedExecutionException stopping) {
+            LOG.debug("a loop has stopped, and drops a task");
+        }
+    }
+
+    @Override
+    public Timer after(Duration delay, Runnable task) {
+        try {
+            ScheduledFuture<?> scheduled = thread.schedule(() -> survive(task), delay.toNanos(), TimeUnit.NANOSECONDS);
+            return () -> scheduled.cancel(false);
+        } catch (RejectedExecutionException stopping) {
+            return () -> {};
+        }
+    }
+
+    /** Uses the JDK's timer, so that whoever waits is let go even if this loop is stuck or has stopped. */
+    @Override
+    public <T> CompletableFuture<T> limit(CompletableFuture<T> future, Duration timeout) {
+        return future.orTimeout(timeout.toNanos(), TimeUnit.NANOSECONDS);
+    }
+
+    /** Drops the timers, and waits for the tasks that are due. */
+    @Override
+    public void close() {
+        thread.close();
+    }
+
+    private static void survive(Runnable task) {
+        try {
+            task.run();
+        } catch (RuntimeException | OutOfMemoryError e) {
+            LOG.warn("a task of {} failed", Thread.currentThread().getName(), e);
+        }
+    }
+}
