@@ -5,9 +5,11 @@ import idem.cluster.ledger.Ledger;
 import idem.engine.wire.RecordCodec;
 import java.io.File;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.util.concurrent.CompletableFuture;
 import org.apache.ratis.io.MD5Hash;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
+import org.apache.ratis.proto.RaftProtos.RaftConfigurationProto;
 import org.apache.ratis.protocol.Message;
 import org.apache.ratis.protocol.RaftGroupId;
 import org.apache.ratis.server.RaftServer;
@@ -21,6 +23,7 @@ import org.apache.ratis.statemachine.impl.SimpleStateMachineStorage;
 import org.apache.ratis.statemachine.impl.SingleFileSnapshotInfo;
 import org.apache.ratis.util.LifeCycle;
 import org.apache.ratis.util.MD5FileUtil;
+import org.jspecify.annotations.Nullable;
 
 /** Applies the Raft log to a {@link Ledger}, and keeps snapshots of it so that the log can be trimmed. */
 final class LedgerMachine extends BaseStateMachine {
@@ -33,10 +36,12 @@ final class LedgerMachine extends BaseStateMachine {
     private static final RecordCodec<Ledger> LEDGERS = RecordCodec.of(Ledger.class);
 
     private final SimpleStateMachineStorage snapshots = new SimpleStateMachineStorage();
+    private final SeatStorage files;
     private final Runnable onChange;
     private volatile Ledger ledger = Ledger.EMPTY;
 
-    LedgerMachine(Runnable onChange) {
+    LedgerMachine(SeatStorage files, Runnable onChange) {
+        this.files = files;
         this.onChange = onChange;
     }
 
@@ -47,6 +52,7 @@ final class LedgerMachine extends BaseStateMachine {
     @Override
     public void initialize(RaftServer server, RaftGroupId group, RaftStorage storage) throws IOException {
         super.initialize(server, group, storage);
+        files.attachTo(storage);
         snapshots.init(storage);
         reinitialize();
     }
@@ -63,8 +69,6 @@ final class LedgerMachine extends BaseStateMachine {
     public void reinitialize() throws IOException {
         SingleFileSnapshotInfo latest = snapshots.loadLatestSnapshot();
         if (latest != null) {
-            // Ratis does not sync a snapshot that it was sent.
-            SealedFile.sync(latest.getFile().getPath());
             ledger = LEDGERS.decode(SealedFile.read(latest.getFile().getPath()));
             setLastAppliedTermIndex(latest.getTermIndex());
         }
@@ -99,6 +103,32 @@ final class LedgerMachine extends BaseStateMachine {
         MD5Hash digest = MD5FileUtil.computeAndSaveMd5ForFile(file);
         snapshots.updateLatestSnapshot(new SingleFileSnapshotInfo(new FileInfo(file.toPath(), digest), applied));
         return applied.getIndex();
+    }
+
+    /** Ratis calls this just before it syncs the log, and waits for it. */
+    @Override
+    public CompletableFuture<Void> flush(long index) {
+        try {
+            files.syncSegmentNames();
+            return CompletableFuture.completedFuture(null);
+        } catch (IOException e) {
+            return CompletableFuture.failedFuture(e);
+        }
+    }
+
+    @Override
+    public void notifyLogFailed(Throwable cause, @Nullable LogEntryProto entry) {
+        files.failed(cause);
+    }
+
+    @Override
+    public void notifyConfigurationChanged(long term, long index, RaftConfigurationProto configuration) {
+        try {
+            files.keepVoters(term, index, configuration);
+        } catch (IOException e) {
+            files.failed(e);
+            throw new UncheckedIOException(e);
+        }
     }
 
     @Override

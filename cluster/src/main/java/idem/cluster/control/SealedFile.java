@@ -22,8 +22,7 @@ public final class SealedFile {
 
     public static void write(Path file, byte[] content) throws IOException {
         Path draft = file.resolveSibling("draft");
-        ByteBuffer bytes = ByteBuffer.allocate(Integer.BYTES + content.length);
-        Files.write(draft, bytes.putInt(checksum(content)).put(content).array());
+        Files.write(draft, seal(content));
         sync(draft);
         Files.move(draft, file, StandardCopyOption.ATOMIC_MOVE);
         sync(draft.resolveSibling("."));
@@ -31,20 +30,36 @@ public final class SealedFile {
 
     public static byte[] read(Path file) throws IOException {
         byte[] bytes = Files.readAllBytes(file);
-        if (bytes.length >= Integer.BYTES) {
-            byte[] content = Arrays.copyOfRange(bytes, Integer.BYTES, bytes.length);
-            if (ByteBuffer.wrap(bytes).getInt() == checksum(content)) {
-                return content;
-            }
+        if (!isSealed(bytes)) {
+            throw new IOException(file + " is damaged: its checksum is wrong");
         }
-        throw new IOException(file + " is damaged: its checksum is wrong");
+        return contentOf(bytes);
+    }
+
+    static boolean isSound(Path file) throws IOException {
+        return isSealed(Files.readAllBytes(file));
+    }
+
+    static byte[] seal(byte[] content) {
+        return ByteBuffer.allocate(Integer.BYTES + content.length)
+                .putInt(checksum(content))
+                .put(content)
+                .array();
     }
 
     /** Syncs a file's content, or a folder's list of names. */
-    static void sync(Path path) throws IOException {
+    public static void sync(Path path) throws IOException {
         try (FileChannel channel = FileChannel.open(path, StandardOpenOption.READ)) {
             channel.force(true);
         }
+    }
+
+    private static boolean isSealed(byte[] bytes) {
+        return bytes.length >= Integer.BYTES && ByteBuffer.wrap(bytes).getInt() == checksum(contentOf(bytes));
+    }
+
+    private static byte[] contentOf(byte[] sealed) {
+        return Arrays.copyOfRange(sealed, Integer.BYTES, sealed.length);
     }
 
     private static int checksum(byte[] content) {

@@ -1,6 +1,7 @@
 package idem.cluster.control;
 
 import idem.cluster.net.ClusterConfig;
+import idem.cluster.net.DistinctLog;
 import idem.cluster.protocol.Calls;
 import idem.cluster.protocol.Seat;
 import java.io.File;
@@ -26,8 +27,11 @@ final class SeatFolder {
     private final Seat seat;
     private final Path folder;
     private final ClusterConfig config;
+    private final Reserve reserve;
     private final Calls calls;
     private final Runnable onChange;
+    private final DistinctLog log = new DistinctLog();
+
     private volatile @Nullable Voter voter;
     private volatile boolean unreadable;
     private volatile boolean retired;
@@ -35,10 +39,11 @@ final class SeatFolder {
     private long failedAtNs;
     private boolean closed;
 
-    SeatFolder(Seat seat, Path folder, ClusterConfig config, Calls calls, Runnable onChange) {
+    SeatFolder(Seat seat, Path folder, ClusterConfig config, Reserve reserve, Calls calls, Runnable onChange) {
         this.seat = seat;
         this.folder = folder;
         this.config = config;
+        this.reserve = reserve;
         this.calls = calls;
         this.onChange = onChange;
     }
@@ -75,6 +80,7 @@ final class SeatFolder {
 
     /** Starts a seat that has never promised anything, and so needs no fence. */
     synchronized void openNew() throws IOException {
+        reserve.drawIfShort();
         create(folder);
         start(Fence.open());
     }
@@ -90,6 +96,9 @@ final class SeatFolder {
     /** A server that has stopped may have lost writes, so it is treated like one that was restarted. */
     synchronized void closeIfStopped() {
         if (voter().filter(open -> !open.isAlive()).isPresent()) {
+            voter().flatMap(Voter::diskFailure)
+                    .ifPresent(cause -> log.report(seat.address() + ": seat " + id()
+                            + " closes, since its disk can't be written; check that it has space: " + cause));
             stop();
         }
     }
@@ -106,6 +115,7 @@ final class SeatFolder {
     private synchronized @Nullable Reopening load() {
         if (voter == null && !closed && (!unreadable || System.nanoTime() - failedAtNs > RELOAD_GAP.toNanos())) {
             try {
+                reserve.drawIfShort();
                 Voter loaded = start(Fence.closed());
                 if (loaded.seating().all().equals(List.of(seat))) {
                     // A group of one has no peer to ask, and Ratis does not wait to elect it.
@@ -115,7 +125,11 @@ final class SeatFolder {
                 unreadable = false;
             } catch (IOException | RuntimeException e) {
                 if (!unreadable) {
-                    LOG.warn("{}: seat {} can't be read, and counts as lost: {}", seat.address(), id(), e.toString());
+                    LOG.warn(
+                            "{}: seat {} counts as lost until it can be opened: {}",
+                            seat.address(),
+                            id(),
+                            e.toString());
                 }
                 unreadable = true;
                 failedAtNs = System.nanoTime();
@@ -135,12 +149,6 @@ final class SeatFolder {
         List<Seat> first = founders.contains(seat) && !trimmed ? founders : List.of();
         Voter started = new Voter(seat, folder, first, config.founders().size(), fence, calls, onChange);
         voter = started;
-        // Ratis syncs its files, but not the folders that name them.
-        for (Path path : contents()) {
-            if (Files.isDirectory(path)) {
-                SealedFile.sync(path);
-            }
-        }
         return started;
     }
 

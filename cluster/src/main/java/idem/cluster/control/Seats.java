@@ -41,6 +41,7 @@ public final class Seats implements AutoCloseable {
     private final Path folder;
     private final Address address;
     private final ClusterConfig config;
+    private final Reserve reserve;
     private final Calls calls;
     private final Runnable onChange;
     private final Map<String, SeatFolder> held = new ConcurrentHashMap<>();
@@ -58,6 +59,7 @@ public final class Seats implements AutoCloseable {
         this.folder = Files.createDirectories(folder);
         this.address = address;
         this.config = config;
+        this.reserve = new Reserve(folder);
         this.calls = calls;
         this.onChange = onChange;
         try (Stream<Path> paths = Files.list(folder)) {
@@ -164,6 +166,7 @@ public final class Seats implements AutoCloseable {
                 if ((founding && !everLed) || System.nanoTime() - ledAtNs > LEADERLESS.toNanos()) {
                     seat.reopen();
                 }
+                reserve.replenish();
             } catch (InterruptedException e) {
                 return;
             } catch (RuntimeException | OutOfMemoryError e) {
@@ -174,6 +177,9 @@ public final class Seats implements AutoCloseable {
         if (seat.isRetired()) {
             seat.delete();
             held.remove(seat.id());
+            if (held.isEmpty()) {
+                reserve.giveUp();
+            }
         }
     }
 
@@ -200,7 +206,7 @@ public final class Seats implements AutoCloseable {
     }
 
     private SeatFolder seatFolder(String id) {
-        return new SeatFolder(new Seat(id, address), folder.resolve(id), config, calls, onChange);
+        return new SeatFolder(new Seat(id, address), folder.resolve(id), config, reserve, calls, onChange);
     }
 
     private CompletableFuture<Reply> later(Callable<Reply> work) {

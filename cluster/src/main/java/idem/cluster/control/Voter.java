@@ -66,6 +66,7 @@ public final class Voter implements AutoCloseable {
     private final Calls calls;
     private final WatchedThreads threads = new WatchedThreads();
     private final CarriedRpc rpc;
+    private final SeatStorage files;
     private final LedgerMachine machine;
     private final RaftServer server;
     private final RaftServer.Division division;
@@ -89,7 +90,8 @@ public final class Voter implements AutoCloseable {
         this.fence = fence;
         this.calls = calls;
         this.rpc = new CarriedRpc(seat, calls, fence, this::addressOf);
-        this.machine = new LedgerMachine(onChange);
+        this.files = new SeatStorage(folder, GROUP);
+        this.machine = new LedgerMachine(files, onChange);
         this.server = RaftServer.newBuilder()
                 .setServerId(RaftPeerId.valueOf(seat.id()))
                 .setGroup(RaftGroup.valueOf(GROUP, peers(founders)))
@@ -209,9 +211,16 @@ public final class Voter implements AutoCloseable {
         return division.properties().minRpcTimeoutMs();
     }
 
-    /** Ratis stops by itself when its disk fails, but limps on without a thread that has died. */
+    /** Ratis limps on after a write has failed, and without a thread that has died. */
     boolean isAlive() {
-        return division.getInfo().isAlive() && !threads.lostOne() && !rpc.isLogInDoubt();
+        return division.getInfo().isAlive()
+                && !threads.lostOne()
+                && !rpc.isLogInDoubt()
+                && diskFailure().isEmpty();
+    }
+
+    Optional<Throwable> diskFailure() {
+        return files.failure();
     }
 
     /** Lists the seats to which this leader should be sending its log, and for which it has no sender. */
@@ -226,7 +235,13 @@ public final class Voter implements AutoCloseable {
     }
 
     byte[] deliver(Request.Raft call) throws IOException {
-        return rpc.deliver(call, server);
+        requireSoundDisk();
+        byte[] reply = rpc.deliver(call, server);
+        if (call.kind() == Request.Raft.Kind.SNAPSHOT) {
+            syncSnapshots();
+        }
+        requireSoundDisk();
+        return reply;
     }
 
     SeatReport report() {
@@ -279,12 +294,29 @@ public final class Voter implements AutoCloseable {
         }
     }
 
+    private void syncSnapshots() {
+        try {
+            files.syncSnapshots();
+        } catch (IOException e) {
+            files.failed(e);
+        }
+    }
+
+    private void requireSoundDisk() throws IOException {
+        if (diskFailure().isPresent()) {
+            throw new IOException("a write to this seat's disk has failed, so it must be opened again");
+        }
+    }
+
     /** Ratis passes over a snapshot that it can't read, and would lead with an empty ledger and the end of a log. */
     private void requireWholeHistory() throws IOException {
         SnapshotInfo snapshot = machine.getLatestSnapshot();
         long start = division.getRaftLog().getStartIndex();
         if (start > (snapshot == null ? 0 : snapshot.getIndex() + 1)) {
             throw new IOException("its log starts at entry " + start + ", and no readable snapshot leads up to that");
+        }
+        if (snapshot != null && seating().all().isEmpty()) {
+            throw new IOException("it has a snapshot, but no record of who the voters are");
         }
     }
 

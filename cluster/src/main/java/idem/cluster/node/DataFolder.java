@@ -1,8 +1,8 @@
 package idem.cluster.node;
 
+import idem.cluster.control.MirroredFile;
 import idem.cluster.control.SealedFile;
 import idem.cluster.net.ClusterConfig;
-import idem.engine.wire.MalformedException;
 import idem.engine.wire.RecordCodec;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
@@ -10,6 +10,7 @@ import java.nio.channels.OverlappingFileLockException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.util.Optional;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -20,8 +21,8 @@ import org.slf4j.LoggerFactory;
  *
  * <pre>
  * lock
- * identity   which disk this is, and of which cluster
- * control/   a folder for each seat
+ * identity   which disk this is, and of which cluster; mirrored
+ * control/   a folder for each seat, and the reserve
  * blobs/
  * </pre>
  */
@@ -87,6 +88,7 @@ final class DataFolder implements AutoCloseable {
     private Identity identify(int cluster) throws IOException {
         Identity found = read();
         if (found == null) {
+            syncOwnName();
             return write(new Identity(UUID.randomUUID().toString(), cluster, 0));
         }
         if (found.cluster() != cluster) {
@@ -95,18 +97,25 @@ final class DataFolder implements AutoCloseable {
         return found;
     }
 
-    private @Nullable Identity read() {
-        Path file = root.resolve("identity");
-        try {
-            return Files.exists(file) ? IDENTITIES.decode(SealedFile.read(file)) : null;
-        } catch (IOException | MalformedException e) {
-            LOG.warn("{}; the node will join as a new disk", e.getMessage());
-            return null;
+    /** A folder that has only just been made would vanish in a power cut, with all that was synced inside it. */
+    private void syncOwnName() throws IOException {
+        Path parent = root.resolve("..");
+        if (Files.isReadable(parent)) {
+            SealedFile.sync(parent);
         }
     }
 
+    private @Nullable Identity read() {
+        Path file = root.resolve("identity");
+        Optional<byte[]> found = MirroredFile.readAndMend(file);
+        if (found.isEmpty() && MirroredFile.exists(file)) {
+            LOG.warn("both copies of {} are damaged; the node will join as a new disk, with all that it holds", file);
+        }
+        return found.map(IDENTITIES::decode).orElse(null);
+    }
+
     private Identity write(Identity next) throws IOException {
-        SealedFile.write(root.resolve("identity"), IDENTITIES.encode(next));
+        MirroredFile.write(root.resolve("identity"), IDENTITIES.encode(next));
         return next;
     }
 }

@@ -18,10 +18,16 @@ public final class BlobClient implements AutoCloseable {
         disks = new Disks(transport, directory);
     }
 
+    /** Fails if too few disks have room. */
     public CompletableFuture<BlobRef> putLasting(byte[] bytes) {
         return operations.start(() -> {
             Content content = Content.of(new Shelf.Lasting(), bytes);
-            return new Put(disks, content, () -> disks.ringFor(content.sha256())).awaitQuorum(puts);
+            puts.acquire();
+            try {
+                return new Put(disks, content, () -> disks.ringFor(content.sha256())).awaitQuorumOrRefusal();
+            } finally {
+                puts.release();
+            }
         });
     }
 

@@ -1,5 +1,6 @@
 package idem.cluster.store;
 
+import idem.cluster.net.DistinctLog;
 import idem.cluster.net.Service;
 import idem.cluster.net.Transport;
 import idem.engine.ports.BlobRef;
@@ -27,6 +28,7 @@ public final class BlobStore implements AutoCloseable {
     private final Spread spread;
     private final DiskService service;
     private final Thread scrubber;
+    private final DistinctLog log = new DistinctLog();
     private final Semaphore checkpointTurns = new Semaphore(CHECKPOINTS_AT_ONCE, true);
     private final Map<Long, RunBlobs> runs = new ConcurrentHashMap<>();
 
@@ -88,6 +90,15 @@ public final class BlobStore implements AutoCloseable {
         }
     }
 
+    private BlobRef storeInTurn(Put checkpoint) throws InterruptedException {
+        checkpointTurns.acquire();
+        try {
+            return checkpoint.awaitQuorum(log);
+        } finally {
+            checkpointTurns.release();
+        }
+    }
+
     /** The same few disks every time, which keeps connections few, and on other machines, which outlive this one. */
     private List<Disk> neighbours() {
         return disks.around(id);
@@ -111,7 +122,7 @@ public final class BlobStore implements AutoCloseable {
             return underWay.start(() -> {
                 Put put = new Put(
                         disks, Content.of(new Shelf.Checkpoint(run, epoch), content), BlobStore.this::neighbours);
-                BlobRef blob = put.awaitQuorum(checkpointTurns);
+                BlobRef blob = storeInTurn(put);
                 var _ = underWay.start(() -> put.awaitAll(blob) ? shortOfCopies.remove(blob) : shortOfCopies.add(blob));
                 return blob;
             });
@@ -119,8 +130,9 @@ public final class BlobStore implements AutoCloseable {
 
         @Override
         public CompletableFuture<BlobRef> putLasting(byte[] content) {
-            return underWay.start(() ->
-                    new Put(disks, Content.of(new Shelf.Lasting(), content), BlobStore.this::neighbours).awaitQuorum());
+            return underWay.start(
+                    () -> new Put(disks, Content.of(new Shelf.Lasting(), content), BlobStore.this::neighbours)
+                            .awaitQuorum(log));
         }
 
         @Override

@@ -43,7 +43,11 @@ final class Drafts {
         if (Content.checksum(write.piece()) != write.checksum()) {
             throw new IllegalStateException("a piece of blob " + write.sha256() + " was damaged on its way");
         }
-        if (write.offset() == 0 && folder.toFile().getUsableSpace() < write.size() + RESERVE_BYTES) {
+        if (folder.toFile().getUsableSpace() < write.size() - write.offset() + RESERVE_BYTES) {
+            Draft begun = byUpload.get(write.upload());
+            if (begun != null) {
+                begun.drop();
+            }
             dropSpares();
             throw new IOException("the disk of " + folder + " is full");
         }
@@ -122,7 +126,7 @@ final class Drafts {
             }
         }
 
-        private void drop() throws IOException {
+        synchronized void drop() throws IOException {
             if (!ended) {
                 end();
                 Files.deleteIfExists(path);

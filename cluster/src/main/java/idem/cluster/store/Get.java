@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
@@ -33,6 +34,7 @@ final class Get {
     private final Disks disks;
     private final BlobRef blob;
     private final List<Integer> holders;
+    private final Set<Integer> withoutCopy = new HashSet<>();
     private Headway headway;
 
     Get(Disks disks, BlobRef blob) {
@@ -92,15 +94,40 @@ final class Get {
         return disks.isOwn(disk) ? 0 : 1;
     }
 
-    /** Returns true only if the control group answered, and knows of no holder that has not been tried. */
-    private boolean noOtherHolders() throws InterruptedException {
+    /**
+     * Returns true only if the control group answered, and there is no holder that has not been tried.
+     *
+     * @param allLost whether those that have been tried are without a copy
+     */
+    private boolean noOtherHolders(boolean allLost) throws InterruptedException {
         try {
             List<Integer> current = disks.directory().holdersOf(blob.sha256()).get(CONTROL_TIMEOUT_S, TimeUnit.SECONDS);
-            return !holders.addAll(
+            boolean untried = holders.addAll(
                     0, current.stream().filter(id -> !holders.contains(id)).toList());
+            return !untried && (!allLost || current.isEmpty() || isOnNoOtherDisk());
         } catch (ExecutionException | TimeoutException noLeader) {
             return false;
         }
+    }
+
+    /** A lasting blob may lie on a disk that no record names, such as one that has lost its identity. */
+    private boolean isOnNoOtherDisk() throws InterruptedException, ExecutionException {
+        Map<Integer, CompletableFuture<BlobAnswer>> answers = new HashMap<>();
+        for (Disk disk : disks.directory().live()) {
+            if (!holders.contains(disk.id()) && !withoutCopy.contains(disk.id())) {
+                answers.put(
+                        disk.id(), disks.ask(disk, new BlobRequest.Verify(blob.sha256()), Repairer.timeToCopy(blob)));
+            }
+        }
+        for (Map.Entry<Integer, CompletableFuture<BlobAnswer>> asked : answers.entrySet()) {
+            BlobAnswer answer = asked.getValue().get();
+            if (answer instanceof BlobAnswer.Done) {
+                holders.addFirst(asked.getKey());
+            } else if (!(answer instanceof BlobAnswer.Silence)) {
+                withoutCopy.add(asked.getKey());
+            }
+        }
+        return withoutCopy.containsAll(answers.keySet());
     }
 
     private final class PieceSearch {
@@ -126,7 +153,7 @@ final class Get {
                                 id -> missing.contains(id) || disks.directory().isRetired(id));
                 // Holders that are slow because everybody wants their blob must not send everybody to the leader.
                 boolean worthAsking = allLost || pending.isEmpty() || round % ROUNDS_PER_QUESTION == 0;
-                if (worthAsking && noOtherHolders() && allLost) {
+                if (worthAsking && noOtherHolders(allLost) && allLost) {
                     throw new BlobGoneException("blob " + blob.sha256() + " of " + blob.size()
                             + " bytes is gone from every disk that held it: " + holders);
                 }

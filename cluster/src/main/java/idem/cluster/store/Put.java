@@ -1,5 +1,6 @@
 package idem.cluster.store;
 
+import idem.cluster.net.DistinctLog;
 import idem.engine.ports.BlobRef;
 import java.io.IOException;
 import java.util.HashSet;
@@ -7,6 +8,8 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
+import java.util.SequencedMap;
 import java.util.Set;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
@@ -25,6 +28,7 @@ import java.util.stream.Stream;
 final class Put {
     private static final long FIRST_PATIENCE_NS = TimeUnit.MILLISECONDS.toNanos(700);
     private static final long RETRY_AFTER_NS = TimeUnit.MILLISECONDS.toNanos(200);
+    private static final long UNWRITABLE_RETRY_NS = TimeUnit.SECONDS.toNanos(1);
     private static final long POLL_MS = 100;
 
     private final Disks disks;
@@ -32,6 +36,7 @@ final class Put {
     private final Supplier<List<Disk>> candidates;
     private final Map<Integer, Upload> uploads = new LinkedHashMap<>();
     private final Set<Upload> givenUp = new HashSet<>();
+    private final SequencedMap<Disk, String> refusals = new LinkedHashMap<>();
     private final Semaphore ended = new Semaphore(0);
     private long patienceNs;
 
@@ -43,28 +48,26 @@ final class Put {
         this.patienceNs = FIRST_PATIENCE_NS + content.syncAllowanceNs();
     }
 
-    /** Waits for one of a limited number of turns first. */
-    BlobRef awaitQuorum(Semaphore turns) throws InterruptedException, IOException {
-        turns.acquire();
-        try {
-            return awaitQuorum();
-        } finally {
-            turns.release();
+    /** Fails if too few disks have room, which is how new work is refused. */
+    BlobRef awaitQuorumOrRefusal() throws InterruptedException, IOException {
+        while (!advance()) {
+            Optional<String> shortage = shortage();
+            if (shortage.isPresent()) {
+                throw new IOException(shortage.get());
+            }
         }
+        return stored();
     }
 
-    BlobRef awaitQuorum() throws InterruptedException, IOException {
-        while (true) {
-            int copies = disks.copies();
-            int quorum = copies / 2 + 1;
-            if (machinesOf(inState(Upload.State.SYNCED)).size() >= quorum) {
-                return new BlobRef(content.sha256(), content.bytes().length, holders(copies));
-            }
-            failIfTooFewHaveRoom(quorum);
-            giveUpOnStalls();
-            startUploads(copies);
-            var _ = ended.tryAcquire(POLL_MS, TimeUnit.MILLISECONDS);
+    /** Waits for room if need be, so that a run that has begun outlasts full disks. */
+    BlobRef awaitQuorum(DistinctLog log) throws InterruptedException {
+        boolean reported = false;
+        while (!advance()) {
+            Optional<String> shortage = reported ? Optional.empty() : shortage();
+            shortage.ifPresent(why -> log.report("a run is waiting: " + why));
+            reported |= shortage.isPresent();
         }
+        return stored();
     }
 
     /** Waits for the uploads that trail the quorum, and says whether every holder has its copy. */
@@ -84,6 +87,22 @@ final class Put {
         return true;
     }
 
+    /** Keeps the uploads going for a moment, and says whether enough of them have been synced. */
+    private boolean advance() throws InterruptedException {
+        giveUpOnStalls();
+        startUploads(disks.copies());
+        var _ = ended.tryAcquire(POLL_MS, TimeUnit.MILLISECONDS);
+        return machinesOf(inState(Upload.State.SYNCED)).size() >= quorum();
+    }
+
+    private int quorum() {
+        return disks.copies() / 2 + 1;
+    }
+
+    private BlobRef stored() {
+        return new BlobRef(content.sha256(), content.bytes().length, holders(disks.copies()));
+    }
+
     private void giveUpOnStalls() {
         List<Upload> stalled =
                 hopeful().filter(upload -> upload.isStalled(patienceNs)).toList();
@@ -99,10 +118,7 @@ final class Put {
             return;
         }
         for (Disk disk : candidates.get()) {
-            Upload earlier = uploads.get(disk.id());
-            boolean worthTrying = earlier == null
-                    || (earlier.state() == Upload.State.UNANSWERED && earlier.idleNs() > RETRY_AFTER_NS);
-            if (worthTrying && machines.size() < copies && machines.add(disk.machine())) {
+            if (isWorthTrying(disk) && machines.size() < copies && machines.add(disk.machine())) {
                 Upload upload = new Upload(disks, disk, content, ended);
                 uploads.put(disk.id(), upload);
                 Thread.startVirtualThread(upload);
@@ -110,21 +126,29 @@ final class Put {
         }
     }
 
-    private void failIfTooFewHaveRoom(int quorum) throws IOException {
-        List<Upload> refused = inState(Upload.State.UNWRITABLE).toList();
-        if (refused.isEmpty()) {
-            return;
+    private boolean isWorthTrying(Disk disk) {
+        Upload earlier = uploads.get(disk.id());
+        return earlier == null
+                || (earlier.state() == Upload.State.UNANSWERED && earlier.idleNs() > RETRY_AFTER_NS)
+                || (earlier.state() == Upload.State.UNWRITABLE && earlier.idleNs() > UNWRITABLE_RETRY_NS);
+    }
+
+    /** Says why, if so many disks have refused the blob that the rest are no quorum. */
+    private Optional<String> shortage() {
+        inState(Upload.State.UNWRITABLE).forEach(upload -> refusals.put(upload.disk(), upload.why()));
+        inState(Upload.State.SYNCED).map(Upload::disk).forEach(refusals::remove);
+        if (refusals.isEmpty()) {
+            return Optional.empty();
         }
-        Set<Disk> full = refused.stream().map(Upload::disk).collect(Collectors.toSet());
-        if (disks.directory().known().stream()
-                        .filter(disk -> !full.contains(disk))
-                        .map(Disk::machine)
-                        .distinct()
-                        .count()
-                < quorum) {
-            throw new IOException("fewer than " + quorum + " machines can store " + content.bytes().length
-                    + " more bytes (" + refused.getFirst().why() + "); free some space, or add nodes");
-        }
+        long able = disks.directory().known().stream()
+                .filter(disk -> !refusals.containsKey(disk))
+                .map(Disk::machine)
+                .distinct()
+                .count();
+        return able >= quorum()
+                ? Optional.empty()
+                : Optional.of("fewer than " + quorum() + " machines can store any more ("
+                        + refusals.firstEntry().getValue() + "); free some space, or add nodes");
     }
 
     /** Returns the synced disks, and then the likeliest of the others, one for each machine. */

@@ -4,6 +4,7 @@ import idem.cluster.net.DistinctLog;
 import idem.cluster.net.Transport;
 import idem.engine.ports.BlobRef;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -12,6 +13,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutionException;
@@ -87,13 +89,17 @@ public final class Repairer implements AutoCloseable {
         Map<String, BlobRef> blobs = new LinkedHashMap<>();
         wanted.blobs().forEach(blob -> blobs.put(blob.sha256(), blob));
         lacking.keySet().retainAll(blobs.keySet());
+        Map<String, List<Integer>> seenOn = new HashMap<>();
         stocks.forEach((disk, stock) -> {
+            stock.lasting()
+                    .forEach(copy -> seenOn.computeIfAbsent(copy.sha256(), _ -> new ArrayList<>())
+                            .add(disk.id()));
             noteLosses(disk, stock);
             collect(disk, stock, blobs.keySet(), wanted.runningRuns());
         });
         wantedBefore = blobs;
         for (BlobRef blob : blobs.values()) {
-            if (!beingCopied.contains(blob.sha256()) && !repair(blob)) {
+            if (!beingCopied.contains(blob.sha256()) && !repair(blob, seenOn.getOrDefault(blob.sha256(), List.of()))) {
                 return;
             }
         }
@@ -151,15 +157,25 @@ public final class Repairer implements AutoCloseable {
         }
     }
 
-    /** Starts one more copy if the blob is short of one. Returns false if copying is so far behind that it must wait. */
-    private boolean repair(BlobRef blob) throws InterruptedException {
+    /**
+     * Finds or makes one more copy if the blob is short of one. Returns false if copying is so far behind that it must wait.
+     *
+     * @param seenOn the disks on which this round's surveys found it, whether or not they are on record as its holders
+     */
+    private boolean repair(BlobRef blob, List<Integer> seenOn) throws InterruptedException {
         Set<Integer> without = lacking.getOrDefault(blob.sha256(), Set.of());
         List<Integer> sound = blob.holders().stream()
                 .filter(id -> disks.isLive(id) && !without.contains(id))
                 .toList();
         List<Integer> staying =
                 sound.stream().filter(id -> !disks.directory().isDraining(id)).toList();
-        if (sound.isEmpty() || disks.liveMachines(staying) >= disks.reachableCopies()) {
+        if (disks.liveMachines(staying) >= disks.reachableCopies()) {
+            return true;
+        }
+        if (!blob.holders().containsAll(seenOn)) {
+            return start(blob, () -> record(blob, seenOn));
+        }
+        if (sound.isEmpty()) {
             return true;
         }
         Set<String> used = staying.stream()
@@ -174,22 +190,28 @@ public final class Repairer implements AutoCloseable {
         if (target.isEmpty()) {
             return true;
         }
+        if (!copyTurns.tryAcquire(ROUND.toMillis(), TimeUnit.MILLISECONDS)) {
+            return false;
+        }
+        boolean started = start(blob, () -> copy(blob, target.get()));
+        if (!started) {
+            copyTurns.release();
+        }
+        return started;
+    }
+
+    private boolean start(BlobRef blob, Callable<Boolean> repair) throws InterruptedException {
         if (!repairTurns.tryAcquire(ROUND.toMillis(), TimeUnit.MILLISECONDS)) {
             return false;
         }
-        if (!copyTurns.tryAcquire(ROUND.toMillis(), TimeUnit.MILLISECONDS)) {
-            repairTurns.release();
-            return false;
-        }
         beingCopied.add(blob.sha256());
-        var _ = operations.start(() -> copy(blob, target.get())).whenComplete((_, _) -> {
+        var _ = operations.start(repair).whenComplete((_, _) -> {
             beingCopied.remove(blob.sha256());
             repairTurns.release();
         });
         return true;
     }
 
-    /** Holders that are only unreachable stay on the record: theirs may yet be the last copies. */
     private boolean copy(BlobRef blob, Disk target) throws InterruptedException, ExecutionException, TimeoutException {
         BlobAnswer answer;
         try {
@@ -203,7 +225,13 @@ public final class Repairer implements AutoCloseable {
             return false;
         }
         noteHeld(blob, target);
-        List<Integer> holders = blob.alsoOn(List.of(target.id())).holders().stream()
+        return record(blob, List.of(target.id()));
+    }
+
+    /** Holders that are only unreachable stay on the record: theirs may yet be the last copies. */
+    private boolean record(BlobRef blob, List<Integer> alsoOn)
+            throws InterruptedException, ExecutionException, TimeoutException {
+        List<Integer> holders = blob.alsoOn(alsoOn).holders().stream()
                 .filter(id -> !disks.directory().isRetired(id))
                 .toList();
         if (!holders.equals(blob.holders())) {

@@ -10,6 +10,7 @@ import idem.cluster.net.FreePorts;
 import idem.cluster.net.Transport;
 import idem.cluster.protocol.Calls;
 import idem.cluster.protocol.Seat;
+import java.io.File;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Path;
@@ -73,7 +74,7 @@ class VoterTest {
             }
             voter.close();
 
-            Path lock = folder.resolve(folder.toFile().list()[0]).resolve("in_use.lock");
+            Path lock = folder.toFile().listFiles(File::isDirectory)[0].toPath().resolve("in_use.lock");
             try (var channel = FileChannel.open(lock, StandardOpenOption.WRITE)) {
                 assertThat(channel.tryLock()).isNotNull();
             }

@@ -12,6 +12,7 @@ import idem.engine.run.Phase;
 import idem.engine.run.RunState;
 import idem.engine.run.SavedResult;
 import java.io.IOException;
+import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -72,6 +73,49 @@ class SavedCopiesTest {
             cluster.client.awaitDrained(addressOf(cluster, 0));
             assertThat(copyOn(cluster, 2)).hasBinaryContent(CONTENT);
         }
+    }
+
+    @Test
+    void aFlippedBitInItsIdentityDoesNotChangeWhichDiskAFolderIs() throws IOException {
+        try (var cluster = new InProcessCluster(root, 3)) {
+            plant(cluster, 0, 1, 2);
+            long run = save(cluster, "run", 0, 1, 2);
+            restartWithFlippedBits(cluster, "identity");
+
+            assertThat(cluster.client.fetch(
+                            cluster.client.results(run).getFirst().blob()))
+                    .isEqualTo(CONTENT);
+            assertThat(cluster.client.status().nodes()).hasSize(3);
+        }
+    }
+
+    @Test
+    void aCopyIsFoundAndRepairedThoughItsDiskHasLostItsIdentity() throws IOException {
+        try (var cluster = new InProcessCluster(root, 3)) {
+            plant(cluster, 0, 1);
+            long run = save(cluster, "run", 0, 1);
+            BlobRef blob = cluster.client.results(run).getFirst().blob();
+            restartWithFlippedBits(cluster, "identity*");
+
+            assertThat(cluster.client.fetch(blob)).isEqualTo(CONTENT);
+            InProcessCluster.await(() ->
+                    cluster.client.results(run).getFirst().blob().holders().containsAll(List.of(3, 4, 5)));
+        }
+    }
+
+    private static void restartWithFlippedBits(InProcessCluster cluster, String glob) throws IOException {
+        cluster.kill(cluster.addresses());
+        for (Address node : cluster.addresses()) {
+            try (DirectoryStream<Path> files = Files.newDirectoryStream(cluster.data(node), glob)) {
+                for (Path file : files) {
+                    byte[] bytes = Files.readAllBytes(file);
+                    bytes[bytes.length / 2] ^= 1;
+                    Files.write(file, bytes);
+                }
+            }
+        }
+        cluster.start(cluster.addresses());
+        cluster.awaitSettled(cluster.addresses().size());
     }
 
     private static void growTo(InProcessCluster cluster, int nodes) throws IOException {

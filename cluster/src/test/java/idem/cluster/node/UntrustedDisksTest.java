@@ -160,9 +160,10 @@ class UntrustedDisksTest {
             String padding = padUntilTrimmed(cluster, victim);
             cluster.kill(nodes);
             try (Stream<Path> paths = Files.walk(cluster.data(victim))) {
-                for (Path digest :
-                        paths.filter(path -> path.toString().endsWith(".md5")).toList()) {
-                    Files.writeString(digest, "0");
+                for (Path snapshotOrDigest : paths.filter(
+                                path -> path.toString().contains("/snapshot."))
+                        .toList()) {
+                    Files.writeString(snapshotOrDigest, "0");
                 }
             }
 

@@ -245,9 +245,15 @@ class BlobStoreTest {
         Files.delete(shelves.folderOf(2).resolve("uploads"));
         assertThat(shelves.disksWith(blobs.putLasting(bytes(4)).get())).containsExactly(0, 3);
         Files.delete(shelves.folderOf(3).resolve("uploads"));
-        assertThatThrownBy(blobs.putLasting(bytes(5))::get)
-                .hasMessageContaining("is full")
-                .hasMessageContaining("free some space");
+        CompletableFuture<BlobRef> ofARun = blobs.putLasting(bytes(5));
+        try (BlobClient client = new BlobClient(shelves.client, shelves)) {
+            assertThatThrownBy(client.putLasting(bytes(6))::get)
+                    .hasMessageContaining("is full")
+                    .hasMessageContaining("free some space");
+        }
+        assertThat(ofARun).isNotDone();
+        Files.createDirectory(shelves.folderOf(2).resolve("uploads"));
+        assertThat(shelves.disksWith(ofARun.get())).containsExactly(0, 2);
     }
 
     @Test

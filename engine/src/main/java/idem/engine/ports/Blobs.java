@@ -9,7 +9,7 @@ import java.util.concurrent.CompletableFuture;
 public interface Blobs {
     /**
      * Stores a layer, which matters only until later ones replace it. Completes once it is synced on a quorum of
-     * machines, or exceptionally if too few disks have room.
+     * machines, and waits for room if too few have any.
      */
     CompletableFuture<BlobRef> putCheckpoint(int epoch, byte[] content);
 

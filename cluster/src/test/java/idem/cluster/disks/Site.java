@@ -1,0 +1,174 @@
+package idem.cluster.disks;
+
+import idem.cluster.client.ClusterClient;
+import idem.cluster.local.Folders;
+import idem.cluster.net.Address;
+import idem.cluster.net.ClusterConfig;
+import idem.cluster.net.FreePorts;
+import idem.cluster.node.Node;
+import idem.cluster.node.NodeSettings;
+import idem.cluster.protocol.ClusterStatus;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Predicate;
+import java.util.function.ToIntBiFunction;
+import java.util.stream.IntStream;
+
+/** Real nodes on faulty disks. Like a service manager, it keeps starting a node that should be up and is not. */
+final class Site implements AutoCloseable {
+    static final Duration PATIENCE = Duration.ofSeconds(60);
+
+    private static final Duration POLL = Duration.ofMillis(50);
+
+    final ClusterConfig config;
+    final ClusterClient client;
+    final List<FaultyDisk> disks = new ArrayList<>();
+    final List<Address> addresses;
+
+    private final Path root = Files.createTempDirectory(Shim.folder(), "site");
+    private final AtomicBoolean powered = new AtomicBoolean(true);
+    private final Set<Integer> wanted = new HashSet<>();
+    private final Map<Integer, Node> running = new HashMap<>();
+    private final Thread manager;
+    private volatile boolean founding = true;
+    private volatile boolean closed;
+
+    /** Starts no node yet. There is one more than the founders, to be added later. */
+    Site(int founders, ToIntBiFunction<FaultyDisk, Call> errors) throws IOException {
+        addresses = FreePorts.onLoopback(founders + 1);
+        config = ClusterConfig.onLoopback(addresses.subList(0, founders));
+        client = ClusterClient.connect(config, PATIENCE);
+        for (Address address : addresses) {
+            disks.add(new FaultyDisk(root.resolve("disk-" + address.port()), powered, errors));
+        }
+        manager = Thread.ofPlatform().daemon().start(this::manage);
+    }
+
+    /** As the manual says, the founders are told to found the cluster until it has answered. */
+    void found() throws InterruptedException {
+        IntStream.range(0, config.founders().size()).forEach(this::start);
+        awaitSettled();
+        founding = false;
+    }
+
+    Path data(int node) {
+        return disks.get(node).root().resolve("data");
+    }
+
+    int leader() {
+        return addresses.indexOf(client.status().leader().address());
+    }
+
+    synchronized void start(int node) {
+        wanted.add(node);
+    }
+
+    synchronized void stop(int node) throws IOException {
+        wanted.remove(node);
+        Node stopped = running.remove(node);
+        if (stopped != null) {
+            stopped.close();
+        }
+    }
+
+    /** Takes effect at once, and may be called from within a call to a disk. */
+    void cutPower() {
+        powered.set(false);
+    }
+
+    /** Ends the nodes, whose disks have taken nothing since the cut, and starts them on what is left. */
+    synchronized void restorePower(boolean torn, FaultyDisk.Change meanwhile) throws IOException {
+        closeNodes();
+        for (FaultyDisk disk : disks) {
+            disk.settleAfterPowerCut(torn);
+        }
+        powered.set(true);
+        meanwhile.make();
+    }
+
+    /** Waits until every node that should be up is live, and every one of them has a seat that serves. */
+    void awaitSettled() throws InterruptedException {
+        await(status -> status.settled()
+                && status.live().size() == wantedCount()
+                && status.voters().size() == wantedCount());
+    }
+
+    void await(Predicate<ClusterStatus> condition) throws InterruptedException {
+        long startNs = System.nanoTime();
+        for (ClusterStatus status = client.status(); !condition.test(status); status = client.status()) {
+            if (System.nanoTime() - startNs > PATIENCE.toNanos()) {
+                throw new AssertionError("the cluster stayed at " + status);
+            }
+            Thread.sleep(POLL);
+        }
+    }
+
+    @Override
+    public synchronized void close() throws IOException {
+        closed = true;
+        manager.interrupt();
+        client.close();
+        closeNodes();
+        for (FaultyDisk disk : disks) {
+            disk.close();
+        }
+        Folders.delete(root);
+    }
+
+    private synchronized int wantedCount() {
+        return wanted.size();
+    }
+
+    private void closeNodes() {
+        try (ExecutorService threads = Executors.newCachedThreadPool()) {
+            running.values()
+                    .forEach(node -> threads.submit(() -> {
+                        node.close();
+                        return null;
+                    }));
+        }
+        running.clear();
+    }
+
+    private void manage() {
+        try {
+            while (startMissing()) {
+                Thread.sleep(POLL);
+            }
+        } catch (InterruptedException stopped) {
+            Thread.currentThread().interrupt();
+        }
+    }
+
+    private synchronized boolean startMissing() {
+        for (int node : wanted) {
+            if (!closed && !running.containsKey(node)) {
+                launch(node);
+            }
+        }
+        return !closed;
+    }
+
+    private void launch(int node) {
+        Address address = addresses.get(node);
+        try {
+            if (founding) {
+                Node.format(config, address, data(node));
+            }
+            running.put(node, Node.start(new NodeSettings(config, address, address.toString(), data(node), 1, false)));
+        } catch (IOException e) {
+            System.err.println(address + " did not start: " + e);
+        }
+    }
+}
