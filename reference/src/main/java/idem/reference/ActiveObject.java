@@ -48,6 +48,7 @@ final class ActiveObject extends WiredActivity {
     private final Jitter jitter;
     private final Semaphore wakeUps = new Semaphore(0);
     private @Nullable Object state;
+    private @Nullable Object @Nullable [] statics;
     private @Nullable Sleep sleep;
     private @Nullable Failure failure;
     private long futuresAsked;
@@ -59,6 +60,7 @@ final class ActiveObject extends WiredActivity {
             WiredReference address,
             Class<?> type,
             Supplier<?> constructor,
+            @Nullable Object @Nullable [] statics,
             List<Lane> lanes,
             Chronicle chronicle,
             Jitter jitter) {
@@ -67,6 +69,7 @@ final class ActiveObject extends WiredActivity {
         this.type = type;
         this.requestTypes = run.requestTypes.of(type);
         this.constructor = constructor;
+        this.statics = statics;
         this.mailbox = new Mailbox(lanes, Merged.class.isAssignableFrom(type));
         this.chronicle = chronicle;
         this.jitter = jitter;
@@ -254,6 +257,14 @@ final class ActiveObject extends WiredActivity {
     @Override
     public int nextIdentity() {
         return ++identitiesGiven;
+    }
+
+    @Override
+    public @Nullable Object[] statics(int groups) {
+        if (statics == null) {
+            statics = new Object[groups];
+        }
+        return statics;
     }
 
     // Waiting and halting

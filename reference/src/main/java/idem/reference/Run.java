@@ -85,7 +85,14 @@ final class Run {
                 .toList();
         Chronicle chronicle = new Chronicle(id, tracers.get(id), null);
         wired.add(new ActiveObject(
-                this, new WiredReference(id, object.name()), object.type(), object::state, lanes, chronicle, jitter));
+                this,
+                new WiredReference(id, object.name()),
+                object.type(),
+                object::state,
+                object.statics(),
+                lanes,
+                chronicle,
+                jitter));
     }
 
     private void deliver(WiringRequest request) {
@@ -111,7 +118,14 @@ final class Run {
         chronicle.created(argument);
         List<Lane> lanes = List.of(new Lane(parent.id(), parent.name(), jitter.laneLimitWords()));
         ActiveObject child = new ActiveObject(
-                this, address, type, () -> constructor.apply(new Decoder(argument).value()), lanes, chronicle, jitter);
+                this,
+                address,
+                type,
+                () -> constructor.apply(new Decoder(argument).value()),
+                null,
+                lanes,
+                chronicle,
+                jitter);
 
         Object reference = address.as(type);
         Map<Long, ActiveObject> callable = callableChildren;

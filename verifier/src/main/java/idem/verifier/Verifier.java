@@ -108,7 +108,8 @@ public final class Verifier {
         }
         List<WiredObject> objects = new ArrayList<>(run.nodes().size());
         for (Node node : run.nodes()) {
-            objects.add(new WiredObject(node.name(), node.type(), node.state(), senders.of(objects.size())));
+            objects.add(new WiredObject(
+                    node.name(), node.type(), node.state(), node.statics(), senders.of(objects.size())));
         }
         return new CheckedProgram(code.classes(), loader, statics, objects, run.requests());
     }

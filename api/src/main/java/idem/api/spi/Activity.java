@@ -17,6 +17,11 @@ public abstract class Activity {
         return activity;
     }
 
+    /** {@return the calling thread's activity, or null if it has none} */
+    public static @Nullable Activity currentOrNull() {
+        return CURRENT.get();
+    }
+
     /** Makes {@code activity} the calling thread's, or none if it is null. */
     public static void enter(@Nullable Activity activity) {
         CURRENT.set(activity);
@@ -36,4 +41,10 @@ public abstract class Activity {
      * of an identity hash, so it is part of the object's state.
      */
     public abstract int nextIdentity();
+
+    /**
+     * Returns the array in which this object keeps its own copies of static state, one for each of the program's {@code
+     * groups}. It is all null at first, the rewrites fill it, and it is part of the object's state.
+     */
+    public abstract @Nullable Object[] statics(int groups);
 }

@@ -23,12 +23,13 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Writes each shard as the wiring left it. {@code idem.engine.serving.InitialState} reads it.
  *
  * <pre>
- * count | objects:  id, interface, senders, state
+ * count | objects:  id, interface, senders, state with static state
  * count | requests: receiver, method, future's number or -1, arguments, numbers of the futures in them
  * count | futures:  number, callee, method       (those mentioned above; on the first shard, all)
  * </pre>
@@ -68,7 +69,7 @@ final class InitialImages {
             out.writeInt(id);
             out.writeString(object.type().getName());
             out.writeInts(object.senders(), 0, object.senders().length);
-            out.writeGraph(object.state(), externals);
+            out.writeGraph(new @Nullable Object[] {object.state(), object.statics()}, externals);
         }
         out.writeInt(requestsByShard.get(shard).size());
         requestsByShard.get(shard).forEach(request -> write(request, futures, out));

@@ -45,6 +45,10 @@ final class ActiveObject implements Caller, Runnable {
     @Nullable
     Object state;
 
+    /** Its own copies of static state; null until it needs one. */
+    @Nullable
+    Object @Nullable [] statics;
+
     /** The innermost request that it is in the middle of. */
     @Nullable
     Suspended suspended;

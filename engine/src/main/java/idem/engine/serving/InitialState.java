@@ -26,7 +26,7 @@ public final class InitialState {
                     id, Arrays.stream(in.readInts()).asLongStream().toArray());
             population.giveType(object, type);
             services.enter(object);
-            object.state = in.readGraph(externals);
+            ObjectHeap.restore(object, (Object[]) requireNonNull(in.readGraph(externals)));
         }
         FutureTable futures = population.futures();
         for (int left = in.readInt(); left > 0; left--) {

@@ -8,8 +8,10 @@ import java.util.Collections;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** An object's state and suspended frames as one graph, since the frames refer into the state. */
+/** An object's state, static state and suspended frames as one graph, since each may refer into the others. */
 final class ObjectHeap {
+    private static final int FIRST_FRAMES = 2;
+
     private ObjectHeap() {}
 
     /** Lists the requests that an object is in the middle of, outermost first. */
@@ -22,18 +24,30 @@ final class ObjectHeap {
         return stack;
     }
 
-    /** Returns the state, followed by the frames of each request in {@code stack}. */
+    /** Returns the state and the static state, followed by the frames of each request in {@code stack}. */
     static @Nullable Object[] root(ActiveObject object, List<Suspended> stack) {
-        @Nullable Object[] root = new Object[1 + stack.size()];
+        @Nullable Object[] root = new Object[FIRST_FRAMES + stack.size()];
         root[0] = object.state;
+        root[1] = object.statics;
         for (int i = 0; i < stack.size(); i++) {
-            root[1 + i] = stack.get(i).frames();
+            root[FIRST_FRAMES + i] = stack.get(i).frames();
         }
         return root;
     }
 
+    /** Gives an object the state and the static state that are in a root. */
+    static void restore(ActiveObject object, Object[] root) {
+        object.state = root[0];
+        object.statics = (Object[]) root[1];
+    }
+
+    /** Counts the requests whose frames are in a root. */
+    static int depth(Object[] root) {
+        return root.length - FIRST_FRAMES;
+    }
+
     static Continuation frames(Object[] root, int depth) {
-        return (Continuation) root[1 + depth];
+        return (Continuation) root[FIRST_FRAMES + depth];
     }
 
     /** Says whether instances of a class belong to the engine, and so are not copied with the object. */

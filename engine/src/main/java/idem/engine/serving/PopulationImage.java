@@ -121,8 +121,8 @@ public final class PopulationImage {
 
     private static void readHeap(ActiveObject object, Externals externals, ImageReader in) {
         Object[] root = (Object[]) requireNonNull(in.readGraph(externals));
-        object.state = root[0];
-        for (int depth = 0; depth < root.length - 1; depth++) {
+        ObjectHeap.restore(object, root);
+        for (int depth = 0; depth < ObjectHeap.depth(root); depth++) {
             object.suspended = new Suspended(
                     ObjectHeap.frames(root, depth),
                     in.readInt(),

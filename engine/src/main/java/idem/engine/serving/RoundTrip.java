@@ -25,7 +25,7 @@ final class RoundTrip implements Externals {
         var in = new ImageReader(statics, List.of(out.finish().blob()));
         Object[] root = (Object[]) requireNonNull(in.readGraph(this));
         externals.clear();
-        object.state = root[0];
+        ObjectHeap.restore(object, root);
         object.suspended = null;
         for (int depth = 0; depth < stack.size(); depth++) {
             object.suspended = stack.get(depth).with(ObjectHeap.frames(root, depth), object.suspended);

@@ -114,6 +114,15 @@ public final class Services extends Activity {
         return ++running().identities;
     }
 
+    @Override
+    public @Nullable Object[] statics(int groups) {
+        ActiveObject object = running();
+        if (object.statics == null) {
+            object.statics = new Object[groups];
+        }
+        return object.statics;
+    }
+
     /** Suspends the running object until {@code future} has a value. */
     public void await(Cell future) {
         Strand.current().suspend();

@@ -58,6 +58,11 @@ class SuspensionTest {
         public int nextIdentity() {
             return 0;
         }
+
+        @Override
+        public @Nullable Object[] statics(int groups) {
+            throw new UnsupportedOperationException();
+        }
     }
 
     static List<String> bounded() throws ClassNotFoundException {

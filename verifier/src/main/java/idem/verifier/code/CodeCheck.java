@@ -5,9 +5,11 @@ import idem.verifier.classes.Hierarchy;
 import idem.verifier.classes.MalformedClassException;
 import idem.verifier.classes.Method;
 import idem.verifier.flow.FlowCheck;
+import idem.verifier.heap.FieldNote;
 import idem.verifier.refusal.Refusal;
 import idem.verifier.refusal.RefusalCode;
 import idem.verifier.rewrite.Rewriter;
+import idem.verifier.rewrite.StaticAccess;
 import java.util.List;
 import java.util.SortedMap;
 import java.util.TreeMap;
@@ -65,6 +67,7 @@ public final class CodeCheck {
                 findings);
 
         outline.prune(findings.offenders());
+        rewritten.put(FieldNote.CLASS, StaticAccess.redirect(outline.classes(), hierarchy));
         for (ClassNode type : outline.classes()) {
             rewritten.put(type.name.replace('/', '.'), Rewriter.rewrite(type, hierarchy));
         }

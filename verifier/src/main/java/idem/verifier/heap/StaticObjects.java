@@ -40,6 +40,7 @@ public final class StaticObjects {
 
     /**
      * Initializes the program's classes through {@link Constants#initialize}, and numbers what their fields then hold.
+     * From then on, each active object has its own copy of whatever can change: see {@link StaticGroups}.
      *
      * @param classes the program's class files as the check returned them, by binary name
      * @param loader defines those classes, or further transformed ones
@@ -47,9 +48,17 @@ public final class StaticObjects {
     public static StaticObjects of(SortedMap<String, byte[]> classes, ClassLoader loader) {
         StaticObjects index = new StaticObjects(loader);
         Constants.initialize(loader, classes.keySet());
+        List<Class<?>> types = new ArrayList<>();
+        Class<?> notes = null;
         try {
             for (String name : classes.keySet()) {
-                index.programFields.addAll(staticReferences(Class.forName(name, true, loader)));
+                Class<?> type = Class.forName(name, true, loader);
+                if (name.equals(FieldNote.CLASS)) {
+                    notes = type;
+                } else {
+                    types.add(type);
+                    index.programFields.addAll(staticReferences(type));
+                }
             }
             for (Class<?> holder : SentinelHolders.of(classes, loader)) {
                 staticReferences(holder).stream()
@@ -62,18 +71,18 @@ public final class StaticObjects {
         SentinelHolders.unnamed().forEach(index::add);
         Set<Object> sentinels = Collections.newSetFromMap(new IdentityHashMap<>());
         sentinels.addAll(index.numbers.keySet());
-        index.walk(sentinels, (field, object) -> index.add(object));
+        Set<Object> seen = Collections.newSetFromMap(new IdentityHashMap<>());
+        seen.addAll(sentinels);
+        index.walk(seen, (field, object) -> index.add(object));
+        if (notes != null) {
+            StaticGroups.install(notes, types, sentinels::contains);
+        }
         return index;
     }
 
     /** Returns the loader that defines the program's classes. */
     public ClassLoader loader() {
         return loader;
-    }
-
-    /** Returns the program's static fields of reference type. */
-    public List<Field> programFields() {
-        return List.copyOf(programFields);
     }
 
     /** Returns how many numbers are in use. */
@@ -147,9 +156,9 @@ public final class StaticObjects {
     }
 
     /** Zones, formatters and number formats lead to caches that the whole process fills. A backtrace is its thread's. */
-    private static boolean variesByProcess(Field field) {
+    static boolean variesByProcess(Field field) {
         Class<?> owner = field.getDeclaringClass();
-        return owner.getName().startsWith("java.time.")
+        return (owner.getName().startsWith("java.time.") && !owner.isHidden())
                 || owner.getName().startsWith("java.text.")
                 || (owner == Throwable.class && Modifier.isTransient(field.getModifiers()));
     }

@@ -7,7 +7,7 @@ import java.util.TimeZone;
 import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
-/** A program's static state, which each process computes once and all its active objects share. */
+/** A program's static state, which each process computes once. Its active objects share or copy it. */
 public final class Constants {
     // Not volatile, since every constructor reads it: a thread only asks whether the value is itself.
     private static @Nullable Thread initializer;

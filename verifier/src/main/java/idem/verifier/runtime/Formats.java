@@ -1,9 +1,7 @@
 package idem.verifier.runtime;
 
-import java.text.FieldPosition;
 import java.text.Format;
 import java.text.MessageFormat;
-import java.text.NumberFormat;
 import java.time.temporal.TemporalAccessor;
 import java.util.Locale;
 import java.util.regex.Matcher;
@@ -53,22 +51,10 @@ public final class Formats {
         return message(new MessageFormat(pattern, Locale.US), arguments);
     }
 
-    /** Replaces {@code Format.format}. A format writes to itself as it works, and may be a constant, so a copy is used. */
+    /** Replaces {@code Format.format}. */
     public static String message(Format format, @Nullable Object argument) {
-        return ((Format) format.clone())
-                .format(format instanceof MessageFormat && argument instanceof Object[] all ? shown(all) : argument);
-    }
-
-    public static String number(NumberFormat format, double number) {
-        return ((NumberFormat) format.clone()).format(number);
-    }
-
-    public static String number(NumberFormat format, long number) {
-        return ((NumberFormat) format.clone()).format(number);
-    }
-
-    public static StringBuffer number(NumberFormat format, double number, StringBuffer text, FieldPosition field) {
-        return ((NumberFormat) format.clone()).format(number, text, field);
+        return format.format(
+                format instanceof MessageFormat && argument instanceof Object[] all ? shown(all) : argument);
     }
 
     private static @Nullable Object[] shown(@Nullable Object @Nullable [] arguments) {

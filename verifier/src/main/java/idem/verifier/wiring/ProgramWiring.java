@@ -86,14 +86,22 @@ final class ProgramWiring extends Anonymous implements Wiring {
                             + declared.type.getName(),
                     "pass a new instance, not null or a reference");
         }
-        DeepCopy copy = new DeepCopy(object, statics);
+        StateCopy copy = new StateCopy(object, statics);
+        Object state = copy.result();
+        @Nullable Object[] ownStatics = activity.ownStatics.heldBy(copy);
+        if (ownStatics != null) {
+            copy = new StateCopy(new Object[] {object, ownStatics}, statics);
+            Object[] both = (Object[]) copy.result();
+            state = both[0];
+            ownStatics = (Object[]) both[1];
+        }
         refuseUncopyable(declared.name, copy.uncopyable());
         int[] callees = new int[copy.references().size()];
         for (int i = 0; i < callees.length; i++) {
             callees[i] = (int) copy.references().get(i).id();
         }
-        declared.node =
-                new Node(declared.name, declared.type, copy.result(), findings.location(), callees, copy.publishers());
+        declared.node = new Node(
+                declared.name, declared.type, state, ownStatics, findings.location(), callees, copy.publishers());
     }
 
     @Override

@@ -18,6 +18,7 @@ final class WiringActivity extends WiredActivity {
     private final StaticObjects statics;
     private final Findings findings;
     private final List<WiringRequest> requests = new ArrayList<>();
+    final WiringStatics ownStatics;
     private long futures;
     private int identities;
     private boolean closed;
@@ -25,6 +26,7 @@ final class WiringActivity extends WiredActivity {
     WiringActivity(StaticObjects statics, Findings findings) {
         this.statics = statics;
         this.findings = findings;
+        ownStatics = new WiringStatics(statics);
     }
 
     List<WiringRequest> requests() {
@@ -46,7 +48,7 @@ final class WiringActivity extends WiredActivity {
         if (method.getDeclaringClass() == Merged.class) {
             return null;
         }
-        DeepCopy copy = new DeepCopy(arguments, statics);
+        StateCopy copy = new StateCopy(arguments, statics);
         refuseNonValues(method, arguments, copy);
         WiringFuture<?> future = method.getReturnType() == void.class ? null : new WiringFuture<>(futures++);
         requests.add(new WiringRequest((int) receiver, method, (Object[]) copy.result(), future));
@@ -89,13 +91,18 @@ final class WiringActivity extends WiredActivity {
         return ++identities;
     }
 
+    @Override
+    public @Nullable Object[] statics(int groups) {
+        return ownStatics.groups(groups);
+    }
+
     /** Records a refusal, and returns an exception for a call that has no way to go on. */
     RuntimeException refuse(String problem, String advice) {
         findings.refuseHere(RefusalCode.BAD_WIRING, problem, advice);
         return new IllegalStateException(problem);
     }
 
-    private void refuseNonValues(Method method, @Nullable Object[] arguments, DeepCopy copy) {
+    private void refuseNonValues(Method method, @Nullable Object[] arguments, StateCopy copy) {
         if (!copy.references().isEmpty() || !copy.publishers().isEmpty() || copy.uncopyable() != null) {
             findings.refuseHere(
                     RefusalCode.LEAKED_REFERENCE,

@@ -6,11 +6,8 @@ import idem.api.Program;
 import idem.api.spi.Activity;
 import idem.verifier.graph.Node;
 import idem.verifier.heap.StaticObjects;
-import idem.verifier.program.WiredPublisher;
-import idem.verifier.program.WiredReference;
 import idem.verifier.program.WiringRequest;
 import idem.verifier.refusal.Refusal;
-import idem.verifier.refusal.RefusalCode;
 import java.util.List;
 import java.util.function.Supplier;
 
@@ -44,24 +41,7 @@ public record WiringRun(List<Node> nodes, List<WiringRequest> requests, List<Ref
             Activity.enter(null);
         }
         input.requireAllRead();
-        refuseStaticLeaks(statics, findings);
-        Pollution.refuse(statics, findings);
         Consumables.refuse(statics, findings);
         return new WiringRun(wiring.nodes(), activity.requests(), findings.refusals());
-    }
-
-    private static void refuseStaticLeaks(StaticObjects statics, Findings findings) {
-        statics.forEachReachable((field, object) -> {
-            if (WiredReference.behind(object) != null
-                    || object instanceof WiredPublisher
-                    || object instanceof WiringActivity) {
-                findings.refuse(
-                        RefusalCode.LEAKED_REFERENCE,
-                        field.getDeclaringClass().getName(),
-                        "the static field " + field.getName()
-                                + " leads to a reference, a publisher or the wiring, which any object could then use",
-                        "hand it to the constructor of the object that needs it");
-            }
-        });
     }
 }

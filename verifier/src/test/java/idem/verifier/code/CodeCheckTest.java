@@ -75,22 +75,6 @@ class CodeCheckTest {
                         "CodeCheckTest$ThreeMistakes.stamp");
     }
 
-    public static final class UncheckedCast extends Scenario {
-        @SuppressWarnings("unchecked")
-        static final List<String> NAMES = (List<String>) (List<?>) List.of(new int[1], new int[1]);
-
-        @Override
-        public Object compute() {
-            List<?> counters = NAMES;
-            return ((int[]) counters.getFirst())[0]++;
-        }
-    }
-
-    @Test
-    void refusesAConstantThatIsNotOfItsType() {
-        assertThat(refusalsOf(UncheckedCast.class)).map(Refusal::code).containsExactly(RefusalCode.STATIC_STATE);
-    }
-
     public static final class CountingConsumer extends Scenario {
         static final IntSummaryStatistics SEEN = new IntSummaryStatistics();
 

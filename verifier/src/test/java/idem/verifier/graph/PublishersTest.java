@@ -47,7 +47,7 @@ class PublishersTest {
 
     private static Node holder(String... patterns) {
         return new Node(
-                patterns[0], Runnable.class, "", "", new int[0], List.of(new WiredPublisher(List.of(patterns))));
+                patterns[0], Runnable.class, "", null, "", new int[0], List.of(new WiredPublisher(List.of(patterns))));
     }
 
     /** Every word over a and b, up to a length. */

@@ -12,14 +12,11 @@ import idem.api.Merged;
 import idem.api.Program;
 import idem.api.Wiring;
 import idem.verifier.MemoryInput;
-import idem.verifier.ProgramSource;
 import idem.verifier.heap.StaticObjects;
 import idem.verifier.refusal.Refusal;
 import idem.verifier.refusal.RefusalCode;
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import java.util.Map;
 import java.util.TreeMap;
 import org.junit.jupiter.api.Test;
 
@@ -112,22 +109,5 @@ class WiringRunTest {
                 false);
         assertThatIllegalStateException().isThrownBy(() -> kept[0].declare("late", Ledger.class));
         assertThatIllegalStateException().isThrownBy(input[0]::files);
-    }
-
-    static final class Noticeboard {
-        static final List<Object> NOTICES = new ArrayList<>();
-    }
-
-    /** The check of the code refuses such a program first, so this goes round it. */
-    @Test
-    void aReferenceLeftInAStaticFieldIsFound() {
-        String name = Noticeboard.class.getName();
-        StaticObjects statics = StaticObjects.of(
-                new TreeMap<>(Map.of(name, ProgramSource.ofClass(Sends.class).classFile(name))),
-                getClass().getClassLoader());
-        Program poster = wiring -> Noticeboard.NOTICES.add(wiring.create("job", Runnable.class, () -> {}));
-        assertThat(WiringRun.of(() -> poster, MemoryInput.EMPTY, statics, false).refusals())
-                .singleElement()
-                .satisfies(refusal -> assertThat(refusal.problem()).startsWith("the static field NOTICES leads to"));
     }
 }

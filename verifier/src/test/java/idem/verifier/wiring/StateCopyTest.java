@@ -20,13 +20,13 @@ import java.util.TreeSet;
 import java.util.function.IntSupplier;
 import org.junit.jupiter.api.Test;
 
-class DeepCopyTest {
+class StateCopyTest {
     private static final StaticObjects JDK_ONLY =
-            StaticObjects.of(new TreeMap<>(), DeepCopyTest.class.getClassLoader());
+            StaticObjects.of(new TreeMap<>(), StateCopyTest.class.getClassLoader());
 
     @SuppressWarnings("unchecked")
     private static <T> T copy(T original) {
-        return (T) new DeepCopy(original, JDK_ONLY).result();
+        return (T) new StateCopy(original, JDK_ONLY).result();
     }
 
     record Primitives(boolean z, byte b, char c, short s, int i, long j, float f, double d) {}
@@ -87,7 +87,7 @@ class DeepCopyTest {
 
     @Test
     void whatBelongsToTheJvmIsReportedRatherThanCopied() {
-        assertThat(new DeepCopy(List.of(Thread.currentThread()), JDK_ONLY).uncopyable())
+        assertThat(new StateCopy(List.of(Thread.currentThread()), JDK_ONLY).uncopyable())
                 .isSameAs(Thread.currentThread());
     }
 

@@ -1,0 +1,84 @@
+package idem.verifier.heap;
+
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.EnumMap;
+import java.util.EnumSet;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.LinkedList;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.SortedMap;
+import java.util.SortedSet;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+
+/** The JDK's objects that may be shared although their fields don't show it. One that is left out here is copied. */
+final class FrozenInJdk {
+    private static final Set<Class<?>> UNCHANGED_BY_READING = Set.of(
+            ArrayList.class,
+            ArrayDeque.class,
+            LinkedList.class,
+            LinkedHashMap.class,
+            LinkedHashSet.class,
+            TreeMap.class,
+            TreeSet.class,
+            EnumMap.class);
+    private static final long ACCESS_ORDER = Layout.of(LinkedHashMap.class).offsetOf("accessOrder");
+
+    private FrozenInJdk() {}
+
+    /** {@return whether it is documented as immutable, and can hold nothing of the program's} */
+    static boolean isValue(Object object) {
+        Class<?> type = object.getClass();
+        return type == Pattern.class
+                || (type.getName().startsWith("java.time.") && !type.isHidden() && !(object instanceof Throwable));
+    }
+
+    /** {@return whether {@code List.of} or one of its kind made it} */
+    static boolean isImmutableCollection(Object object) {
+        return (object instanceof Collection || object instanceof Map)
+                && object.getClass().getName().startsWith("java.util.ImmutableCollections$");
+    }
+
+    /** {@return whether it is a collection that lookups and iteration leave as it was} */
+    static boolean isUnchangedByReading(Object object) {
+        return (UNCHANGED_BY_READING.contains(object.getClass()) || object instanceof EnumSet)
+                && !(object instanceof LinkedHashMap && RawFields.getByte(object, ACCESS_ORDER) != 0);
+    }
+
+    /** {@return the collection behind an unmodifiable wrapper, if reading leaves that unchanged, and otherwise null} */
+    static @Nullable Object backingOf(Object object) {
+        Class<?> type = object.getClass();
+        if (!type.getName().startsWith("java.util.Collections$Unmodifiable")
+                || !(object instanceof Collection || object instanceof Map)) {
+            return null;
+        }
+        Object backing = RawFields.getReference(object, Layout.of(type).offsetOf(object instanceof Map ? "m" : "c"));
+        return backing != null && (isUnchangedByReading(backing) || isImmutableCollection(backing)) ? backing : null;
+    }
+
+    /** {@return all that reading one of these collections can give out or call} */
+    static List<@Nullable Object> contentsOf(Object collection) {
+        List<@Nullable Object> contents = new ArrayList<>();
+        if (collection instanceof Map<?, ?> map) {
+            map.forEach((key, value) -> {
+                contents.add(key);
+                contents.add(value);
+            });
+        } else {
+            contents.addAll((Collection<?>) collection);
+        }
+        if (collection instanceof SortedMap<?, ?> sorted) {
+            contents.add(sorted.comparator());
+        } else if (collection instanceof SortedSet<?> sorted) {
+            contents.add(sorted.comparator());
+        }
+        return contents;
+    }
+}
