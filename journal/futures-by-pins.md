@@ -30,3 +30,21 @@ subscription and as the "no value undelivered" test at the end.
 **Children** use the same commit. They are spread over all shards by a hash of their id, which gives a recursive program
 the whole cluster with no directory. The price is that every call to a child crosses shards, and that a dead child
 lingers for two epochs, since its inbox is all that tells a replayed creation from a new one.
+
+## Large values travel by name
+
+**Problem.** A filled future was copied into every batch that mentioned it, decoded once for each shard, and written into
+each holder's checkpoint. One of 16 MiB with 200 holders ran four nodes of 2 GiB out of memory.
+
+**Design.** Above 256 words, a value is written only in its reply and in its home's checkpoint. Everyone else has its name,
+and pins it for as long as a checkpoint's traversal finds it, so pins now go out after the snapshot and not before. A node
+fetches it at the first `get()`, and its shards share one array. Subscribers to a filled future come one at a time, so the
+home can't plan a tree; it refers the nth to the one that came (n / 4)th. Whoever asks twice is served by the home.
+
+**Considered, not built.** Letting each node keep values in weak references would need no pins or counts, but a simulated
+schedule would then depend on the collector. Fetching eagerly, as for an unfilled future, saves a round trip, but costs a
+copy on every node that only passes the future on.
+
+**A mistake that a test caught.** The home's own node joined the tree like any other, and was sent the value that it had.
+
+**Left.** Many small values nested in one small value are still copied with it. Each `get()` still decodes its own copy.

@@ -124,7 +124,7 @@ public final class Dispatch {
         for (int i = 0; i <= Header.WORDS; i++) {
             out.putInt(0);
         }
-        return new CellWriter();
+        return CellWriter.forMessage();
     }
 
     private static void writeSegment(Outbox outbox, CellWriter cells, WordBuffer out) {

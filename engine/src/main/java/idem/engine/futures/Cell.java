@@ -16,6 +16,9 @@ import org.jspecify.annotations.Nullable;
 public final class Cell extends NamedFuture<Object> {
     static final Cell[] NONE = {};
 
+    /** A longer value costs more to copy into every batch that mentions it than to fetch. */
+    private static final int MOST_INLINE_WORDS = 256;
+
     private final FutureTable table;
 
     String callee = "";
@@ -38,6 +41,12 @@ public final class Cell extends NamedFuture<Object> {
 
     /** Whether it has been put in a message, so that other shards may ask for it. */
     boolean escaped;
+
+    /** Whether its value, here or at its home, is known to be one that travels by name. */
+    boolean large;
+
+    /** Whether its value is at its home, and is not fetched until an object reads it. */
+    boolean dormant;
 
     long settledNs;
 
@@ -69,10 +78,17 @@ public final class Cell extends NamedFuture<Object> {
     /** Runs {@code waiter} once, when it is worth looking again whether this has a value. */
     public void whenChanged(Runnable waiter) {
         Cell end = end();
+        table.fetch(end);
         if (end.waiters == null) {
             end.waiters = new ArrayList<>(2);
         }
         end.waiters.add(waiter);
+    }
+
+    void fill(int[] reply, Cell[] mentioned) {
+        words = reply;
+        nested = mentioned;
+        large = reply.length > MOST_INLINE_WORDS;
     }
 
     boolean isSettled() {

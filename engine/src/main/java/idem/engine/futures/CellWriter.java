@@ -3,7 +3,10 @@ package idem.engine.futures;
 import idem.engine.wire.WordBuffer;
 import java.util.ArrayList;
 import java.util.IdentityHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Set;
+import java.util.function.ToIntFunction;
 
 /**
  * Writes what is known of some futures, and of all those nested in their values. {@link FutureTable#absorb} reads it.
@@ -11,20 +14,55 @@ import java.util.List;
  * <pre>
  * count | count x (name, kind) | count x content
  *   VALUE     words, number of nested futures, the index of each
+ *   ATTACHED  number of nested futures, the index of each; the words are the parcel's large value
  *   FORWARD   callee, method, the index of the future that it waits on
  *   UNSETTLED callee, method
+ *   AT_HOME   callee, method; it is filled, with a value that is too large to copy
  * </pre>
  */
 public final class CellWriter {
     static final int VALUE = 0;
-    static final int FORWARD = 1;
-    static final int UNSETTLED = 2;
+    static final int ATTACHED = 1;
+    static final int FORWARD = 2;
+    static final int UNSETTLED = 3;
+    static final int AT_HOME = 4;
 
+    private final ToIntFunction<Cell> kindIfLarge;
+    private final boolean wholeHeap;
     private final List<Cell> cells = new ArrayList<>(2);
     private final IdentityHashMap<Cell, Integer> indexes = new IdentityHashMap<>(2);
+    private final Set<FutureName> largeInUse = new LinkedHashSet<>(0);
 
-    /** Includes a cell, and returns its index among those that will be read. */
+    private CellWriter(ToIntFunction<Cell> kindIfLarge, boolean wholeHeap) {
+        this.kindIfLarge = kindIfLarge;
+        this.wholeHeap = wholeHeap;
+    }
+
+    /** Makes a writer that names every large value, and copies none. */
+    public static CellWriter forMessage() {
+        return new CellWriter(_ -> AT_HOME, false);
+    }
+
+    /** Makes a writer for the parcel that carries one large value. */
+    static CellWriter forParcelOf(FutureName carried) {
+        return new CellWriter(cell -> cell.name().equals(carried) && cell.isSettled() ? ATTACHED : AT_HOME, false);
+    }
+
+    /** Makes a writer for a checkpoint, which holds a large value only at its home. */
+    public static CellWriter forCheckpointOf(FutureTable table) {
+        return new CellWriter(cell -> table.isHomeOf(cell) && cell.isSettled() ? VALUE : AT_HOME, true);
+    }
+
+    /** Includes a cell that something refers to, and returns its index among those that will be read. */
     public int add(Cell cell) {
+        if (cell.large) {
+            largeInUse.add(cell.name());
+        }
+        return include(cell);
+    }
+
+    /** Includes a cell, whether or not anything refers to it. */
+    int include(Cell cell) {
         Integer index = indexes.putIfAbsent(cell, cells.size());
         if (index != null) {
             return index;
@@ -33,42 +71,65 @@ public final class CellWriter {
         return cells.size() - 1;
     }
 
-    /** Writes the cells, and returns the names of those that it had to write unsettled. */
+    /** Writes the cells, and returns the names of those whose values a reader will have to get from their homes. */
     public List<FutureName> writeTo(WordBuffer out) {
         for (int i = 0; i < cells.size(); i++) {
-            Cell end = cells.get(i).end();
-            if (end.words == null) {
-                add(end);
-            }
-            for (Cell nested : end.nested) {
-                add(nested);
-            }
+            addReferents(cells.get(i));
         }
         out.putInt(cells.size());
-        List<FutureName> unsettled = new ArrayList<>(0);
+        List<FutureName> lacking = new ArrayList<>(0);
         for (Cell cell : cells) {
+            int kind = kindOf(cell);
             cell.name().write(out);
-            out.putInt(cell.hasValue() ? VALUE : cell.isSettled() ? FORWARD : UNSETTLED);
-            if (!cell.isSettled()) {
-                unsettled.add(cell.name());
+            out.putInt(kind);
+            if (kind == UNSETTLED || kind == AT_HOME) {
+                lacking.add(cell.name());
             }
         }
         cells.forEach(cell -> writeContent(cell, out));
-        return unsettled;
+        return lacking;
+    }
+
+    /** Names the large values that something refers to. It is complete once the cells have been written. */
+    Set<FutureName> largeInUse() {
+        return largeInUse;
+    }
+
+    private void addReferents(Cell cell) {
+        int kind = kindOf(cell);
+        if (kind == FORWARD) {
+            add(cell.end());
+        } else if (kind != AT_HOME || wholeHeap) {
+            for (Cell nested : cell.end().nested) {
+                add(nested);
+            }
+        }
+    }
+
+    private int kindOf(Cell cell) {
+        Cell end = cell.end();
+        if (end.words != null && !end.large) {
+            return VALUE;
+        }
+        return cell.forward != null ? FORWARD : cell.large ? kindIfLarge.applyAsInt(cell) : UNSETTLED;
     }
 
     private void writeContent(Cell cell, WordBuffer out) {
+        int kind = kindOf(cell);
         Cell end = cell.end();
-        if (end.words != null) {
-            out.putWords(end.words, 0, end.words.length).putInt(end.nested.length);
+        if (kind == VALUE && end.words != null) {
+            out.putWords(end.words, 0, end.words.length);
+        }
+        if (kind == VALUE || kind == ATTACHED) {
+            out.putInt(end.nested.length);
             for (Cell nested : end.nested) {
-                out.putInt(add(nested));
+                out.putInt(include(nested));
             }
             return;
         }
         out.putString(cell.callee).putString(cell.method);
-        if (cell.isSettled()) {
-            out.putInt(add(end));
+        if (kind == FORWARD) {
+            out.putInt(include(end));
         }
     }
 }

@@ -9,13 +9,14 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The futures of one shard that must be found by name: those that are unsettled, and those of its own that others may
- * still ask for. Any other cell lives only as long as an object or a queue holds it.
+ * The futures of one shard that must be found by name: those that are unsettled or large, and those of its own that
+ * others may still ask for. Any other cell lives only as long as an object or a queue holds it.
  */
 public final class FutureTable {
     private final Values values;
@@ -31,6 +32,9 @@ public final class FutureTable {
         void wanted(FutureName name);
 
         void noLongerWanted(FutureName name);
+
+        /** Nothing here refers to a large value of another shard's any more. */
+        void released(FutureName name);
 
         /** A future of this shard's was settled, or has escaped after it was. */
         void available(Cell cell);
@@ -108,17 +112,25 @@ public final class FutureTable {
 
     /** Reads what a {@link CellWriter} wrote, learning any values from it, and returns the cells by index. */
     public Cell[] absorb(WordCursor in) {
+        return absorb(in, Parcel.NO_LARGE_VALUE);
+    }
+
+    Cell[] absorb(WordCursor in, int[] largeValue) {
         Cell[] read = new Cell[in.getInt()];
         int[] kinds = new int[read.length];
         for (int i = 0; i < read.length; i++) {
             FutureName name = FutureName.read(in);
             kinds[i] = in.getInt();
-            read[i] = kinds[i] == CellWriter.UNSETTLED ? named(name) : toSettle(name);
+            read[i] = switch (kinds[i]) {
+                case CellWriter.UNSETTLED -> named(name);
+                case CellWriter.AT_HOME, CellWriter.ATTACHED -> large(name);
+                default -> toSettle(name);
+            };
             read[i].escaped = true;
         }
         for (int i = 0; i < read.length; i++) {
-            if (kinds[i] == CellWriter.VALUE) {
-                int[] words = in.getWords();
+            if (kinds[i] == CellWriter.VALUE || kinds[i] == CellWriter.ATTACHED) {
+                int[] words = kinds[i] == CellWriter.VALUE ? in.getWords() : largeValue;
                 Cell[] nested = new Cell[in.getInt()];
                 for (int n = 0; n < nested.length; n++) {
                     nested[n] = read[in.getInt()];
@@ -136,23 +148,26 @@ public final class FutureTable {
     }
 
     public boolean isWanted(FutureName name) {
-        return !isHome.test(name.caller()) && cells.containsKey(name);
+        Cell cell = cells.get(name);
+        return cell != null && !isHomeOf(cell) && !cell.isSettled() && !cell.dormant;
     }
 
     /** Lists the futures of other shards that this one has seen unsettled and still lacks. */
     public List<FutureName> wanted() {
-        return cells.keySet().stream()
-                .filter(name -> !isHome.test(name.caller()))
-                .toList();
+        return cells.keySet().stream().filter(this::isWanted).toList();
     }
 
-    /** Writes the table together with {@code held}, the cells that the rest of the image has named. */
-    public void save(ImageWriter out, CellWriter held) {
+    /**
+     * Writes the table together with {@code held}, the cells that the rest of the image has named.
+     *
+     * @return the large values that this shard may still read or pass on, and that their homes must therefore keep
+     */
+    public Set<FutureName> save(ImageWriter out, CellWriter held) {
         var flags = new WordBuffer();
         cells.forEach((name, cell) -> {
             if (isHome.test(name.caller())) {
-                flags.putInt(held.add(cell)).putInt(cell.unanswered).putInt(cell.escaped ? 1 : 0);
-            } else {
+                flags.putInt(held.include(cell)).putInt(cell.unanswered).putInt(cell.escaped ? 1 : 0);
+            } else if (!cell.large || isWanted(name)) {
                 held.add(cell);
             }
         });
@@ -160,13 +175,19 @@ public final class FutureTable {
         held.writeTo(contents);
         out.writeInts(contents.array(), 0, contents.size());
         out.writeInts(flags.array(), 0, flags.size());
+        releaseAllBut(held.largeInUse());
+        return held.largeInUse();
     }
 
     /** Reads what {@link #save} wrote, once the rest of the image has got its cells from {@link #named}. */
     public void restore(ImageReader in) {
         Cell[] read = absorb(new WordCursor(in.readInts()));
         for (Cell cell : read) {
-            cell.escaped = !isHome.test(cell.caller());
+            cell.escaped = !isHomeOf(cell);
+            if (cell.large && isWanted(cell.name())) {
+                cell.dormant = true;
+                listener.noLongerWanted(cell.name());
+            }
         }
         for (var flags = new WordCursor(in.readInts()); flags.hasMore(); ) {
             Cell cell = read[flags.getInt()];
@@ -203,12 +224,48 @@ public final class FutureTable {
         cells.computeIfPresent(name, (_, cell) -> cell.unanswered == 0 ? null : cell);
     }
 
+    boolean isHomeOf(Cell cell) {
+        return isHome.test(cell.caller());
+    }
+
+    /** Has a future's value brought here, if that is not in hand already. */
+    void fetch(Cell cell) {
+        if (cell.dormant) {
+            cell.dormant = false;
+            listener.wanted(cell.name());
+        }
+    }
+
     Values values() {
         return values;
     }
 
     void suspendFor(Cell cell) {
         suspension.accept(cell);
+    }
+
+    /** Returns the one cell for a future that is known to have a large value, without asking for that. */
+    private Cell large(FutureName name) {
+        Cell cell = cells.get(name);
+        if (cell == null) {
+            cell = new Cell(this, name);
+            cell.dormant = !isHomeOf(cell);
+            cells.put(name, cell);
+        }
+        cell.large = true;
+        return cell;
+    }
+
+    private void releaseAllBut(Set<FutureName> inUse) {
+        List<FutureName> unused = cells.values().stream()
+                .filter(cell -> cell.large && !isHomeOf(cell))
+                .map(Cell::name)
+                .filter(name -> !inUse.contains(name))
+                .toList();
+        for (FutureName name : unused) {
+            cells.remove(name);
+            listener.released(name);
+        }
     }
 
     /** Returns a cell for a future that has come settled, which need not be findable by name. */
@@ -226,8 +283,10 @@ public final class FutureTable {
             return;
         }
         cell.forward = forward == null ? null : forward.end();
-        cell.words = words;
-        cell.nested = nested;
+        cell.dormant = false;
+        if (words != null) {
+            cell.fill(words, nested);
+        }
         cell.wakeWaiters();
         if (isHome.test(cell.caller())) {
             listener.available(cell);
@@ -235,7 +294,9 @@ public final class FutureTable {
         }
         recent.offer(cell);
         if (cells.get(cell.name()) == cell) {
-            cells.remove(cell.name());
+            if (!cell.large) {
+                cells.remove(cell.name());
+            }
             listener.noLongerWanted(cell.name());
         }
     }

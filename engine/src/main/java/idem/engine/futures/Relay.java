@@ -16,6 +16,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.IntPredicate;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A node's one subscriber for all its shards, and its branch of the trees that values come down. It is thread-safe.
@@ -23,18 +24,20 @@ import java.util.function.IntPredicate;
  * <pre>
  * SUBSCRIPTION | home shard | names ...
  * VALUES       | count | nodes to pass it on to | parcel
+ * REFERRAL     | node | name    pass this large value on to that node; or, if it is the receiver, ask the home again
  * </pre>
  */
 public final class Relay {
     /** A small value costs a hop more than a copy, and a large one the reverse. */
     private static final int SMALL_FAN_OUT = 32;
 
-    private static final int LARGE_FAN_OUT = 4;
+    static final int LARGE_FAN_OUT = 4;
     private static final int SMALL_WORDS = 16 << 10;
     private static final int RECENT_WORDS = 1 << 20;
     private static final int RECENT_PARCELS = 256;
     private static final int RECENT_SENDS = 256;
 
+    private final int self;
     private final Network network;
     private final Surroundings surroundings;
     private final Map<FutureName, Set<Integer>> wantedBy = new HashMap<>();
@@ -47,6 +50,7 @@ public final class Relay {
     /** A node in the middle of a tree is not the home, so those below it would not know to ask again. */
     private final Deque<Sent> recentSends = new ArrayDeque<>();
 
+    private final LargeValues large = new LargeValues();
     private long recentWords;
     private long valuesReceived;
 
@@ -61,21 +65,23 @@ public final class Relay {
         void deliver(Parcel parcel, BitSet shards);
     }
 
-    public Relay(Network network, Surroundings surroundings) {
+    public Relay(int self, Network network, Surroundings surroundings) {
+        this.self = self;
         this.network = network;
         this.surroundings = surroundings;
     }
 
-    /** Subscribes to whichever of {@code wanted} no other shard here has. */
-    public synchronized void changeWants(int shard, Collection<FutureName> satisfied, Collection<FutureName> wanted) {
+    /** Subscribes to whichever of {@code wanted} no other shard here has. {@code checkpointed} is the shard's latest epoch. */
+    public synchronized void changeWants(
+            int shard, int checkpointed, Collection<FutureName> satisfied, Collection<FutureName> wanted) {
         for (FutureName name : satisfied) {
             wantedBy.computeIfPresent(name, (_, shards) -> shards.remove(shard) && shards.isEmpty() ? null : shards);
         }
         List<FutureName> fresh = new ArrayList<>();
         Parcel delivered = null;
         for (FutureName name : wanted) {
-            Parcel parcel = recent.get(name);
-            if (parcel == null) {
+            Parcel parcel = recent.containsKey(name) ? recent.get(name) : large.find(name);
+            if (parcel == null || parcel.goodUntil() < checkpointed) {
                 Set<Integer> shards = wantedBy.computeIfAbsent(name, _ -> new TreeSet<>());
                 if (shards.add(shard) && shards.size() == 1) {
                     fresh.add(name);
@@ -83,7 +89,7 @@ public final class Relay {
             } else if (!parcel.equals(delivered)) {
                 var only = new BitSet();
                 only.set(shard);
-                surroundings.deliver(parcel, only);
+                hand(parcel, only);
                 delivered = parcel;
             }
         }
@@ -106,6 +112,7 @@ public final class Relay {
     /** Forgets a shard that no longer runs here. */
     public synchronized void dismiss(int shard) {
         wantedBy.values().removeIf(shards -> shards.remove(shard) && shards.isEmpty());
+        large.dismiss(shard, wantedBy.keySet());
     }
 
     /** Takes a VALUES packet: passes it down the tree, and to the shards here that want any of it. */
@@ -120,13 +127,44 @@ public final class Relay {
         deliver(parcel);
     }
 
+    /** Takes a REFERRAL packet. */
+    public void receiveReferral(byte[] packet) {
+        WordCursor in = new WordCursor(packet).seek(1);
+        int node = in.getInt();
+        Parcel parcel = takeReferral(node, FutureName.read(in));
+        if (parcel != null) {
+            spread(parcel, List.of(node));
+        }
+    }
+
     /** Counts the values that have come to this node by subscription. */
     public synchronized long valuesReceived() {
         return valuesReceived;
     }
 
-    void spread(Parcel parcel, List<Integer> nodes) {
-        int branches = Math.min(nodes.size(), parcel.contents().length <= SMALL_WORDS ? SMALL_FAN_OUT : LARGE_FAN_OUT);
+    boolean isOn(int node) {
+        return node == self;
+    }
+
+    /** Has {@code parent} pass a large value on to {@code node}. */
+    void refer(int parent, int node, FutureName name) {
+        var out = new WordBuffer().putInt(PacketKind.REFERRAL.code()).putInt(node);
+        name.write(out);
+        network.toHost(parent, out.toBytes());
+    }
+
+    synchronized void release(int shard, FutureName name) {
+        large.release(name, shard);
+    }
+
+    /** Returns the size of the large values that have come since the last call. Only a checkpoint can free them. */
+    synchronized long takeUnaccountedBytes() {
+        return large.takeUnaccountedBytes();
+    }
+
+    void spread(Parcel parcel, List<Integer> subscribers) {
+        List<Integer> nodes = subscribers.stream().filter(node -> node != self).toList();
+        int branches = Math.min(nodes.size(), parcel.words() <= SMALL_WORDS ? SMALL_FAN_OUT : LARGE_FAN_OUT);
         for (int branch = 0; branch < branches; branch++) {
             List<Integer> subtree =
                     nodes.subList(branch * nodes.size() / branches, (branch + 1) * nodes.size() / branches);
@@ -134,11 +172,29 @@ public final class Relay {
             subtree.subList(1, subtree.size()).forEach(out::putInt);
             parcel.write(out);
             var sent = new Sent(subtree.getFirst(), out.toBytes());
-            if (parcel.contents().length <= RECENT_WORDS / RECENT_SENDS) {
+            if (parcel.words() <= RECENT_WORDS / RECENT_SENDS) {
                 remember(sent);
             }
             network.toHost(sent.node, sent.packet);
         }
+        if (nodes.size() < subscribers.size()) {
+            deliver(parcel);
+        }
+    }
+
+    /** Returns the parcel, if it can be passed on now. */
+    private synchronized @Nullable Parcel takeReferral(int node, FutureName name) {
+        if (node == self) {
+            subscribe(wantedBy.containsKey(name) ? List.of(name) : List.of());
+            return null;
+        }
+        Parcel parcel = large.find(name);
+        if (parcel == null && wantedBy.containsKey(name)) {
+            large.refer(name, node);
+        } else if (parcel == null) {
+            refer(node, node, name);
+        }
+        return parcel;
     }
 
     private synchronized void remember(Sent sent) {
@@ -148,7 +204,15 @@ public final class Relay {
         recentSends.addLast(sent);
     }
 
-    private synchronized void deliver(Parcel parcel) {
+    private void deliver(Parcel parcel) {
+        List<Integer> referred = deliverHere(parcel);
+        if (!referred.isEmpty()) {
+            spread(parcel, referred);
+        }
+    }
+
+    /** Returns the nodes that were referred here for the parcel. */
+    private synchronized List<Integer> deliverHere(Parcel parcel) {
         valuesReceived += parcel.names().size();
         var shards = new BitSet();
         for (FutureName name : parcel.names()) {
@@ -157,10 +221,18 @@ public final class Relay {
                 wanting.forEach(shards::set);
             }
         }
-        surroundings.deliver(parcel, shards);
+        hand(parcel, shards);
+        if (parcel.isLarge()) {
+            return large.takeReferred(parcel.names().getFirst());
+        }
         if (parcel.goodUntil() == Parcel.FOR_EVER) {
             remember(parcel);
         }
+        return List.of();
+    }
+
+    private void hand(Parcel parcel, BitSet shards) {
+        surroundings.deliver(parcel.isLarge() ? large.keep(parcel, shards) : parcel, shards);
     }
 
     private void remember(Parcel parcel) {

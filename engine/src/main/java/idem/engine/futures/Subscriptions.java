@@ -1,12 +1,13 @@
 package idem.engine.futures;
 
-import idem.engine.wire.WordBuffer;
+import idem.engine.wire.WordCursor;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalInt;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.LongSupplier;
@@ -31,6 +32,7 @@ public final class Subscriptions implements FutureTable.Listener {
     private final List<FutureName> satisfied = new ArrayList<>();
     private final Map<FutureName, Set<Integer>> subscribers = new HashMap<>();
     private final Map<Set<Integer>, List<Cell>> due = new LinkedHashMap<>();
+    private final Map<FutureName, Audience> audiences = new HashMap<>();
     private final Map<FutureName, Integer> pinnedIn = new HashMap<>();
 
     private List<FutureName> keptAtCheckpoint = List.of();
@@ -61,6 +63,11 @@ public final class Subscriptions implements FutureTable.Listener {
     }
 
     @Override
+    public void released(FutureName name) {
+        relay.release(shard, name);
+    }
+
+    @Override
     public void available(Cell cell) {
         activity++;
         cell.settledNs = nowNs;
@@ -69,6 +76,9 @@ public final class Subscriptions implements FutureTable.Listener {
         }
         Set<Integer> nodes = subscribers.isEmpty() ? null : subscribers.remove(cell.name());
         if (nodes != null) {
+            if (cell.large) {
+                nodes.forEach(node -> audienceOf(cell).admit(node, nowNs));
+            }
             due.computeIfAbsent(nodes, _ -> new ArrayList<>()).add(cell);
         }
     }
@@ -76,11 +86,29 @@ public final class Subscriptions implements FutureTable.Listener {
     /** Takes a node's subscription to one of this shard's futures. */
     public void subscribe(int node, FutureName name, FutureTable table) {
         Cell cell = table.settled(name);
-        if (cell != null) {
-            due.computeIfAbsent(Set.of(node), _ -> new ArrayList<>()).add(cell);
-        } else {
+        if (cell == null) {
             subscribers.computeIfAbsent(name, _ -> new TreeSet<>()).add(node);
+            return;
         }
+        OptionalInt parent = cell.large && !relay.isOn(node)
+                ? audienceOf(cell).admit(node, nanoClock.getAsLong())
+                : OptionalInt.empty();
+        if (parent.isPresent()) {
+            relay.refer(parent.getAsInt(), node, name);
+        } else {
+            due.computeIfAbsent(Set.of(node), _ -> new ArrayList<>()).add(cell);
+        }
+    }
+
+    /** Opens a parcel, or asks for its futures again if it is too old. {@code checkpointed} is this shard's latest epoch. */
+    public void receive(Parcel parcel, int checkpointed, FutureTable table) {
+        if (checkpointed <= parcel.goodUntil()) {
+            Cell[] _ = table.absorb(new WordCursor(parcel.contents()), parcel.largeValue());
+        } else {
+            parcel.names().forEach(this::released);
+            parcel.names().stream().filter(table::isWanted).forEach(this::wanted);
+        }
+        keptBytes += parcel.isLarge() ? relay.takeUnaccountedBytes() : 0;
     }
 
     /** Keeps one of this shard's futures past the commit of {@code epoch}. */
@@ -96,27 +124,27 @@ public final class Subscriptions implements FutureTable.Listener {
             return null;
         }
         activity++;
-        int[] words = cell.end().words;
+        int[] words = cell.words;
         long patienceNs = OVERDUE_NS + (words == null ? 0 : OVERDUE_NS_PER_WORD * words.length);
-        return nowNs - cell.settledNs > patienceNs ? cell : null;
+        if (!cell.large) {
+            return nowNs - cell.settledNs > patienceNs ? cell : null;
+        }
+        // All the shards of a node may be lacking it, and one copy will do for them.
+        if (!audienceOf(cell).wasServedSince(node, nanoClock.getAsLong() - patienceNs)) {
+            subscribe(node, name, table);
+        }
+        return null;
     }
 
     /** Hands the relay what has come up since the last call. {@code checkpointed} is this shard's latest epoch. */
     public void flush(int checkpointed) {
         nowNs = nanoClock.getAsLong();
         if (!newlyWanted.isEmpty() || !satisfied.isEmpty()) {
-            relay.changeWants(shard, satisfied, newlyWanted);
+            relay.changeWants(shard, checkpointed, satisfied, newlyWanted);
             newlyWanted.clear();
             satisfied.clear();
         }
-        due.forEach((nodes, cells) -> {
-            var writer = new CellWriter();
-            cells.forEach(writer::add);
-            var contents = new WordBuffer();
-            boolean whole = writer.writeTo(contents).isEmpty();
-            List<FutureName> names = cells.stream().map(Cell::name).toList();
-            relay.spread(Parcel.of(names, whole ? Parcel.FOR_EVER : checkpointed, contents), List.copyOf(nodes));
-        });
+        due.forEach((nodes, cells) -> send(cells, List.copyOf(nodes), checkpointed));
         due.clear();
     }
 
@@ -135,6 +163,7 @@ public final class Subscriptions implements FutureTable.Listener {
         unknownAtCheckpoint.stream()
                 .filter(name -> !pinnedIn.containsKey(name) && !table.has(name))
                 .forEach(subscribers::remove);
+        audiences.keySet().removeIf(name -> !table.has(name));
         keptAtCheckpoint = List.of();
         unknownAtCheckpoint = List.of();
         keptBytes -= keptBytesAtCheckpoint;
@@ -147,5 +176,20 @@ public final class Subscriptions implements FutureTable.Listener {
     /** Estimates the memory that the next commit will free. */
     public long backlogBytes() {
         return keptBytes;
+    }
+
+    private void send(List<Cell> cells, List<Integer> nodes, int checkpointed) {
+        List<Cell> small = cells.stream().filter(cell -> !cell.large).toList();
+        if (!small.isEmpty()) {
+            relay.spread(Parcel.ofSmall(small, checkpointed), nodes);
+        }
+        cells.stream()
+                .filter(cell -> cell.large)
+                .distinct()
+                .forEach(cell -> relay.spread(Parcel.ofLarge(cell, checkpointed), nodes));
+    }
+
+    private Audience audienceOf(Cell cell) {
+        return audiences.computeIfAbsent(cell.name(), _ -> new Audience());
     }
 }

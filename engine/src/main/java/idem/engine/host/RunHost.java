@@ -92,7 +92,7 @@ public final class RunHost implements AutoCloseable {
         silences = new Silences(network, nanoClock);
         switchboard = new Switchboard(node, network, silences, runners);
         backlog = new Backlog(settings.backlogBytes(), workers);
-        relay = new Relay(network, new RelaySurroundings());
+        relay = new Relay(node, network, new RelaySurroundings());
         reporter = new Reporter(network, nanoClock, settings.backlogBytes());
         inspector = new Inspector(nanoClock);
         bundler = new Bundler(blobs);
@@ -111,6 +111,7 @@ public final class RunHost implements AutoCloseable {
             case ECHO -> {}
             case DIRECTION -> obey(Direction.CODEC.decode(PacketKind.body(packet)));
             case VALUES -> relay.receive(packet);
+            case REFERRAL -> relay.receiveReferral(packet);
             case SUBSCRIPTION, BATCH, PROBE, ACK -> switchboard.receive(fromNode, packet);
         }
     }
@@ -273,9 +274,10 @@ public final class RunHost implements AutoCloseable {
 
     private void launch(Direction.Start start, Outlook next, List<BlobRef> packs) {
         ShardRunner runner = Objects.requireNonNull(runners.get(start.shard()));
-        LOG.log(
+        var _ = world.thenAccept(surroundings -> LOG.log(
                 Level.DEBUG,
-                () -> "starts shard " + start.shard() + " of " + next.owners().size());
+                () -> "starts shard " + start.shard() + ", with "
+                        + String.join(" ", surroundings.program().namesIn(start.shard()))));
         if (start.checkpoint().isEmpty()) {
             shardsStarted++;
             launcher.start(start.shard(), runner, next, packs);

@@ -9,6 +9,7 @@ import idem.verifier.heap.StaticObjects;
 import idem.verifier.program.ObjectIds;
 import java.util.List;
 import java.util.TreeMap;
+import java.util.stream.IntStream;
 
 /** A run's program as one node has loaded it. It is immutable, and all the node's shards share it. */
 public final class LoadedProgram {
@@ -55,6 +56,13 @@ public final class LoadedProgram {
 
     public String nameOf(long wiredId) {
         return names.get((int) wiredId);
+    }
+
+    public List<String> namesIn(int shard) {
+        return IntStream.range(0, shardOf.length)
+                .filter(id -> shardOf[id] == shard)
+                .mapToObj(names::get)
+                .toList();
     }
 
     public StaticObjects statics() {

@@ -18,7 +18,7 @@ public final class InitialState {
 
     /** Reads into an empty population. {@code wiringsHome} says whether replies to the wiring come to this shard. */
     public static void read(Population population, Services services, boolean wiringsHome, ImageReader in) {
-        var externals = new ShardExternals(population, services, new CellWriter());
+        var externals = new ShardExternals(population, services, CellWriter.forMessage());
         for (int left = in.readInt(); left > 0; left--) {
             int id = in.readInt();
             String type = in.readString();

@@ -44,7 +44,7 @@ public final class PopulationImage {
         for (int left = in.readInt(); left > 0; left--) {
             population.servedEarlier.put(in.readString(), in.readLong());
         }
-        var externals = new ShardExternals(population, services, new CellWriter());
+        var externals = new ShardExternals(population, services, CellWriter.forMessage());
         for (int left = in.readInt(); left > 0; left--) {
             ActiveObject object = population.add(in.readLong(), in.readLongs());
             services.enter(object);

@@ -144,11 +144,7 @@ public final class Shard {
     }
 
     public void receive(Parcel parcel) {
-        if (links.checkpointed() <= parcel.goodUntil()) {
-            Cell[] _ = futures.absorb(new WordCursor(parcel.contents()));
-        } else {
-            parcel.names().stream().filter(futures::isWanted).forEach(subscriptions::wanted);
-        }
+        subscriptions.receive(parcel, links.checkpointed(), futures);
     }
 
     public void see(Outlook outlook) {
@@ -291,19 +287,20 @@ public final class Shard {
     private void checkpoint(int epoch) {
         long startNs = world.nanoClock().getAsLong();
         dispatch.flush();
-        pin(epoch);
-        dispatch.flush();
-        links.checkpoint(epoch);
         links.flush();
         subscriptions.checkpoint(futures);
 
         var out = new ImageWriter(world.program().statics(), checkpoints.foundation(epoch));
-        var held = new CellWriter();
+        var held = CellWriter.forCheckpointOf(futures);
         PostImage.write(post, held, out);
         PopulationImage.write(population, services, held, out);
-        futures.save(out, held);
+        Set<FutureName> largeInUse = futures.save(out, held);
         results.write(out);
         Image image = out.finish();
+        pin(epoch, largeInUse);
+        dispatch.flush();
+        links.checkpoint(epoch);
+        links.flush();
         sweeper.checkpoint(population::isAlive);
 
         var census =
@@ -319,9 +316,10 @@ public final class Shard {
         return packetsReceived + links.remoteBatches();
     }
 
-    private void pin(int epoch) {
+    private void pin(int epoch, Set<FutureName> largeInUse) {
         Set<FutureName> names = links.unsettledInFlight(epoch);
         names.addAll(futures.wanted());
+        names.addAll(largeInUse);
         for (FutureName name : names) {
             int home = world.program().shardOf(name.caller());
             if (home == index) {

@@ -13,6 +13,7 @@ public enum PacketKind {
     ACK,
     SUBSCRIPTION,
     VALUES,
+    REFERRAL,
     /** Asks a host whether it can be reached. */
     KNOCK,
     ECHO;

@@ -27,7 +27,7 @@ class RelayTest {
     private final List<Delivery> deliveries = new ArrayList<>();
     private final List<Relay> relays = IntStream.range(0, NODES)
             .mapToObj(Node::new)
-            .map(node -> new Relay(node, node))
+            .map(node -> new Relay(node.number, node, node))
             .toList();
 
     private record Packet(int from, int to, byte[] bytes) {}
@@ -61,8 +61,8 @@ class RelayTest {
     void aNodeSubscribesAgainToWhatItStillLacksFromThatHome() {
         Relay relay = relays.get(7);
         var satisfied = new FutureName(HOME, 6);
-        relay.changeWants(7, List.of(), List.of(NAME, satisfied, new FutureName(9, 1)));
-        relay.changeWants(7, List.of(satisfied), List.of());
+        relay.changeWants(7, 0, List.of(), List.of(NAME, satisfied, new FutureName(9, 1)));
+        relay.changeWants(7, 0, List.of(satisfied), List.of());
         inFlight.clear();
 
         relay.connectionReset(HOME);
@@ -86,9 +86,35 @@ class RelayTest {
         assertThat(inFlight).extracting(Packet::bytes).containsExactlyElementsOf(sent.subList(1_000 - 256, 1_000));
     }
 
+    @Test
+    void aLargeValueIsPassedOnByTheNodeThatItsSubscriberWasReferredTo() {
+        var parcel = new Parcel(List.of(NAME), Parcel.FOR_EVER, new int[] {42}, new int[1_000]);
+        List.of(1, 2, 3).forEach(node -> relays.get(node).changeWants(node, 0, List.of(), List.of(NAME)));
+        inFlight.clear();
+
+        relays.get(HOME).refer(1, 2, NAME);
+        relays.get(HOME).spread(parcel, List.of(1));
+        relays.get(HOME).refer(1, 3, NAME);
+        carry(packet -> packet.from() == HOME && packet.to() != 1);
+
+        assertThat(deliveries).extracting(Delivery::shard).containsExactly(1, 2, 3);
+    }
+
+    @Test
+    void aSubscriberAsksTheHomeAgainIfItWasReferredToANodeThatHasLetTheValueGo() {
+        relays.get(2).changeWants(2, 0, List.of(), List.of(NAME));
+        inFlight.clear();
+
+        relays.get(HOME).refer(1, 2, NAME);
+        List<Packet> toHome = new ArrayList<>();
+        carry(packet -> packet.to() == HOME && toHome.add(packet));
+
+        assertThat(toHome).extracting(packet -> PacketKind.of(packet.bytes())).containsExactly(PacketKind.SUBSCRIPTION);
+    }
+
     private void spreadToAll(Predicate<Packet> lost) {
         List<Integer> subscribers = IntStream.range(1, NODES).boxed().toList();
-        subscribers.forEach(node -> relays.get(node).changeWants(node, List.of(), List.of(NAME)));
+        subscribers.forEach(node -> relays.get(node).changeWants(node, 0, List.of(), List.of(NAME)));
         inFlight.clear();
         relays.get(HOME).spread(parcelOf(NAME), subscribers);
         carry(lost);
@@ -96,14 +122,19 @@ class RelayTest {
 
     private void carry(Predicate<Packet> lost) {
         for (Packet packet; (packet = inFlight.poll()) != null; ) {
-            if (!lost.test(packet)) {
+            if (lost.test(packet)) {
+                continue;
+            }
+            if (PacketKind.of(packet.bytes()) == PacketKind.REFERRAL) {
+                relays.get(packet.to()).receiveReferral(packet.bytes());
+            } else {
                 relays.get(packet.to()).receive(packet.bytes());
             }
         }
     }
 
     private static Parcel parcelOf(FutureName name) {
-        return new Parcel(List.of(name), Parcel.FOR_EVER, new int[] {42});
+        return new Parcel(List.of(name), Parcel.FOR_EVER, new int[] {42}, Parcel.NO_LARGE_VALUE);
     }
 
     private final class Node implements Network, Relay.Surroundings {

@@ -12,7 +12,9 @@ import java.util.List;
 /**
  * Hands one future to {@code holders} objects: to half of them directly, and to the rest along a chain of {@code
  * forwarders}. Only when all hold it does the source publish {@code held.txt}, do {@code work} rounds of arithmetic,
- * publish {@code filled.txt} and fill it with {@code value_bytes} bytes. {@code fanout.csv} follows when all have read it.
+ * publish {@code filled.txt} and fill it with {@code value_bytes} bytes. {@code fanout.csv} follows when the first {@code readers} have read it.
+ *
+ * <p>With {@code filled} set to 1, the future is filled before it is handed to anyone.
  */
 public final class Fanout implements Program {
     public interface Origin {
@@ -33,10 +35,14 @@ public final class Fanout implements Program {
         void read(int holder, long sample);
     }
 
-    record Asker(Source source, Holder first) implements Origin {
+    record Asker(Source source, Holder first, boolean filled) implements Origin {
         @Override
         public void start() {
-            first.hold(source.value());
+            Future<byte[]> value = source.value();
+            if (filled) {
+                value.get();
+            }
+            first.hold(value);
         }
     }
 
@@ -50,11 +56,13 @@ public final class Fanout implements Program {
         }
     }
 
-    record Reader(int id, Source source, Collector collector) implements Holder {
+    record Reader(int id, Source source, Collector collector, boolean filled, boolean reads) implements Holder {
         @Override
         public void hold(Future<byte[]> value) {
-            source.held();
-            byte[] bytes = value.get();
+            if (!filled) {
+                source.held();
+            }
+            byte[] bytes = reads ? value.get() : new byte[1];
             collector.read(id, (long) bytes.length + bytes[id % bytes.length]);
             collector.close();
         }
@@ -62,9 +70,11 @@ public final class Fanout implements Program {
 
     @Override
     public void wire(Wiring wiring) {
-        Sizes sizes = new Sizes(wiring.input(), "holders", "forwarders", "value_bytes", "work");
+        Sizes sizes = new Sizes(wiring.input(), "holders", "forwarders", "value_bytes", "work", "filled", "readers");
         int holders = sizes.get("holders", 1, 2_000);
         int forwarders = sizes.get("forwarders", 1, 100);
+        boolean filled = sizes.get("filled", 0, 0) > 0;
+        int reading = sizes.get("readers", 0, holders);
         Origin origin = wiring.declare("origin", Origin.class);
         Source source = wiring.declare("source", Source.class);
         Collector collector = wiring.create(
@@ -73,7 +83,8 @@ public final class Fanout implements Program {
         List<Holder> readers = new ArrayList<>();
         Sender[] senders = new Sender[holders];
         for (int id = 0; id < holders; id++) {
-            readers.add(wiring.create("holder-" + id, Holder.class, new Reader(id, source, collector)));
+            readers.add(wiring.create(
+                    "holder-" + id, Holder.class, new Reader(id, source, collector, filled, id < reading)));
             senders[id] = wiring.sender(readers.get(id));
         }
 
@@ -88,13 +99,13 @@ public final class Fanout implements Program {
         }
         next.addAll(readers.subList((int) chained, holders));
 
-        wiring.define(origin, new Asker(source, wiring.create("hub", Holder.class, new Forwarder(next))));
+        wiring.define(origin, new Asker(source, wiring.create("hub", Holder.class, new Forwarder(next)), filled));
         wiring.define(
                 source,
                 new PatientSource(
                         wiring.publisher("held.txt", "filled.txt"),
                         wiring.sender(origin),
-                        senders,
+                        filled ? new Sender[0] : senders,
                         sizes.get("value_bytes", 1, 1_000),
                         sizes.getLong("work", 0, 0)));
         origin.start();

@@ -1,2 +1,2 @@
-/** One unfilled future that reaches many holders, partly through a long chain of forwarders. */
+/** One future that reaches many holders, partly through a long chain of forwarders. */
 package idem.examples.fanout;

@@ -1,0 +1,151 @@
+package idem.testkit.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import idem.api.Future;
+import idem.api.Program;
+import idem.api.Publisher;
+import idem.api.Wiring;
+import idem.examples.common.Scramble;
+import idem.examples.fanout.Fanout;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** Futures whose values are too large to travel in the batches that mention them. */
+class LargeValuesTest {
+    private static final int VALUE_BYTES = 400_000;
+
+    @Test
+    void aFilledValueGoesOnlyToTheNodeThatReadsIt() {
+        var script = new Script(filledFanout(1), 12, 24);
+
+        assertThat(script.finish().violations()).isEmpty();
+        // The other node is the caller's, which gets the reply.
+        assertThat(script.cluster.nodes)
+                .filteredOn(node -> node.bytesFromOthers >= VALUE_BYTES)
+                .hasSizeLessThanOrEqualTo(2);
+    }
+
+    @Test
+    void aFilledValueComesOnceToEachNodeAndIsInFewCheckpoints() {
+        var script = new Script(filledFanout(120), 12, 24);
+
+        assertThat(script.finish().violations()).isEmpty();
+        assertThat(script.count("future_values_received")).isGreaterThan(8);
+        assertThat(script.cluster.nodes).allMatch(node -> node.bytesFromOthers < 2 * VALUE_BYTES);
+        assertThat(script.count("checkpoint_image_bytes")).isLessThan(4L * VALUE_BYTES);
+    }
+
+    @Test
+    void aFilledValueOutlivesTheNodeOfItsCaller() {
+        var script = new Script(filledFanout(120), 12, 24);
+        script.runUntil(() -> script.count("future_values_received") > 0);
+        script.cluster.crash(script.machineOf("origin"));
+
+        assertThat(script.finish().violations()).isEmpty();
+        assertThat(script.state().recoveries()).isPositive();
+    }
+
+    @Test
+    void valuesThatAreHandedDownLongAfterTheyWereFilledSurviveAnySchedule() {
+        int schedules = Integer.getInteger("idem.schedules", 150);
+        Campaign campaign = Campaign.run(Workload.sized(Heirlooms.class).subject(), 0, schedules, 4);
+
+        assertThat(campaign.failures()).isEmpty();
+        assertThat(campaign.coverage().of("epochs committed")).isGreaterThan(8L * schedules);
+    }
+
+    private static Workload filledFanout(int readers) {
+        return Workload.sized(
+                Fanout.class,
+                "holders=120",
+                "forwarders=6",
+                "value_bytes=" + VALUE_BYTES,
+                "filled=1",
+                "readers=" + readers);
+    }
+
+    /**
+     * A ring that passes futures on. Each heir adds one of its own, and keeps some for many laps before it reads them or
+     * passes them on. Values are large or small, some hold other futures, and some are only forwarded to another.
+     */
+    public static final class Heirlooms implements Program {
+        private static final int HEIRS = 5;
+        private static final int TURNS = 90;
+
+        public record Chest(long[] gold, List<Future<Chest>> inside) {}
+
+        public interface Smith {
+            Future<Chest> make(long seed, List<Future<Chest>> parts);
+        }
+
+        public interface Heir {
+            void inherit(int turn, long seed, List<Future<Chest>> chests);
+        }
+
+        @Override
+        public void wire(Wiring wiring) {
+            Heir[] heirs = new Heir[HEIRS];
+            for (int id = 0; id < HEIRS; id++) {
+                heirs[id] = wiring.declare("heir-" + id, Heir.class);
+            }
+            for (int id = 0; id < HEIRS; id++) {
+                Smith smith = wiring.create("smith-" + id, Smith.class, new Forge());
+                Publisher will = wiring.publisher("will-" + id + "-*");
+                wiring.define(heirs[id], new Keeper(id, smith, heirs[(id + 1) % HEIRS], will, new ArrayList<>()));
+            }
+            heirs[0].inherit(0, 1, List.of());
+        }
+
+        private record Forge() implements Smith {
+            @Override
+            public Future<Chest> make(long seed, List<Future<Chest>> parts) {
+                if (!parts.isEmpty() && seed % 4 == 0) {
+                    return parts.getFirst();
+                }
+                long[] gold = new long[seed % 3 == 0 ? 2 : 300];
+                gold[1] = seed;
+                return Future.of(new Chest(gold, parts));
+            }
+        }
+
+        private record Keeper(int id, Smith smith, Heir next, Publisher will, List<Future<Chest>> attic)
+                implements Heir {
+            @Override
+            public void inherit(int turn, long seed, List<Future<Chest>> chests) {
+                attic.addAll(chests);
+                long dice = Scramble.mix(seed);
+                Future<Chest> made = smith.make(dice >>> 8, takeSome(dice, 1));
+                if ((dice & 16) == 0) {
+                    made.get();
+                }
+                attic.add(made);
+                for (Future<Chest> chest : takeSome(dice >>> 20, 1)) {
+                    dice += appraise(chest, 3);
+                    attic.add(chest);
+                }
+                if (turn % 9 == 0) {
+                    will.publish("will-" + id + "-" + turn, Long.toString(dice));
+                }
+                if (turn < TURNS) {
+                    next.inherit(turn + 1, dice, takeSome(dice >>> 40, 2));
+                }
+            }
+
+            private List<Future<Chest>> takeSome(long dice, int most) {
+                List<Future<Chest>> taken = new ArrayList<>();
+                for (int left = Math.floorMod(dice, most + 1); left > 0 && !attic.isEmpty(); left--) {
+                    taken.add(attic.remove(Math.floorMod(dice >>> 3, attic.size())));
+                }
+                return taken;
+            }
+
+            private static long appraise(Future<Chest> future, int depth) {
+                Chest chest = future.get();
+                boolean deeper = depth > 0 && !chest.inside().isEmpty();
+                return chest.gold()[1] + (deeper ? appraise(chest.inside().getFirst(), depth - 1) : 0);
+            }
+        }
+    }
+}
