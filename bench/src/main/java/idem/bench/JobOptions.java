@@ -3,6 +3,7 @@ package idem.bench;
 import idem.bench.jobs.Answer;
 import idem.bench.jobs.Answers;
 import idem.bench.jobs.Job;
+import idem.bench.jobs.Variant;
 import idem.bench.jobs.Workload;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -19,15 +20,18 @@ final class JobOptions {
     @Option(names = "--set", paramLabel = "KEY=VALUE", description = "Change a row of settings.csv; may be repeated.")
     private Map<String, String> changes = new LinkedHashMap<>();
 
+    @Option(names = "--every", paramLabel = "N", description = "Keep only every Nth of the main job's policies.")
+    private int everyNth = 1;
+
     long seed() {
         return seed;
     }
 
     Job prepare(Workload workload, Path folder) throws IOException {
-        return workload.prepare(seed, changes, folder.resolve("input"));
+        return workload.prepare(new Variant(seed, changes, everyNth), folder.resolve("input"));
     }
 
     Answer answer(Workload workload, Job job) throws IOException {
-        return workload.answer(seed, changes, job, Answers.inUsersCache());
+        return workload.answer(new Variant(seed, changes, everyNth), job, Answers.inUsersCache());
     }
 }

@@ -40,6 +40,7 @@ public enum Workload {
     TANGLE(Tangle.class, "player-0", "player-1", "seed,1");
 
     private static final String SETTINGS = "settings.csv";
+    private static final String POLICIES = "policies.csv";
 
     private final Class<? extends Program> program;
     private final @Nullable Size size;
@@ -63,16 +64,21 @@ public enum Workload {
         this.settings = "key,value\n" + String.join("\n", settings) + "\n";
     }
 
-    /** Writes the input into {@code folder}, with {@code changes} to its settings. Only the main job uses the seed. */
+    /** Writes the whole input into {@code folder}, with {@code changes} to its settings. */
     public Job prepare(long seed, Map<String, String> changes, Path folder) throws IOException {
+        return prepare(new Variant(seed, changes, 1), folder);
+    }
+
+    public Job prepare(Variant variant, Path folder) throws IOException {
         Path file = Files.createDirectories(folder).resolve(SETTINGS);
         if (size == null) {
             Files.writeString(file, settings);
         } else {
-            Generator.write(size, seed, folder);
+            Generator.write(size, variant.seed(), folder);
+            keepEvery(variant.everyNth(), folder.resolve(POLICIES));
         }
         List<String> lines = new ArrayList<>(Files.readAllLines(file));
-        changes.forEach((key, value) -> {
+        variant.changes().forEach((key, value) -> {
             lines.removeIf(line -> line.startsWith(key + ","));
             lines.add(key + "," + value);
         });
@@ -81,11 +87,11 @@ public enum Workload {
     }
 
     /** Finds the right answer to a job that {@link #prepare} made from the same arguments. It can take minutes. */
-    public Answer answer(long seed, Map<String, String> changes, Job job, Answers answers) throws IOException {
+    public Answer answer(Variant variant, Job job, Answers answers) throws IOException {
         if (size == null) {
             return answers.ofReference(job);
         }
-        return seed == 1 && changes.isEmpty() ? Answers.forSeedOne(size) : answers.ofPlainLoop(job.input());
+        return variant.isStandard() ? Answers.forSeedOne(size) : answers.ofPlainLoop(job.input());
     }
 
     @Override
@@ -93,9 +99,18 @@ public enum Workload {
         return name().toLowerCase(Locale.ROOT);
     }
 
+    private static void keepEvery(int step, Path policies) throws IOException {
+        List<String> rows = Files.readAllLines(policies);
+        List<String> kept = new ArrayList<>(rows.subList(0, 1));
+        for (int row = 1; row < rows.size(); row += step) {
+            kept.add(kept.size() - 1 + "," + rows.get(row).split(",", 2)[1]);
+        }
+        Files.write(policies, kept);
+    }
+
     /** The book with the most policies stands for the busiest, whose claims are not known until the run is over. */
     private static String largestBook(Path input) throws IOException {
-        try (Stream<String> rows = Files.lines(input.resolve("policies.csv"))) {
+        try (Stream<String> rows = Files.lines(input.resolve(POLICIES))) {
             Map<String, Long> policiesByBook = rows.skip(1)
                     .collect(Collectors.groupingBy(row -> row.split(",", 3)[1], TreeMap::new, Collectors.counting()));
             return "book-"
