@@ -45,6 +45,8 @@ home can't plan a tree; it refers the nth to the one that came (n / 4)th. Whoeve
 schedule would then depend on the collector. Fetching eagerly, as for an unfilled future, saves a round trip, but costs a
 copy on every node that only passes the future on.
 
-**A mistake that a test caught.** The home's own node joined the tree like any other, and was sent the value that it had.
+**Two mistakes that tests caught.** The home's own node joined the tree like any other, and was sent the value that it had.
+And a shard forgot other homes' large values at a commit as if they were its own, which ended one schedule in 4,000 in a
+false deadlock.
 
 **Left.** Many small values nested in one small value are still copied with it. Each `get()` still decodes its own copy.

@@ -213,7 +213,7 @@ public final class FutureTable {
     List<FutureName> keptForOthers() {
         List<FutureName> names = new ArrayList<>();
         cells.forEach((name, cell) -> {
-            if (cell.isSettled() && cell.unanswered == 0) {
+            if (isHomeOf(cell) && cell.isSettled() && cell.unanswered == 0) {
                 names.add(name);
             }
         });

@@ -15,6 +15,7 @@ import org.junit.jupiter.api.Test;
 /** Futures whose values are too large to travel in the batches that mention them. */
 class LargeValuesTest {
     private static final int VALUE_BYTES = 400_000;
+    private static final int THREADS = Math.min(8, Runtime.getRuntime().availableProcessors());
 
     @Test
     void aFilledValueGoesOnlyToTheNodeThatReadsIt() {
@@ -49,8 +50,8 @@ class LargeValuesTest {
 
     @Test
     void valuesThatAreHandedDownLongAfterTheyWereFilledSurviveAnySchedule() {
-        int schedules = Integer.getInteger("idem.schedules", 150);
-        Campaign campaign = Campaign.run(Workload.sized(Heirlooms.class).subject(), 0, schedules, 4);
+        int schedules = Integer.getInteger("idem.schedules", 500);
+        Campaign campaign = Campaign.run(Workload.sized(Heirlooms.class).subject(), 0, schedules, THREADS);
 
         assertThat(campaign.failures()).isEmpty();
         assertThat(campaign.coverage().of("epochs committed")).isGreaterThan(8L * schedules);
