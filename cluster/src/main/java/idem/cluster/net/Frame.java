@@ -66,6 +66,10 @@ public record Frame(
         return new Frame(kind, service, label, body, wrapping);
     }
 
+    Frame withBody(byte[] other) {
+        return new Frame(kind, service, label, other, envelope);
+    }
+
     public long call() {
         return label.run();
     }

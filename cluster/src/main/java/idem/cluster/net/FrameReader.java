@@ -3,17 +3,28 @@ package idem.cluster.net;
 import io.netty.buffer.ByteBuf;
 import java.net.ProtocolException;
 import java.nio.ByteBuffer;
+import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
-/** Cuts a stream into frames. Each body is copied once, from the socket's buffer into the array that is handed on. */
+/**
+ * Cuts a stream into frames. A header's length is only a claim, so a large body gets its memory as its bytes arrive. A
+ * small one is copied once, from the socket's buffer into the array that is handed on.
+ */
 final class FrameReader {
     private static final Frame.Kind[] KINDS = Frame.Kind.values();
     private static final Service[] SERVICES = Service.values();
 
     private static final int STOPS_OFFSET = 6;
 
+    /** The most that a connection is given on a header's word. */
+    private static final int TRUSTED_BYTES = 256 << 10;
+
+    /** Growing by this much at a time copies at most a seventh of a body again. */
+    private static final int GROWTH = 8;
+
     private final ByteBuffer header = ByteBuffer.allocate(Frame.LONGEST_HEADER_BYTES);
     private @Nullable Frame partial;
+    private int length;
     private int filled;
 
     /** Consumes input up to the end of the next frame and returns it, or consumes all of it and returns null. */
@@ -27,11 +38,23 @@ final class FrameReader {
             }
             frame = begin(maxBodyBytes);
         }
-        int taken = Math.min(frame.body().length - filled, in.readableBytes());
+        int taken = Math.min(length - filled, in.readableBytes());
+        if (filled + taken > frame.body().length) {
+            frame = frame.withBody(Arrays.copyOf(frame.body(), roomFor(filled + taken)));
+        }
         in.readBytes(frame.body(), filled, taken);
         filled += taken;
-        partial = filled < frame.body().length ? frame : null;
+        partial = filled < length ? frame : null;
         return partial == null ? frame : null;
+    }
+
+    /** Sizes are counted down from the length, so that the last is exact. */
+    private int roomFor(int arrived) {
+        int room = length;
+        while (room > TRUSTED_BYTES && room / GROWTH >= arrived) {
+            room /= GROWTH;
+        }
+        return room;
     }
 
     private boolean fillHeader(ByteBuf in, int wanted) {
@@ -53,7 +76,7 @@ final class FrameReader {
 
     private Frame begin(int maxBodyBytes) throws ProtocolException {
         header.flip();
-        int length = header.getInt();
+        length = header.getInt();
         int kind = Byte.toUnsignedInt(header.get());
         int service = Byte.toUnsignedInt(header.get());
         int stops = header.get();
@@ -67,6 +90,6 @@ final class FrameReader {
             throw new ProtocolException("a frame is over the limit of " + maxBodyBytes + " bytes");
         }
         filled = 0;
-        return new Frame(KINDS[kind], SERVICES[service], label, new byte[length], envelope);
+        return new Frame(KINDS[kind], SERVICES[service], label, new byte[roomFor(0)], envelope);
     }
 }
