@@ -7,10 +7,10 @@ import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 
 /** One node of a {@link LocalCluster}, through all its lives. Its process is only ever addressed by its id. */
@@ -85,7 +85,8 @@ public final class LocalNode {
     }
 
     synchronized void signalKill() {
-        process().ifPresent(ProcessHandle::destroyForcibly);
+        // One that is restarting itself has no command for a moment, and must not be missed.
+        Optional.ofNullable(process).ifPresent(ProcessHandle::destroyForcibly);
     }
 
     synchronized void launch(Path cluster, NodeOptions options, Lifetime lifetime, int nodes) throws IOException {
@@ -99,7 +100,11 @@ public final class LocalNode {
             // The first voters serve all the others, and need more than an equal share of the cores.
             command.addAll(List.of(NICE.toString(), "-n", "19"));
         }
-        command.addAll(options.javaCommand());
+        String mark = "-Didem.launch=" + UUID.randomUUID();
+        List<String> java = options.javaCommand();
+        // It comes first, since Java reports only the beginning of a long command line.
+        java.add(1, mark);
+        command.addAll(java);
         command.addAll(List.of(NodeMain.class.getName(), cluster.toString(), Integer.toString(index)));
         command.addAll(List.of(
                 Integer.toString(options.cores()), Boolean.toString(options.faults() != null), lifetime.name()));
@@ -117,7 +122,7 @@ public final class LocalNode {
         builder.environment().putIfAbsent("MALLOC_ARENA_MAX", crowded ? "1" : "2");
         child = builder.start();
         process = child.toHandle();
-        Files.writeString(files.process(), process.pid() + " " + startedMs(process));
+        Files.writeString(files.process(), process.pid() + " " + mark);
     }
 
     /** Says whether it has opened its port yet, or throws if it never will. */
@@ -145,23 +150,17 @@ public final class LocalNode {
 
     /** An orphan that nobody reaps stays in the process table, but no longer has a command. */
     private static boolean isRunning(ProcessHandle process) {
-        return process.isAlive() && process.info().command().isPresent();
+        return process.isAlive() && process.info().commandLine().isPresent();
     }
 
-    /** Ids are reused, so the start time must match too. It is worked out from the boot time, which can slip a little. */
+    /** Ids are reused, so the process must bear its launch's mark. Its start time would move with the time of day. */
     private static @Nullable ProcessHandle find(String record) {
-        if (!record.matches("\\d{1,18} \\d{1,18}")) {
+        if (!record.matches("\\d{1,18} \\S+")) {
             return null;
         }
         int space = record.indexOf(' ');
-        long startedMs = Long.parseLong(record.substring(space + 1));
         return ProcessHandle.of(Long.parseLong(record.substring(0, space)))
-                .filter(process -> Math.abs(startedMs(process) - startedMs) < 5_000)
-                .filter(process -> process.info().commandLine().orElse("").contains(NodeMain.class.getName()))
+                .filter(process -> process.info().commandLine().orElse("").contains(record.substring(space)))
                 .orElse(null);
-    }
-
-    private static long startedMs(ProcessHandle process) {
-        return process.info().startInstant().map(Instant::toEpochMilli).orElse(0L);
     }
 }

@@ -5,7 +5,7 @@ import java.nio.file.Path;
 /**
  * What a local node has in its cluster's folder.
  *
- * @param process holds the id and start time of its latest process
+ * @param process holds the id of its latest process, and a mark that is on that one's command line
  * @param listening appears when that process has opened its port
  */
 record NodeFiles(Path data, Path log, Path process, Path listening) {
