@@ -34,8 +34,11 @@ final class ResultsCommand extends ClientCommand {
         if (out != null) {
             fetch(client, results, out);
         }
-        manifest.save(
-                () -> Manifest.of(status.origin(), results, status.outcome() == null ? null : client.outcome(status)));
+        manifest.save(() -> Manifest.of(
+                status.origin(),
+                client.inputHashes(status),
+                results,
+                status.outcome() == null ? null : client.outcome(status)));
         String listing = results.stream()
                 .map(result -> String.format(
                         Locale.ROOT,

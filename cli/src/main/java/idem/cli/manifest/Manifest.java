@@ -24,12 +24,12 @@ public record Manifest(
     }
 
     /** Describes a run by what a cluster keeps of it. */
-    public static Manifest of(Origin origin, List<SavedResult> saved, @Nullable Outcome outcome) {
+    public static Manifest of(
+            Origin origin, Map<String, String> inputHashes, List<SavedResult> saved, @Nullable Outcome outcome) {
         Map<String, String> results = new TreeMap<>();
         saved.forEach(result -> results.put(result.name(), result.blob().sha256()));
         return new Manifest(
-                new Provenance(
-                        origin.name(), origin.jar().sha256(), origin.codeSha256(), origin.jdk(), origin.inputHashes()),
+                new Provenance(origin.name(), origin.jar().sha256(), origin.codeSha256(), origin.jdk(), inputHashes),
                 results,
                 outcome == null ? null : Account.of(outcome));
     }

@@ -1,5 +1,6 @@
 package idem.cluster.client;
 
+import idem.cluster.ledger.InputHashes;
 import idem.cluster.ledger.NodeRecord;
 import idem.cluster.ledger.Origin;
 import idem.cluster.net.Address;
@@ -111,11 +112,14 @@ public final class ClusterClient implements AutoCloseable {
                 .mapToInt(node -> node.who().cores())
                 .toArray();
         CompletableFuture<BlobRef> storedJar = blobs.putLasting(jar);
+        byte[] inputs = InputHashes.CODEC.encode(new InputHashes(new TreeMap<>(inputHashes)));
+        CompletableFuture<BlobRef> storedInputs = blobs.putLasting(inputs);
         Submission submission =
                 Submission.of(program, cores.length, IntStream.of(cores).sum());
         List<byte[]> contents = Stream.concat(Stream.of(submission.plan()), submission.packs().stream())
                 .toList();
-        long bytes = jar.length
+        long bytes = (long) jar.length
+                + inputs.length
                 + contents.stream().mapToLong(content -> content.length).sum();
         List<CompletableFuture<BlobRef>> uploads =
                 contents.stream().map(blobs::putLasting).toList();
@@ -126,7 +130,7 @@ public final class ClusterClient implements AutoCloseable {
                 name,
                 transfer(storedJar, bytes, "store the program"),
                 Sha256.ofAll(program.classes().values()),
-                new TreeMap<>(inputHashes),
+                transfer(storedInputs, bytes, "store the program"),
                 Runtime.version().toString(),
                 Build.describe(),
                 System.currentTimeMillis());
@@ -187,6 +191,11 @@ public final class ClusterClient implements AutoCloseable {
             throw new ClusterException("run " + run.id() + " has no outcome, since it has not finished");
         }
         return RecordCodec.of(Outcome.class).decode(fetch(outcome));
+    }
+
+    /** Fetches the SHA-256 of each of a run's input files, by its name. */
+    public Map<String, String> inputHashes(RunStatus run) {
+        return InputHashes.CODEC.decode(fetch(run.origin().inputs())).byName();
     }
 
     /** Returns the node that runs a wired object, or nothing if the run has stopped or has not been placed yet. */

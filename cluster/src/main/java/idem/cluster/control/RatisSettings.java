@@ -17,6 +17,9 @@ final class RatisSettings {
     /** How long a call between seats may take. */
     static final Duration CALL_TIMEOUT = Duration.ofSeconds(2);
 
+    /** A leader that is given more than it can send in one call, 4 MiB with Ratis's own fields, steps down. */
+    static final int MOST_ENTRY_BYTES = (4 << 20) - 1024;
+
     private static final int ENTRIES_PER_SNAPSHOT = 1024;
     private static final int LEAST_TIMEOUT_MS = 800;
     private static final int MOST_TIMEOUT_MS = 1300;

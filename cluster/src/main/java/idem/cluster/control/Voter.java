@@ -3,6 +3,7 @@ package idem.cluster.control;
 import idem.cluster.ledger.Entry;
 import idem.cluster.ledger.Ledger;
 import idem.cluster.ledger.NodeRecord;
+import idem.cluster.ledger.OversizedEntryException;
 import idem.cluster.net.Address;
 import idem.cluster.protocol.Calls;
 import idem.cluster.protocol.Leader;
@@ -105,7 +106,7 @@ public final class Voter implements AutoCloseable {
             this.division = server.getDivision(GROUP);
             server.start();
             requireWholeHistory();
-        } catch (IOException | RuntimeException e) {
+        } catch (IOException | RuntimeException | OutOfMemoryError e) {
             server.close();
             throw e;
         }
@@ -131,6 +132,10 @@ public final class Voter implements AutoCloseable {
     /** Completes once the entry has been committed in {@code term} and applied here. If it fails, it still may be. */
     public CompletableFuture<?> propose(long term, Entry entry) {
         byte[] proposal = LedgerMachine.PROPOSALS.encode(new LedgerMachine.Proposal(term, entry));
+        if (proposal.length > RatisSettings.MOST_ENTRY_BYTES) {
+            return CompletableFuture.failedFuture(
+                    new OversizedEntryException(proposal.length, RatisSettings.MOST_ENTRY_BYTES));
+        }
         RaftClientRequest request = RaftClientRequest.newBuilder()
                 .setClientId(client)
                 .setServerId(server.getId())

@@ -3,6 +3,7 @@ package idem.cluster.leader;
 import idem.cluster.ledger.Entry;
 import idem.cluster.ledger.Ledger;
 import idem.cluster.ledger.Origin;
+import idem.cluster.ledger.OversizedEntryException;
 import idem.cluster.ledger.RunRecord;
 import idem.cluster.protocol.Reply;
 import idem.cluster.protocol.Request;
@@ -36,8 +37,12 @@ final class RunDesk {
 
     CompletableFuture<Reply> submit(Request.Submit submit) {
         return term.commit(new Entry.Submit(submit.token(), submit.origin(), submit.state()))
-                .thenApply(ledger -> new Reply.Submitted(
-                        ledger.runWithToken(submit.token()).orElseThrow().id()));
+                .<Reply>thenApply(ledger -> new Reply.Submitted(
+                        ledger.runWithToken(submit.token()).orElseThrow().id()))
+                .exceptionallyCompose(failure -> failure.getCause() instanceof OversizedEntryException oversized
+                        ? CompletableFuture.completedFuture(
+                                new Reply.Refused("the submission " + oversized.getMessage()))
+                        : CompletableFuture.failedFuture(failure));
     }
 
     CompletableFuture<Reply> cancel(long run) {
@@ -69,7 +74,7 @@ final class RunDesk {
                         origin.name(),
                         ledger.locate(origin.jar()),
                         origin.codeSha256(),
-                        origin.inputHashes(),
+                        ledger.locate(origin.inputs()),
                         origin.jdk(),
                         origin.build(),
                         origin.submittedAtMillis()),

@@ -78,7 +78,7 @@ public record Ledger(long version, Roster roster, List<RunRecord> runs, Map<Stri
         Stream<BlobRef> others = runs.stream()
                 .flatMap(run -> Stream.concat(
                         run.state().lastingBlobs().stream(),
-                        Stream.of(run.origin().jar())));
+                        Stream.of(run.origin().jar(), run.origin().inputs())));
         return Stream.concat(results, others);
     }
 

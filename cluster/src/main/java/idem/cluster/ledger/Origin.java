@@ -1,14 +1,13 @@
 package idem.cluster.ledger;
 
 import idem.engine.ports.BlobRef;
-import java.util.Map;
 
 /**
  * What a run was made from, kept so that its results can be checked against the reference later.
  *
  * @param jar the program as it was submitted
  * @param codeSha256 of the classes that passed the check, which covers libraries outside the jar too
- * @param inputHashes the SHA-256 of each input file, by its name
+ * @param inputs an encoded {@link InputHashes}, which has no bound and so stays out of the log
  * @param build the only one that may run it, as {@link idem.cluster.net.Build#describe} puts it
  * @param submittedAtMillis by the client's wall clock; it is only ever shown
  */
@@ -16,7 +15,7 @@ public record Origin(
         String name,
         BlobRef jar,
         String codeSha256,
-        Map<String, String> inputHashes,
+        BlobRef inputs,
         String jdk,
         String build,
         long submittedAtMillis) {}

@@ -10,7 +10,6 @@ import idem.engine.run.RunState;
 import idem.engine.run.SavedResult;
 import java.util.Collections;
 import java.util.List;
-import java.util.Map;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -49,7 +48,7 @@ class LedgerTest {
         BlobRef plan = new BlobRef("aa", 1, List.of(0, 1, 2));
         BlobRef jar = new BlobRef("bb", 1, List.of(0, 1, 2));
         Entry submit = new Entry.Submit(
-                "t", new Origin("p", jar, "", Map.of(), "25", "", 0), RunState.submitted(plan, List.of(), 1));
+                "t", new Origin("p", jar, "", jar, "25", "", 0), RunState.submitted(plan, List.of(), 1));
         Ledger ledger = Ledger.EMPTY.apply(submit).apply(submit).apply(new Entry.Move("aa", List.of(1, 2, 3)));
         assertThat(ledger.runs()).hasSize(1);
         assertThat(ledger.lastingBlobs()).containsExactly(new BlobRef("aa", 1, List.of(0, 1, 2, 3)), jar);
@@ -110,7 +109,8 @@ class LedgerTest {
     }
 
     private static Ledger submit(Ledger ledger, String token, RunState state) {
-        return ledger.apply(new Entry.Submit(token, new Origin("p", blob("jar"), "", Map.of(), "25", "", 0), state));
+        return ledger.apply(
+                new Entry.Submit(token, new Origin("p", blob("jar"), "", blob("inputs"), "25", "", 0), state));
     }
 
     private static BlobRef blob(String sha256) {

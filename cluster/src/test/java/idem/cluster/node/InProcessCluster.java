@@ -145,7 +145,7 @@ final class InProcessCluster implements AutoCloseable {
     void record(String name) {
         BlobRef nothing = new BlobRef("0".repeat(64), 0, List.of());
         RunState stopped = RunState.submitted(nothing, List.of(), 0).apply(new RunCommand.Cancel());
-        Request submit = new Request.Submit(name, new Origin(name, nothing, "", Map.of(), "", "", 0), stopped);
+        Request submit = new Request.Submit(name, new Origin(name, nothing, "", nothing, "", "", 0), stopped);
         await(() -> ask(submit) instanceof Reply.Submitted);
     }
 

@@ -200,7 +200,7 @@ class RunsTest {
     void aRunThatAnotherBuildBeganIsNotCarriedOn() throws IOException {
         try (var cluster = new InProcessCluster(root, 1)) {
             BlobRef nothing = new BlobRef("0".repeat(64), 0, List.of());
-            var origin = new Origin("old", nothing, "", Map.of(), "", "Idem 0.0.1", 0);
+            var origin = new Origin("old", nothing, "", nothing, "", "Idem 0.0.1", 0);
             cluster.ask(new Request.Submit("old", origin, RunState.submitted(nothing, List.of(), 1)));
             RunStatus status = cluster.client.await(1, _ -> {}, _ -> {});
             assertThat(status.phase()).isEqualTo(Phase.FAILED);

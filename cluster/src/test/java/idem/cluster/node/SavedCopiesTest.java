@@ -16,7 +16,6 @@ import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
-import java.util.Map;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -140,7 +139,7 @@ class SavedCopiesTest {
         RunState start = RunState.submitted(blob, List.of(), 0);
         RunState end = new RunState(
                 Phase.CANCELLED, blob, List.of(), start.course(), List.of(new SavedResult("result", blob)), null, "");
-        Request submit = new Request.Submit(name, new Origin(name, blob, "", Map.of(), "", "", 0), end);
+        Request submit = new Request.Submit(name, new Origin(name, blob, "", blob, "", "", 0), end);
         InProcessCluster.await(() -> cluster.ask(submit) instanceof Reply.Submitted);
         return cluster.recorded().indexOf(name) + 1;
     }

@@ -1,0 +1,9 @@
+package idem.cluster.ledger;
+
+import idem.engine.wire.RecordCodec;
+import java.util.SortedMap;
+
+/** The SHA-256 of each of a run's input files, by its name. */
+public record InputHashes(SortedMap<String, String> byName) {
+    public static final RecordCodec<InputHashes> CODEC = RecordCodec.of(InputHashes.class);
+}
