@@ -36,6 +36,9 @@ final class Reopening {
 
     /** Makes one survey, and blocks until it is over. */
     void attempt() {
+        if (isAwayFromHome()) {
+            return;
+        }
         Survey survey = new Survey(voter.seat().id(), voter.report());
         Set<Seat> asked = new HashSet<>(Set.of(voter.seat()));
         while (!asked.containsAll(survey.electorate())) {
@@ -65,5 +68,11 @@ final class Reopening {
                             ? "every voter's node is up, so give back their data folders to those that lost them"
                             : "start the nodes at " + silent);
         }
+    }
+
+    /** The folder may be a copy. If the original runs too, one vote for their common name could elect them both. */
+    private boolean isAwayFromHome() {
+        Seat own = voter.seat();
+        return voter.seating().all().stream().anyMatch(seat -> seat.id().equals(own.id()) && !seat.equals(own));
     }
 }

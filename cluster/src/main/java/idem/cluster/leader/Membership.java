@@ -1,5 +1,6 @@
 package idem.cluster.leader;
 
+import idem.cluster.ledger.Applicant;
 import idem.cluster.ledger.Entry;
 import idem.cluster.ledger.Ledger;
 import idem.cluster.ledger.NodeRecord;
@@ -88,6 +89,14 @@ final class Membership {
                     .thenApply(_ -> new Reply.Refused("its data folder is from before this cluster was founded again;"
                             + " start the other nodes of that time, or give this one an empty folder"));
         }
+        Optional<NodeRecord> twin = term.ledger()
+                .roster()
+                .withFolder(join.who().folder())
+                .filter(node ->
+                        node.isLive() && !node.address().equals(join.who().address()));
+        if (twin.isPresent()) {
+            return copiedOrMoved(twin.get());
+        }
         return term.commit(new Entry.Join(join.who())).thenApply(ledger -> {
             NodeRecord node = ledger.roster().withFolder(join.who().folder()).orElseThrow();
             return node.standing() == Standing.REMOVED
@@ -115,6 +124,16 @@ final class Membership {
 
     void close() {
         heartbeats.close();
+    }
+
+    /** Two nodes on one folder's identity would evict each other for ever. A folder that moved waits for the verdict. */
+    private CompletableFuture<Reply> copiedOrMoved(NodeRecord twin) {
+        return calls.send(twin.address(), new Request.Identify(), CALL_TIMEOUT)
+                .handle((reply, _) -> reply instanceof Reply.Identified(Applicant there)
+                                && there.folder().equals(twin.who().folder())
+                        ? new Reply.Refused("its data folder and that of the live node at " + twin.address()
+                                + " are copies of one; give this node an empty folder, or stop that one first")
+                        : new Reply.NotYet("its data folder was at " + twin.address() + " a moment ago"));
     }
 
     private Optional<NodeRecord> member(int disk, long life) {

@@ -39,6 +39,7 @@ public final class Node implements AutoCloseable {
     private final NodeSettings settings;
     private final DataFolder data;
     private final Transport transport;
+    private final Applicant who;
     private final ControlThread control;
     private final Attendance attendance;
     private final Acquaintance acquaintance;
@@ -85,7 +86,7 @@ public final class Node implements AutoCloseable {
         Events events = new Events();
         this.control = new ControlThread(settings, data.control(), calls, events, this::repairFor, this::beginLeading);
         DataFolder.Identity identity = data.identity();
-        Applicant who = new Applicant(
+        this.who = new Applicant(
                 transport.self().life(), identity.folder(), settings.address(), settings.machine(), settings.cores());
         this.attendance = new Attendance(settings.config(), who, identity.history(), calls, control.seats(), events);
         this.acquaintance = new Acquaintance(transport, settings.address());
@@ -129,6 +130,7 @@ public final class Node implements AutoCloseable {
             case Request.ForLeader asked when leadership != null -> control.answer(leadership, asked);
             case Request.ForLeader _, Request.WhoLeads _ ->
                 now(new Reply.Redirect(leadership != null ? leadership.leader() : attendance.currentLeader()));
+            case Request.Identify _ -> now(new Reply.Identified(who));
             case Request.Raft call -> control.seats().deliver(call);
             case Request.Survey survey -> control.seats().survey(survey.seat());
             case Request.TakeSeat take -> control.seats().take(take.seat());

@@ -63,8 +63,12 @@ public final class Calls {
         return switch (request) {
             case Request.Raft raft -> raft.kind() == Request.Raft.Kind.SNAPSHOT ? Service.BULK_RAFT : Service.RAFT;
             case Request.Survey _, Request.TakeSeat _ -> Service.RAFT;
-            case Request.Join _, Request.Heartbeat _, Request.Swamped _, Request.Announce _, Request.WhoLeads _ ->
-                Service.MEMBERSHIP;
+            case Request.Join _,
+                    Request.Heartbeat _,
+                    Request.Swamped _,
+                    Request.Announce _,
+                    Request.WhoLeads _,
+                    Request.Identify _ -> Service.MEMBERSHIP;
             case Request.ForLeader _, Request.Counters _, Request.Inspect _ -> Service.CLIENT;
         };
     }

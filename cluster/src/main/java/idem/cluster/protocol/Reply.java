@@ -1,5 +1,6 @@
 package idem.cluster.protocol;
 
+import idem.cluster.ledger.Applicant;
 import idem.cluster.ledger.NodeRecord;
 import idem.cluster.net.Address;
 import idem.engine.insight.HostView;
@@ -31,6 +32,8 @@ public sealed interface Reply {
 
     /** A run that the node has not heard of, or that has stopped, is left out. */
     record Inspected(Vitals vitals, Map<Long, HostView> runs) implements Reply {}
+
+    record Identified(Applicant who) implements Reply {}
 
     record Joined(NodeRecord self, long history) implements Reply {}
 

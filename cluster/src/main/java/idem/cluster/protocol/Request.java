@@ -29,6 +29,9 @@ public sealed interface Request {
     /** A leader makes itself known, and learns whether anyone is there. */
     record Announce(Leader leader) implements Request {}
 
+    /** Asks whichever node listens at an address who it is. */
+    record Identify() implements Request {}
+
     /** Asks a node what its host of a run has counted. */
     record Counters(long run) implements Request {}
 
