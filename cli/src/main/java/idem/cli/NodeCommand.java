@@ -68,7 +68,7 @@ final class NodeCommand extends Subcommand {
     private Node start(ClusterConfig config) throws IOException {
         Address own = Address.parse(address);
         NodeSettings settings =
-                new NodeSettings(config, own, machine == null ? own.host() : machine, data, cores, allowFaults);
+                new NodeSettings(config, own, machine == null ? own.host() : machine, data, cores, allowFaults, true);
         if (found && !config.founders().contains(own)) {
             throw CommandException.badUsage(
                     own + " is not among the addresses given to `idem cluster init`; leave out --found to join");

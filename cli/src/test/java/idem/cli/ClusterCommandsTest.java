@@ -126,8 +126,8 @@ class ClusterCommandsTest {
         Path cluster = folder.resolve("cluster");
         succeed("cluster", "init", "--cluster", cluster, "--nodes", 1);
         ClusterConfig config = ClusterConfig.load(cluster);
-        var settings =
-                new NodeSettings(config, config.founders().getFirst(), "by-hand", folder.resolve("data"), 1, false);
+        var settings = new NodeSettings(
+                config, config.founders().getFirst(), "by-hand", folder.resolve("data"), 1, false, false);
         Node.format(config, settings.address(), settings.data());
         try (Node _ = Node.start(settings)) {
             assertThat(succeed("cluster", "add", "--cluster", cluster, "--heap", "128m", "--cores", 1))

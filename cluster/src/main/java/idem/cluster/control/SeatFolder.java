@@ -6,13 +6,16 @@ import idem.cluster.protocol.Calls;
 import idem.cluster.protocol.Seat;
 import java.io.File;
 import java.io.IOException;
+import java.nio.channels.OverlappingFileLockException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -34,6 +37,7 @@ final class SeatFolder {
 
     private volatile @Nullable Voter voter;
     private volatile boolean unreadable;
+    private volatile boolean lockedOut;
     private volatile boolean retired;
     private @Nullable Reopening reopening;
     private long failedAtNs;
@@ -64,6 +68,11 @@ final class SeatFolder {
 
     boolean isUnreadable() {
         return unreadable;
+    }
+
+    /** Says whether a server that failed half way through starting or stopping has kept the folder's lock. */
+    boolean isLockedOut() {
+        return lockedOut;
     }
 
     boolean isRetired() {
@@ -132,6 +141,8 @@ final class SeatFolder {
                             e.toString());
                 }
                 unreadable = true;
+                lockedOut = Stream.<Throwable>iterate(e, Objects::nonNull, Throwable::getCause)
+                        .anyMatch(OverlappingFileLockException.class::isInstance);
                 failedAtNs = System.nanoTime();
             }
         }

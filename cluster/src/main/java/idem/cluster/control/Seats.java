@@ -97,6 +97,14 @@ public final class Seats implements AutoCloseable {
         return voters().filter(voter -> voter.leadingTerm() >= 0).findAny();
     }
 
+    /** Says which seat can't be opened until this process has ended. */
+    public Optional<String> lostLock() {
+        return held.values().stream()
+                .filter(SeatFolder::isLockedOut)
+                .map(seat -> "a server that failed has kept the lock of seat " + seat.id())
+                .findAny();
+    }
+
     /** Takes note that a leader is at work, and that it no longer needs some of this node's seats. */
     public void heardFromLeader(List<String> retired) {
         ledAtNs = System.nanoTime();

@@ -34,7 +34,8 @@ public final class NodeMain {
                     "local-" + index,
                     files.data(),
                     Integer.parseInt(arguments[2]),
-                    Boolean.parseBoolean(arguments[3])));
+                    Boolean.parseBoolean(arguments[3]),
+                    true));
             Files.writeString(files.listening(), "");
             System.err.println(node.refusal().join());
         } catch (IOException | UnsuitableJvmException e) {

@@ -59,6 +59,9 @@ public interface Links extends AutoCloseable {
 
     int openConnections();
 
+    /** While this end is isolated, it has no connections, and makes and accepts none. */
+    void isolate(boolean isolated);
+
     @Override
     void close();
 }

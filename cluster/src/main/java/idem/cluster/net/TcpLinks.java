@@ -26,6 +26,7 @@ import org.jspecify.annotations.Nullable;
 final class TcpLinks implements Links {
     private static final long REDIAL_AFTER_NS = TimeUnit.MILLISECONDS.toNanos(100);
     private static final Duration IDLE_SWEEP = Duration.ofSeconds(5);
+    private static final String ISOLATED = "this end is keeping out of the cluster";
 
     private record Tally(long life, AtomicLong bytes) {}
 
@@ -46,6 +47,7 @@ final class TcpLinks implements Links {
     private volatile Set<Address> neighbours = Set.of();
     private volatile boolean forwards;
     private volatile Faults faults = Faults.NONE;
+    private volatile boolean isolated;
     private volatile boolean closed;
 
     /** Takes a null address for a client. */
@@ -59,7 +61,7 @@ final class TcpLinks implements Links {
 
     /** Opens a node's port. */
     void listen(Address address) throws IOException {
-        sockets.listen(address, eventLoop -> create(eventLoop, null));
+        sockets.listen(address, this::accept);
         loop.every(() -> IDLE_SWEEP, this::closeIdle);
     }
 
@@ -118,6 +120,14 @@ final class TcpLinks implements Links {
     @Override
     public int openConnections() {
         return open.size();
+    }
+
+    @Override
+    public void isolate(boolean now) {
+        isolated = now;
+        if (now) {
+            open.forEach(connection -> connection.reset(ISOLATED));
+        }
     }
 
     Receiver receiver() {
@@ -247,6 +257,14 @@ final class TcpLinks implements Links {
         return connection;
     }
 
+    private Connection accept(EventLoop thread) {
+        Connection connection = create(thread, null);
+        if (isolated) {
+            connection.reset(ISOLATED);
+        }
+        return connection;
+    }
+
     private Connection dial(Route route) {
         EventLoop thread = sockets.nextLoop();
         Connection connection = create(thread, route);
@@ -261,6 +279,10 @@ final class TcpLinks implements Links {
     }
 
     private void connect(Address address, EventLoop thread, Connection connection) {
+        if (isolated) {
+            connection.reset(ISOLATED);
+            return;
+        }
         try {
             config.checkAllowed(address);
             sockets.dial(address, thread, connection);

@@ -159,6 +159,11 @@ public final class Transport implements AutoCloseable {
         return links.bytesFromNodes();
     }
 
+    /** See {@link Links#isolate}. */
+    public void isolate(boolean isolated) {
+        links.isolate(isolated);
+    }
+
     public Map<String, Long> counters() {
         return links.counters().read(links.openConnections());
     }

@@ -22,6 +22,7 @@ import org.slf4j.LoggerFactory;
  * <pre>
  * lock
  * identity   which disk this is, and of which cluster; mirrored
+ * probe      written now and then, to see that the disk answers
  * control/   a folder for each seat, and the reserve
  * blobs/
  * </pre>
@@ -60,6 +61,10 @@ final class DataFolder implements AutoCloseable {
 
     Path control() {
         return root.resolve("control");
+    }
+
+    Path probe() {
+        return root.resolve("probe");
     }
 
     Path blobs() {

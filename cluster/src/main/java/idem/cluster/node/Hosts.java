@@ -149,6 +149,6 @@ final class Hosts implements AutoCloseable {
     private void stop(long run) {
         Hosted hosted = Objects.requireNonNull(byRun.remove(run));
         hosted.host().close();
-        workers.forget(hosted.workers());
+        workers.forget(run, hosted.workers());
     }
 }

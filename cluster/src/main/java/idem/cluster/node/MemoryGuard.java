@@ -9,7 +9,9 @@ import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -38,9 +40,14 @@ final class MemoryGuard implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(MemoryGuard.class);
 
     private final Map<RunWorkers, Consumer<String>> runs = new ConcurrentHashMap<>();
+    private final LongSupplier nanoClock;
     private @Nullable Thread thread;
     private volatile @Nullable Heap watched;
     private int turns;
+
+    MemoryGuard(LongSupplier nanoClock) {
+        this.nanoClock = nanoClock;
+    }
 
     /** The thread and the heap's reserve exist only while there are runs. */
     synchronized void watch(RunWorkers run, Consumer<String> fail) {
@@ -98,9 +105,7 @@ final class MemoryGuard implements AutoCloseable {
             if (culprit.isPresent()) {
                 fail(culprit.get(), heap);
                 // It lets go of its memory in tasks of its own, and no other run must be blamed meanwhile.
-                for (long ms = 0; ms < OVERRUN_MS && heap.isFull(heap.liveBytes()); ms += TRIAL_MS) {
-                    Thread.sleep(TRIAL_MS);
-                }
+                waitWhile(() -> heap.isFull(heap.liveBytes()), OVERRUN_MS, TRIAL_MS);
             }
         }
         if (all.size() > 1 && heap.isTight()) {
@@ -117,10 +122,10 @@ final class MemoryGuard implements AutoCloseable {
      * Gives measured turns for as long as the heap stays full. What fills it may be on its way out, such as a checkpoint
      * being written or the remains of a failed run, so a run is blamed at once only if it adds to it.
      */
-    private static Optional<RunWorkers> culprit(List<RunWorkers> all, Heap heap) throws InterruptedException {
+    private Optional<RunWorkers> culprit(List<RunWorkers> all, Heap heap) throws InterruptedException {
         Map<RunWorkers, Long> growth = new HashMap<>();
         long liveBytes = heap.liveBytes();
-        long deadlineNs = System.nanoTime() + PATIENCE.toNanos();
+        long deadlineNs = nanoClock.getAsLong() + PATIENCE.toNanos();
         while (heap.isFull(liveBytes) && !all.isEmpty()) {
             for (RunWorkers run : all) {
                 giveTurn(run, TRIAL_MS, (heap.maxBytes() - liveBytes) / 8);
@@ -130,7 +135,7 @@ final class MemoryGuard implements AutoCloseable {
             }
             var most = Collections.max(growth.entrySet(), Map.Entry.comparingByValue());
             boolean clear = most.getValue() > heap.maxBytes() / 64;
-            if (heap.isFull(liveBytes) && (clear || System.nanoTime() - deadlineNs > 0)) {
+            if (heap.isFull(liveBytes) && (clear || nanoClock.getAsLong() - deadlineNs > 0)) {
                 return Optional.of(most.getKey());
             }
         }
@@ -138,21 +143,25 @@ final class MemoryGuard implements AutoCloseable {
     }
 
     /** Lets one run work until its time is up, it has allocated its budget, or it has nothing to do. */
-    private static void giveTurn(RunWorkers run, long millis, long budgetBytes) throws InterruptedException {
+    private void giveTurn(RunWorkers run, long millis, long budgetBytes) throws InterruptedException {
         long limitBytes = run.allocatedBytes() + budgetBytes;
-        long ms = 0;
         run.release();
-        do {
-            Thread.sleep(1);
-        } while (++ms < millis && run.allocatedBytes() < limitBytes && run.hasWork());
+        Thread.sleep(1);
+        waitWhile(() -> run.allocatedBytes() < limitBytes && run.hasWork(), millis - 1, 1);
         rest(List.of(run));
     }
 
     /** Takes runs off the cores. */
-    private static void rest(List<RunWorkers> some) throws InterruptedException {
+    private void rest(List<RunWorkers> some) throws InterruptedException {
         some.forEach(RunWorkers::hold);
-        for (long ms = 0; ms < OVERRUN_MS && !some.stream().allMatch(RunWorkers::isResting); ms++) {
-            Thread.sleep(1);
+        waitWhile(() -> !some.stream().allMatch(RunWorkers::isResting), OVERRUN_MS, 1);
+    }
+
+    /** Goes by the clock, since on a full heap even the shortest sleep lasts as long as a whole collection. */
+    private void waitWhile(BooleanSupplier condition, long mostMs, long stepMs) throws InterruptedException {
+        long deadlineNs = nanoClock.getAsLong() + TimeUnit.MILLISECONDS.toNanos(mostMs);
+        while (nanoClock.getAsLong() - deadlineNs < 0 && condition.getAsBoolean()) {
+            Thread.sleep(stepMs);
         }
     }
 

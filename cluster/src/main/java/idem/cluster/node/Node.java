@@ -44,6 +44,7 @@ public final class Node implements AutoCloseable {
     private final Attendance attendance;
     private final Acquaintance acquaintance;
     private final Workers workers;
+    private final Watchdog watchdog;
     private final CompletableFuture<String> refusal = new CompletableFuture<>();
     private @Nullable BlobStore store;
     private volatile @Nullable Hosts hosts;
@@ -94,7 +95,8 @@ public final class Node implements AutoCloseable {
         if (!Crowding.isCrowded()) {
             acquaintance.start();
         }
-        this.workers = new Workers(settings.cores());
+        this.workers = new Workers(settings.cores(), System::nanoTime);
+        this.watchdog = new Watchdog(settings, data.probe(), transport, this::breakdown, System::nanoTime);
         calls.serve(this::answer);
         transport.onMessage(Service.HOST, (_, label, packet) -> toHost(label, packet));
         transport.onMessage(Service.UNHURRIED_HOST, (_, label, packet) -> toHost(label, packet));
@@ -103,6 +105,7 @@ public final class Node implements AutoCloseable {
         transport.addListener(events);
         control.start();
         attendance.start();
+        watchdog.start();
     }
 
     /** Completes, with the reason, if the cluster turns this node away for good. Its process should then stop. */
@@ -112,6 +115,7 @@ public final class Node implements AutoCloseable {
 
     @Override
     public void close() throws IOException {
+        watchdog.close();
         acquaintance.close();
         transport.close();
         attendance.close();
@@ -182,6 +186,10 @@ public final class Node implements AutoCloseable {
     private void beginLeading(Leadership leadership) {
         Optional.ofNullable(attendance.lastLeader()).ifPresent(leadership::succeeds);
         attendance.announce(leadership.leader());
+    }
+
+    private Optional<String> breakdown() {
+        return workers.lostCore().or(control.seats()::lostLock);
     }
 
     private void stopHosting() {

@@ -11,9 +11,16 @@ import java.nio.file.Path;
  * @param data a folder that is this node's alone
  * @param cores how many threads run programs
  * @param allowFaults whether it obeys requests to delay or cut its own links, as tests make
+ * @param ownsProcess whether it may restart the process that it runs in
  */
 public record NodeSettings(
-        ClusterConfig config, Address address, String machine, Path data, int cores, boolean allowFaults) {
+        ClusterConfig config,
+        Address address,
+        String machine,
+        Path data,
+        int cores,
+        boolean allowFaults,
+        boolean ownsProcess) {
     public NodeSettings {
         if (cores < 1) {
             throw new IllegalArgumentException("a node needs at least one core, not " + cores);

@@ -4,6 +4,7 @@ import com.sun.management.ThreadMXBean;
 import idem.engine.ports.Threads;
 import java.lang.management.ManagementFactory;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
@@ -105,6 +106,32 @@ final class RunWorkers implements Threads {
             running.remove(Thread.currentThread());
             unfinished.decrementAndGet();
             allocated.add(THREADS.getCurrentThreadAllocatedBytes() - before);
+        }
+    }
+
+    /** The threads that were running the run's tasks when this was made, and have not been seen to leave them. */
+    final class Stragglers {
+        private final Map<Thread, Long> cpuNsThen = new HashMap<>();
+
+        Stragglers() {
+            running.keySet().forEach(thread -> cpuNsThen.put(thread, cpuNs(thread)));
+        }
+
+        boolean haveLeft() {
+            cpuNsThen.keySet().retainAll(running.keySet());
+            return cpuNsThen.isEmpty();
+        }
+
+        /** Returns the most time that one of them has spent on a core since. */
+        long mostCpuNs() {
+            return cpuNsThen.entrySet().stream()
+                    .mapToLong(then -> cpuNs(then.getKey()) - then.getValue())
+                    .max()
+                    .orElse(0);
+        }
+
+        private static long cpuNs(Thread thread) {
+            return THREADS.getThreadCpuTime(thread.threadId());
         }
     }
 }

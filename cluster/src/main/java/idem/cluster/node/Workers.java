@@ -1,12 +1,15 @@
 package idem.cluster.node;
 
+import java.time.Duration;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.ScheduledFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -14,18 +17,24 @@ import org.slf4j.LoggerFactory;
 /** The threads that run programs, which all runs share; one that ticks their hosts; and one that guards the heap. */
 final class Workers implements AutoCloseable {
     private static final long TICK_MS = Crowding.isCrowded() ? 60 : 20;
+
+    /** A program's own code stops within milliseconds. This is time on a core, so an overloaded machine adds none. */
+    private static final Duration MOST_CPU_AFTER_STOP = Duration.ofSeconds(5);
+
     private static final Logger LOG = LoggerFactory.getLogger(Workers.class);
 
     private final FairPool pool;
     private final ScheduledExecutorService ticker = Executors.newSingleThreadScheduledExecutor(
             Thread.ofPlatform().name("ticker").daemon().factory());
     private final Map<RunWorkers, Runnable> ticks = new ConcurrentHashMap<>();
-    private final MemoryGuard guard = new MemoryGuard();
+    private final Map<Long, RunWorkers.Stragglers> stopping = new ConcurrentHashMap<>();
+    private final MemoryGuard guard;
 
     /** One for all runs, since waking the thread costs more than a tick does, and none while there is no run. */
     private @Nullable ScheduledFuture<?> timer;
 
-    Workers(int cores) {
+    Workers(int cores, LongSupplier nanoClock) {
+        guard = new MemoryGuard(nanoClock);
         pool = new FairPool(cores);
     }
 
@@ -47,13 +56,23 @@ final class Workers implements AutoCloseable {
         }
     }
 
-    synchronized void forget(RunWorkers run) {
+    synchronized void forget(long id, RunWorkers run) {
+        stopping.put(id, run.new Stragglers());
         guard.forget(run);
         ticks.remove(run);
         if (ticks.isEmpty() && timer != null) {
             timer.cancel(false);
             timer = null;
         }
+    }
+
+    /** Says which run has stopped and still holds a thread, as it does inside a method of the JDK that takes for ever. */
+    Optional<String> lostCore() {
+        stopping.values().removeIf(RunWorkers.Stragglers::haveLeft);
+        return stopping.entrySet().stream()
+                .filter(run -> run.getValue().mostCpuNs() > MOST_CPU_AFTER_STOP.toNanos())
+                .map(run -> "run " + run.getKey() + " has stopped, and Java can't stop one of its threads")
+                .findAny();
     }
 
     @Override

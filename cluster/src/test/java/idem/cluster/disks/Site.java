@@ -166,7 +166,9 @@ final class Site implements AutoCloseable {
             if (founding) {
                 Node.format(config, address, data(node));
             }
-            running.put(node, Node.start(new NodeSettings(config, address, address.toString(), data(node), 1, false)));
+            running.put(
+                    node,
+                    Node.start(new NodeSettings(config, address, address.toString(), data(node), 1, false, false)));
         } catch (IOException e) {
             System.err.println(address + " did not start: " + e);
         }

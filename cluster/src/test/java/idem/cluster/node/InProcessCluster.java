@@ -95,7 +95,8 @@ final class InProcessCluster implements AutoCloseable {
     void start(List<Address> nodes) throws IOException {
         for (Address address : nodes) {
             running.put(
-                    address, Node.start(new NodeSettings(config, address, address.toString(), data(address), 1, true)));
+                    address,
+                    Node.start(new NodeSettings(config, address, address.toString(), data(address), 1, true, false)));
         }
     }
 

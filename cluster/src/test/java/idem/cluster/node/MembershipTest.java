@@ -204,7 +204,7 @@ class MembershipTest {
     void aDataFolderServesOneNodeAtATime() throws IOException {
         try (var cluster = new InProcessCluster(root, 1)) {
             Path data = cluster.data(cluster.addresses().getFirst());
-            var second = new NodeSettings(cluster.config, cluster.newAddress(), "other", data, 1, false);
+            var second = new NodeSettings(cluster.config, cluster.newAddress(), "other", data, 1, false, false);
             assertThatThrownBy(() -> Node.start(second)).hasMessageContaining("in use by another node");
         }
     }

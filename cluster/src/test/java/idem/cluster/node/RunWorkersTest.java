@@ -8,7 +8,7 @@ import org.junit.jupiter.api.Test;
 class RunWorkersTest {
     @Test
     void aRunMustGiveWayToAnotherRunAndToTheMemoryGuard() {
-        try (var workers = new Workers(1)) {
+        try (var workers = new Workers(1, System::nanoTime)) {
             RunWorkers run = workers.share();
             Runnable task = () -> {
                 assertThat(run.areWanted()).isFalse();

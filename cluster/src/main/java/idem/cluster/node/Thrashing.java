@@ -1,0 +1,77 @@
+package idem.cluster.node;
+
+import java.lang.management.GarbageCollectorMXBean;
+import java.lang.management.ManagementFactory;
+import java.util.concurrent.TimeUnit;
+import java.util.function.LongSupplier;
+
+/**
+ * Tells when the heap has stayed full, and the process has done little but collect, for longer than the {@link
+ * MemoryGuard} needs. The JVM goes on like that for as long as each collection frees a few bytes. Once it has been made,
+ * this allocates nothing.
+ */
+final class Thrashing {
+    private static final double FULL = 0.6;
+    private static final double COLLECTING = 0.8;
+    private static final long WINDOW_MS = 15_000;
+
+    /** One collection of a large heap can last a whole window. */
+    private static final int LEAST_COLLECTIONS = 10;
+
+    /** A concurrent collector also reports its cycles, during which the program runs. */
+    private final GarbageCollectorMXBean[] pauses = ManagementFactory.getGarbageCollectorMXBeans().stream()
+            .filter(collector -> !collector.getName().endsWith("Cycles"))
+            .toArray(GarbageCollectorMXBean[]::new);
+
+    private final LongSupplier nanoClock;
+    private long sinceNs;
+    private long collectionsThen;
+    private long pausedMsThen;
+
+    Thrashing(LongSupplier nanoClock) {
+        this.nanoClock = nanoClock;
+        beginWindow();
+    }
+
+    static double heapShareInUse() {
+        Runtime runtime = Runtime.getRuntime();
+        return (double) (runtime.totalMemory() - runtime.freeMemory()) / runtime.maxMemory();
+    }
+
+    /** Says whether the process is thrashing. */
+    boolean tick() {
+        long elapsedMs = TimeUnit.NANOSECONDS.toMillis(nanoClock.getAsLong() - sinceNs);
+        if (heapShareInUse() >= FULL) {
+            if (elapsedMs < WINDOW_MS || collections() - collectionsThen < LEAST_COLLECTIONS) {
+                return false;
+            }
+            if (pausedMs() - pausedMsThen > COLLECTING * elapsedMs) {
+                return true;
+            }
+        }
+        beginWindow();
+        return false;
+    }
+
+    private void beginWindow() {
+        sinceNs = nanoClock.getAsLong();
+        collectionsThen = collections();
+        pausedMsThen = pausedMs();
+    }
+
+    private long collections() {
+        long count = 0;
+        for (GarbageCollectorMXBean collector : pauses) {
+            count += collector.getCollectionCount();
+        }
+        return count;
+    }
+
+    private long pausedMs() {
+        long millis = 0;
+        for (GarbageCollectorMXBean collector : pauses) {
+            millis += collector.getCollectionTime();
+        }
+        return millis;
+    }
+}

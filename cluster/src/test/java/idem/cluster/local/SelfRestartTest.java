@@ -1,0 +1,103 @@
+package idem.cluster.local;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import idem.cluster.client.ClusterClient;
+import idem.cluster.net.ClusterConfig;
+import java.io.IOException;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.time.Duration;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.condition.EnabledOnOs;
+import org.junit.jupiter.api.condition.OS;
+import org.junit.jupiter.api.parallel.Execution;
+import org.junit.jupiter.api.parallel.ExecutionMode;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+
+/** Something in a node's process, which the node can't reach, takes what the node needs. It does so in one life only. */
+@EnabledOnOs(OS.LINUX)
+@Execution(ExecutionMode.CONCURRENT)
+class SelfRestartTest {
+    private static final NodeOptions SMALL = new NodeOptions(128, 1, null, List.of());
+
+    enum Loss {
+        HEAP,
+        SEATS_LOCK
+    }
+
+    public static final class Afflicted {
+        private static volatile Object[] kept = {};
+
+        public static void main(String[] arguments) throws IOException {
+            Path cluster = Path.of(arguments[0]);
+            if (cluster.resolve("afflicted").toFile().createNewFile()) {
+                switch (Loss.valueOf(arguments[1])) {
+                    case HEAP -> Thread.ofPlatform().start(Afflicted::eatTheHeap);
+                    case SEATS_LOCK -> lockTheSeat(NodeFiles.of(cluster, 0).data());
+                }
+            }
+            NodeMain.main(new String[] {arguments[0], "0", "1", "false", Lifetime.TIED.name()});
+        }
+
+        /** It takes its time over the first part, as a program would. */
+        private static void eatTheHeap() {
+            for (int pieces = 0; ; pieces++) {
+                try {
+                    kept = new Object[] {kept, new byte[1000]};
+                    if (pieces % 20 == 0) {
+                        Thread.sleep(1);
+                    }
+                } catch (OutOfMemoryError | InterruptedException _) {
+                    // It tries again, as a thread does whose every allocation just succeeds.
+                }
+            }
+        }
+
+        private static void lockTheSeat(Path data) throws IOException {
+            try (Stream<Path> storage = Files.find(data, 4, (path, _) -> path.endsWith("current"))) {
+                Path lock = storage.findAny().orElseThrow().resolveSibling("in_use.lock");
+                kept = new Object[] {
+                    FileChannel.open(lock, StandardOpenOption.CREATE, StandardOpenOption.WRITE)
+                            .lock()
+                };
+            }
+        }
+    }
+
+    @ParameterizedTest
+    @EnumSource
+    void theNodeRestartsInTheSameProcess(Loss loss) throws Exception {
+        try (LocalCluster cluster = LocalCluster.start(1, SMALL)) {
+            cluster.node(0).kill();
+            Path log = cluster.folder().resolve("afflicted.log");
+            List<String> command = SMALL.javaCommand();
+            command.addAll(List.of("-cp", System.getProperty("java.class.path"), Afflicted.class.getName()));
+            command.addAll(List.of(cluster.folder().toString(), loss.name()));
+            Process node = new ProcessBuilder(command)
+                    .redirectErrorStream(true)
+                    .redirectOutput(log.toFile())
+                    .start();
+            try {
+                for (int i = 0; i < 900 && !Files.readString(log).contains("the node restarts"); i++) {
+                    Thread.sleep(100);
+                }
+                assertThat(log).content().contains("the node restarts");
+                assertItAnswers(cluster.config());
+                assertThat(node.isAlive()).isTrue();
+            } finally {
+                node.destroyForcibly().waitFor();
+            }
+        }
+    }
+
+    private static void assertItAnswers(ClusterConfig config) throws IOException {
+        try (ClusterClient client = ClusterClient.connect(config, Duration.ofSeconds(60))) {
+            assertThat(client.awaitMembers(1).nodes()).hasSize(1);
+        }
+    }
+}
