@@ -110,7 +110,7 @@ class OneOutcomeTest {
                 .as("%s on a cluster", program.getName())
                 .isEqualTo(expected);
         // The simulator compares with the reference's answer, and a run that fails has none.
-        if (!expected.equals(FAILS)) {
+        if (!expected.equals(FAILS) && program.getAnnotation(Ends.class).simulated()) {
             var subject = new Subject(() -> check(program));
             assertThat(Simulation.runWithRoundTrips(subject).violations())
                     .as("%s, restored at every poll", program.getName())

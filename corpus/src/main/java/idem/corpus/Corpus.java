@@ -1,6 +1,7 @@
 package idem.corpus;
 
 import idem.api.Program;
+import java.lang.reflect.Modifier;
 import java.util.Comparator;
 import java.util.List;
 import java.util.stream.Stream;
@@ -38,13 +39,13 @@ public final class Corpus {
 
     /** {@return programs that try to give two answers, and must be refused or give one; each has an {@link Ends}} */
     public static List<Class<? extends Program>> hostile() {
-        return within(Program.class, Overflows.class, UnseenStatics.class, JdkInsides.class);
+        return within(Program.class, HiddenWaits.class, Overflows.class, UnseenStatics.class, JdkInsides.class);
     }
 
     private static <T> List<Class<? extends T>> within(Class<T> kind, Class<?>... themes) {
         return Stream.of(themes)
                 .flatMap(theme -> Stream.of(theme.getDeclaredClasses()))
-                .filter(kind::isAssignableFrom)
+                .filter(type -> kind.isAssignableFrom(type) && !Modifier.isAbstract(type.getModifiers()))
                 .<Class<? extends T>>map(type -> type.asSubclass(kind))
                 .sorted(Comparator.comparing(Class::getName))
                 .toList();

@@ -11,4 +11,7 @@ import java.lang.annotation.RetentionPolicy;
 @Retention(RetentionPolicy.RUNTIME)
 public @interface Ends {
     String value();
+
+    /** Whether the program is small enough for the simulator, which may snapshot it at every poll. */
+    boolean simulated() default true;
 }

@@ -265,4 +265,27 @@ final class Language {
             return count;
         }
     }
+
+    /** Two cases for one record make the compiler switch on its primitive component. */
+    public static final class GuardedRecordPatterns extends Scenario {
+        sealed interface Payment {}
+
+        record Cash(long cents) implements Payment {}
+
+        record Share(double fraction, Payment of) implements Payment {}
+
+        static long value(Payment payment) {
+            return switch (payment) {
+                case Cash(long cents) when cents < 0 -> 0;
+                case Cash(long cents) -> cents;
+                case Share(double fraction, Payment of) when fraction > 1 -> value(of);
+                case Share(double fraction, Payment of) -> Math.round(fraction * value(of));
+            };
+        }
+
+        @Override
+        public Object compute() {
+            return List.of(value(new Cash(-3)), value(new Share(2, new Share(0.5, new Cash(pause(90))))));
+        }
+    }
 }

@@ -16,6 +16,7 @@ import idem.verifier.program.WiredActivity;
 import idem.verifier.program.WiredReference;
 import idem.verifier.program.WiringFuture;
 import idem.verifier.runtime.Exceptions;
+import idem.verifier.runtime.MachineFailures;
 import java.lang.reflect.InvocationTargetException;
 import java.lang.reflect.Method;
 import java.util.HashSet;
@@ -163,6 +164,11 @@ final class ActiveObject extends WiredActivity {
     // What the program can ask for
 
     @Override
+    public long id() {
+        return address.id();
+    }
+
+    @Override
     public @Nullable Object send(long receiverId, Method method, @Nullable Object[] arguments) {
         step();
         ActiveObject receiver = receiverId == address.id() ? this : run.object(receiverId);
@@ -238,6 +244,11 @@ final class ActiveObject extends WiredActivity {
             throw Misuse.alreadyPublished(name);
         }
         chronicle.published(result);
+    }
+
+    @Override
+    public boolean canWait() {
+        return CallStack.isPlainRequest();
     }
 
     @Override
@@ -318,9 +329,7 @@ final class ActiveObject extends WiredActivity {
     }
 
     private RequestFailedException summarise(Throwable thrown) {
-        if (Exceptions.isMachineFailure(thrown)) {
-            abort(thrown);
-        }
+        MachineFailures.rethrowAnyIn(thrown);
         return thrown instanceof RequestFailedException passedOn
                 ? passedOn
                 : new RequestFailedException(thrown.getClass().getName(), Exceptions.message(thrown));

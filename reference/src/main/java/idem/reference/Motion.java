@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class Motion {
     /** Never shut down: unwinding a stuck object would run its {@code finally} blocks. It is collected with the run. */
-    private final Executor threads = Executors.newVirtualThreadPerTaskExecutor();
+    private final Executor threads = Executors.newThreadPerTaskExecutor(VirtualThreads.FACTORY);
 
     /** Starts at one, for the thread that sets the run up. */
     private final AtomicLong moving = new AtomicLong(1);

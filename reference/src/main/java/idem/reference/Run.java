@@ -86,7 +86,7 @@ final class Run {
         Chronicle chronicle = new Chronicle(id, tracers.get(id), null);
         wired.add(new ActiveObject(
                 this,
-                new WiredReference(id, object.name()),
+                new WiredReference(id, object.name(), id),
                 object.type(),
                 object::state,
                 object.statics(),
@@ -112,7 +112,7 @@ final class Run {
     Object spawn(
             WiredReference parent, long k, Class<?> type, Function<@Nullable Object, ?> constructor, Words argument) {
         long id = ObjectIds.child(parent.id(), k);
-        WiredReference address = new WiredReference(id, ObjectIds.childName(parent.name(), k));
+        WiredReference address = new WiredReference(id, ObjectIds.childName(parent.name(), k), id);
         Jitter jitter = new Jitter(perturbation, id);
         Chronicle chronicle = new Chronicle(id, tracers.get(id), childSums);
         chronicle.created(argument);
@@ -127,7 +127,7 @@ final class Run {
                 chronicle,
                 jitter);
 
-        Object reference = address.as(type);
+        Object reference = address.heldBy(parent.id()).as(type);
         Map<Long, ActiveObject> callable = callableChildren;
         callable.put(id, child);
         CLEANER.register(reference, () -> callable.remove(id));

@@ -9,7 +9,7 @@ public final class RunAbortedException extends RuntimeException {
     private static String advice(Throwable cause) {
         return switch (cause) {
             case OutOfMemoryError _ -> ". Give the JVM a larger heap, as with IDEM_JAVA_OPTS=-Xmx8g.";
-            case StackOverflowError _ -> ". Look for endless recursion, or give the JVM larger stacks with -Xss.";
+            case StackOverflowError _ -> ". Look for endless recursion, or hand the work to children.";
             default -> "";
         };
     }

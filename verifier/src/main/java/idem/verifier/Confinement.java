@@ -1,6 +1,7 @@
 package idem.verifier;
 
 import idem.api.InvalidInputException;
+import idem.verifier.program.Stacks;
 import idem.verifier.refusal.RefusedException;
 import java.io.UncheckedIOException;
 import java.time.Duration;
@@ -16,8 +17,6 @@ import java.util.function.Supplier;
  * code, an exception, an endless loop, and the end of memory or stack.
  */
 final class Confinement {
-    private static final long STACK_BYTES = 64L << 20;
-
     private final Duration limit;
     private volatile String phase = "reading the program's class files";
 
@@ -41,7 +40,7 @@ final class Confinement {
                 throw explain(e);
             }
         });
-        Thread thread = new Thread(null, task, "idem-check", STACK_BYTES);
+        Thread thread = new Thread(null, task, "idem-check", Stacks.BYTES);
         thread.setDaemon(true);
         thread.start();
         try {

@@ -30,6 +30,12 @@ public abstract class Activity {
     /** Implements {@link idem.api.Idem#serve}. */
     public abstract void serve(Sender sender);
 
+    /**
+     * {@return whether the calling code may wait} It may if every frame from its request's method on is the program's
+     * own, and none is a constructor's or an initializer's.
+     */
+    public abstract boolean canWait();
+
     /** Implements {@link idem.api.Idem#self}. */
     public abstract Object self();
 

@@ -22,6 +22,20 @@ public final class Misuse {
         return new IllegalStateException("a Merged object serves by key, and can't call serve(sender)");
     }
 
+    /** {@return the exception for a {@code get} or {@code serve} where {@link Activity#canWait} says no} */
+    public static RuntimeException cannotWait() {
+        return new IllegalStateException("an object can wait only in a request's own code, not in a callback, a"
+                + " constructor or nextSender; use a for loop, or wait beforehand");
+    }
+
+    /**
+     * {@return the error for a call through another object's reference} It ends the run, since objects that have shared
+     * a reference may have shared anything.
+     */
+    public static Error foreignReference(String receiver) {
+        return new InternalError("an object called " + receiver + " through a reference that it was never given");
+    }
+
     /** {@return the exception for an argument or result that is not a value} */
     public static RuntimeException notAValue() {
         return new IllegalArgumentException("only values can travel between active objects");

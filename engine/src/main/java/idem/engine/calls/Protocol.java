@@ -1,12 +1,13 @@
 package idem.engine.calls;
 
 import idem.api.Merged;
+import idem.engine.frames.Dispatcher;
 import java.lang.reflect.Method;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** The numbered requests of one interface, and both ends of a call through it. {@link Stubs} generates the subclass. */
-public abstract class Protocol {
+public abstract class Protocol implements Dispatcher {
     protected final Values values;
     private final Class<?> type;
     private final boolean merged;

@@ -7,6 +7,9 @@ public interface Caller {
     /** Makes the future of the request that it is sending. */
     Cell newFuture(String callee, String method);
 
+    /** Says whether it is the calling thread that is running this object. */
+    boolean isRunningHere();
+
     /** Asks it to stop soon, and not go on until {@code full} has room. */
     void holdBack(Outbox full);
 }

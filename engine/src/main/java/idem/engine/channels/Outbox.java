@@ -100,6 +100,9 @@ public final class Outbox extends Outlet {
 
     @Override
     public void begin(int method) {
+        if (caller != null && !caller.isRunningHere()) {
+            throw Misuse.foreignReference(receiverName);
+        }
         if (entryStart != NO_ENTRY) {
             // Only a collection that is the program's own code can send while it is being encoded.
             throw Misuse.notAValue();

@@ -31,6 +31,11 @@ public final class Continuation {
         return ResumePoints.sourceFile(method) + ":" + (words[wordCount - 1] >> 32);
     }
 
+    /** {@return about how much of a stack these frames would fill} */
+    long sizeBytes() {
+        return ((long) wordCount + referenceCount) * Long.BYTES;
+    }
+
     boolean isEmpty() {
         return wordCount == 0;
     }

@@ -102,8 +102,9 @@ final class Hierarchy {
     Set<String> callbackSignatures() {
         Set<String> supertypes = new HashSet<>();
         program.keySet().forEach(type -> supertypes.addAll(ancestors(type)));
-        // Only the runtime calls the API's interfaces, and it pins the strand.
-        supertypes.removeIf(type -> program.containsKey(type) || type.startsWith("idem/api/"));
+        // The wiring never runs in the engine, and the engine pins the strand for nextSender.
+        supertypes.removeAll(Set.of("idem/api/Program", "idem/api/Selective"));
+        supertypes.removeAll(program.keySet());
         Set<String> signatures = new HashSet<>();
         for (String type : supertypes) {
             for (Method method : library(type).map(Class::getDeclaredMethods).orElseGet(() -> new Method[0])) {

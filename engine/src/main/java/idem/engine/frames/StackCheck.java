@@ -2,7 +2,6 @@ package idem.engine.frames;
 
 import java.lang.StackWalker.Option;
 import java.lang.StackWalker.StackFrame;
-import java.util.Iterator;
 import java.util.Set;
 import java.util.stream.Stream;
 
@@ -22,36 +21,29 @@ final class StackCheck {
     }
 
     private static boolean reachesRunLoop(Stream<StackFrame> stack) {
-        boolean inProgram = false;
-        for (Iterator<StackFrame> frames = stack.iterator(); frames.hasNext(); ) {
-            StackFrame frame = frames.next();
-            Class<?> owner = frame.getDeclaringClass();
-            ClassLoader loader = owner.getClassLoader();
-            if (loader == null || loader.equals(ClassLoader.getPlatformClassLoader()) || isJdkLambda(owner)) {
-                if (inProgram) {
-                    return false;
-                }
-            } else if (loader.equals(Strand.class.getClassLoader())) {
-                if (inProgram) {
-                    return !isLibrary(owner);
-                }
-            } else if (frame.getMethodName().startsWith("<")) {
-                return false;
-            } else if (frame.getMethodName().endsWith(ResumePoints.SUFFIX)) {
-                return true;
-            } else {
-                inProgram = true;
-            }
-        }
-        return !inProgram;
+        return stack.dropWhile(frame -> !isProgramCode(frame))
+                .filter(frame -> isOutermost(frame) || !canSave(frame))
+                .findFirst()
+                .map(StackCheck::isOutermost)
+                .orElse(true);
     }
 
-    private static boolean isJdkLambda(Class<?> owner) {
-        return owner.isHidden() && owner.getName().contains("$$Lambda/");
+    private static boolean isOutermost(StackFrame frame) {
+        return frame.getMethodName().endsWith(ResumePoints.SUFFIX)
+                || Dispatcher.class.isAssignableFrom(frame.getDeclaringClass());
     }
 
-    /** The API and the check's replacements for JDK members call back into a program just as the JDK does. */
-    private static boolean isLibrary(Class<?> owner) {
-        return owner.getName().startsWith("idem.api.") || owner.getName().startsWith("idem.verifier.");
+    private static boolean canSave(StackFrame frame) {
+        return isProgramCode(frame) && !frame.getMethodName().startsWith("<");
+    }
+
+    /** The API, the check's replacements and the copying of values call back into a program just as the JDK does. */
+    private static boolean isProgramCode(StackFrame frame) {
+        Class<?> owner = frame.getDeclaringClass();
+        ClassLoader loader = owner.getClassLoader();
+        return loader != null
+                && !loader.equals(ClassLoader.getPlatformClassLoader())
+                && !loader.equals(Strand.class.getClassLoader())
+                && !(owner.isHidden() && owner.getName().contains("$$Lambda/"));
     }
 }

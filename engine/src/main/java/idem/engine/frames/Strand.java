@@ -1,5 +1,6 @@
 package idem.engine.frames;
 
+import idem.verifier.program.Stacks;
 import java.util.Objects;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
@@ -80,7 +81,7 @@ public final class Strand {
     public void suspend() {
         if (!canSuspend()) {
             throw new InternalError("cannot wait under a JDK method, a constructor or an initializer;"
-                    + " the check should have refused this program");
+                    + " the wait's guard should have stopped it");
         }
         suspending = true;
     }
@@ -97,6 +98,10 @@ public final class Strand {
         Continuation continuation = saved.pourOnto(outer);
         outer = null;
         suspending = false;
+        // A recursion that is suspended now and then never fills the thread's stack, but must not take the whole heap.
+        if (continuation.sizeBytes() > Stacks.BYTES) {
+            throw new StackOverflowError("in suspended frames, at " + continuation.location());
+        }
         return continuation;
     }
 

@@ -1,10 +1,12 @@
 package idem.engine.frames;
 
-/** A thread on which {@link Strand#current()} is a field load. */
+import idem.verifier.program.Stacks;
+
+/** A thread with a stack for program code, on which {@link Strand#current()} is a field load. */
 public final class StrandThread extends Thread {
     final Strand strand = new Strand();
 
     public StrandThread(Runnable task, String name) {
-        super(task, name);
+        super(null, task, name, Stacks.BYTES);
     }
 }

@@ -87,6 +87,10 @@ final class ActiveObject implements Caller, Runnable {
 
     boolean queued;
 
+    /** The thread that is giving it a turn. Others may read a stale value, but never one that names them. */
+    @Nullable
+    Thread runner;
+
     ActiveObject(long id, Inbox[] inboxes, Population population) {
         this.id = id;
         this.inboxes = inboxes;
@@ -101,6 +105,12 @@ final class ActiveObject implements Caller, Runnable {
     @Override
     public Cell newFuture(String callee, String method) {
         return population.futures().call(new FutureName(id, futures++), callee, method);
+    }
+
+    @Override
+    @SuppressWarnings("ReferenceEquality") // A thread has no other equality, and this is asked at every send.
+    public boolean isRunningHere() {
+        return runner == Thread.currentThread();
     }
 
     @Override

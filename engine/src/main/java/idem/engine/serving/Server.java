@@ -16,6 +16,7 @@ import idem.engine.frames.Strand;
 import idem.verifier.heap.RawFields;
 import idem.verifier.outcome.Failure;
 import idem.verifier.runtime.Exceptions;
+import idem.verifier.runtime.MachineFailures;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -82,7 +83,9 @@ public final class Server {
                     break;
                 }
                 services.enter(object);
+                object.runner = Thread.currentThread();
                 turn(object);
+                object.runner = null;
                 post.deliverLocally();
             }
         } finally {
@@ -328,9 +331,7 @@ public final class Server {
     }
 
     private RequestFailedException describe(Throwable thrown) {
-        if (Exceptions.isMachineFailure(thrown)) {
-            throw (Error) thrown;
-        }
+        MachineFailures.rethrowAnyIn(thrown);
         if (thrown instanceof RequestFailedException passedOn) {
             return passedOn;
         }

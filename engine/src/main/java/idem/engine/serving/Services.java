@@ -90,6 +90,13 @@ public final class Services extends Activity {
     }
 
     @Override
+    public boolean canWait() {
+        Strand strand = Strand.current();
+        strand.doubt();
+        return strand.canSuspend();
+    }
+
+    @Override
     public Object self() {
         ActiveObject object = running();
         return reference(object, object.id, requireNonNull(object.protocol), object.name);

@@ -31,7 +31,8 @@ final class LoadedProgram extends ClassLoader {
             """
             package programs;
             import idem.engine.frames.Probe;
-            public class Dispatcher implements java.util.function.BiFunction<Object, Probe, Object> {
+            public class Dispatcher
+                    implements java.util.function.BiFunction<Object, Probe, Object>, idem.engine.frames.Dispatcher {
                 public Object apply(Object target, Probe p) {
                     try { return ((Case) target).run(p); } catch (Exception e) { return e; }
                 }

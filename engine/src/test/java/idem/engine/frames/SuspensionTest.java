@@ -45,6 +45,11 @@ class SuspensionTest {
         }
 
         @Override
+        public boolean canWait() {
+            return true;
+        }
+
+        @Override
         public Object self() {
             throw new UnsupportedOperationException();
         }
@@ -157,6 +162,14 @@ class SuspensionTest {
     @Test
     void aRecursionMayGrowDeeperThanAnyStack() {
         assertThat(new Trial(false).run(PROGRAM, "Frames$VeryDeep").outcome).isEqualTo(300_000);
+    }
+
+    @Test
+    void anEndlessRecursionThatWaitsOverflowsBeforeItFillsTheHeap() {
+        Trial trial = new Trial(true).polling(1_000_000, () -> false);
+        assertThatThrownBy(() -> trial.run(PROGRAM, "Frames$Bottomless"))
+                .isInstanceOf(StackOverflowError.class)
+                .hasMessageStartingWith("in suspended frames, at Frames.java");
     }
 
     @Test

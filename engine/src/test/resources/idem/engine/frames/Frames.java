@@ -60,4 +60,9 @@ class Frames {
     static int depth(int n) {
         return n == 0 ? 0 : 1 + depth(n - 1);
     }
+
+    static class Bottomless implements Case {
+        int descend(Probe p, int depth) { if (depth % 1000 == 0) p.later(0).get(); return descend(p, depth + 1) + 1; }
+        public Object run(Probe p) { return descend(p, 0); }
+    }
 }

@@ -10,6 +10,7 @@ import idem.verifier.refusal.Refusal;
 import idem.verifier.refusal.RefusalCode;
 import idem.verifier.rewrite.Rewriter;
 import idem.verifier.rewrite.StaticAccess;
+import idem.verifier.rewrite.WaitGuards;
 import java.util.List;
 import java.util.SortedMap;
 import java.util.TreeMap;
@@ -68,6 +69,7 @@ public final class CodeCheck {
 
         outline.prune(findings.offenders());
         rewritten.put(FieldNote.CLASS, StaticAccess.redirect(outline.classes(), hierarchy));
+        WaitGuards.addTo(outline.classes(), hierarchy);
         for (ClassNode type : outline.classes()) {
             rewritten.put(type.name.replace('/', '.'), Rewriter.rewrite(type, hierarchy));
         }

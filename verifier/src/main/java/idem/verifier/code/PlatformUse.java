@@ -180,11 +180,17 @@ final class PlatformUse {
         }
     }
 
-    /** A qualified enum constant in a pattern switch is a computed constant, and the only one that Java compiles to. */
+    /**
+     * In a pattern switch, a qualified enum constant and a primitive type are computed constants. They are the only ones
+     * that Java compiles to.
+     */
     private static boolean isCaseLabel(Object argument) {
         if (!(argument instanceof ConstantDynamic label)
-                || !label.getBootstrapMethod().getOwner().equals("java/lang/invoke/ConstantBootstraps")
-                || !(label.getBootstrapMethodArgument(0) instanceof Handle factory)
+                || !label.getBootstrapMethod().getOwner().equals("java/lang/invoke/ConstantBootstraps")) {
+            return false;
+        } else if (label.getBootstrapMethodArgumentCount() == 0) {
+            return label.getBootstrapMethod().getName().equals("primitiveClass");
+        } else if (!(label.getBootstrapMethodArgument(0) instanceof Handle factory)
                 || !CASE_LABEL_FACTORIES.contains(factory.getOwner() + "." + factory.getName())) {
             return false;
         }

@@ -39,6 +39,9 @@ final class CallGraph {
     final Set<Callback> childConstructors = new LinkedHashSet<>();
     final Set<String> activeClasses = new LinkedHashSet<>();
 
+    /** The calls whose receiver may be a reference. */
+    final Set<Site> requests = new LinkedHashSet<>();
+
     private final Set<String> valueClasses = new LinkedHashSet<>();
     private final Set<String> interfaces = new LinkedHashSet<>();
     private final Flow<String> flow;
@@ -139,6 +142,7 @@ final class CallGraph {
             connect(site, named, 0);
         } else if (receiver.equals(REFERENCE)) {
             // A request runs elsewhere, but an interface's default method runs in the caller.
+            requests.add(site);
             flow.add(call, FOREIGN);
             for (Method method : bodies.keySet()) {
                 if ((method.owner().access & Opcodes.ACC_INTERFACE) != 0

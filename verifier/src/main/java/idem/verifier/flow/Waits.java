@@ -14,9 +14,13 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
+import org.objectweb.asm.Opcodes;
 import org.objectweb.asm.tree.MethodInsnNode;
 
-/** Refuses a {@code get()} or {@code serve} beneath a frame that the engine can't turn into data. */
+/**
+ * Refuses a {@code get()} or {@code serve} beneath a frame that the engine can't turn into data. This is only an early
+ * warning: {@link idem.verifier.runtime.Waiting} enforces the rule. So a call that may be a request is taken for one.
+ */
 final class Waits {
     private static final Set<String> WAITS = Set.of("Future.get", "Idem.serve");
 
@@ -36,8 +40,17 @@ final class Waits {
     }
 
     void check() {
-        graph.callees.forEach((site, callees) -> callees.forEach(callee ->
-                callers.computeIfAbsent(callee, _ -> new ArrayList<>()).add(site)));
+        Set<Method> served = new HashSet<>();
+        graph.activeClasses.forEach(active -> served.addAll(graph.methodsOf(active)));
+        // A default method runs in the caller, even through a reference.
+        served.removeIf(method -> (method.owner().access & Opcodes.ACC_INTERFACE) != 0);
+        graph.callees.forEach((site, callees) -> {
+            for (Method callee : callees) {
+                if (!(graph.requests.contains(site) && served.contains(callee))) {
+                    callers.computeIfAbsent(callee, _ -> new ArrayList<>()).add(site);
+                }
+            }
+        });
         graph.childConstructors.forEach(constructor ->
                 barriers.put(constructor.method(), constructing(constructor.handedAt(), "a child's constructor")));
         graph.callbacks.forEach(callback -> barriers.putIfAbsent(callback.method(), calledBack(callback)));

@@ -9,6 +9,7 @@ import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Predicate;
+import java.util.function.UnaryOperator;
 
 /**
  * One exact copy of all that an object reaches, field by field. No program code runs, and nothing is rebuilt, so tables
@@ -16,6 +17,7 @@ import java.util.function.Predicate;
  */
 public final class DeepCopy {
     private final Predicate<Object> isKept;
+    private final UnaryOperator<Object> keptAs;
     private final IdentityHashMap<Object, Object> copies = new IdentityHashMap<>();
     /** Pairs of an original and its copy, whose references are still to be filled in. */
     private final Deque<Object> unfilled = new ArrayDeque<>();
@@ -27,7 +29,13 @@ public final class DeepCopy {
 
     /** Copies all but the objects that pass {@code isKept}, which is asked once about each. */
     public DeepCopy(Object root, Predicate<Object> isKept) {
+        this(root, isKept, UnaryOperator.identity());
+    }
+
+    /** Does the same, and puts in the place of each kept object what {@code keptAs} gives for it. */
+    public DeepCopy(Object root, Predicate<Object> isKept, UnaryOperator<Object> keptAs) {
         this.isKept = isKept;
+        this.keptAs = keptAs;
         Object copy = copyOf(root);
         while (!unfilled.isEmpty()) {
             fill(unfilled.remove(), unfilled.remove());
@@ -57,7 +65,7 @@ public final class DeepCopy {
         }
         Object copy = copies.get(original);
         if (copy == null) {
-            copy = isKept.test(original) ? original : allocate(original);
+            copy = isKept.test(original) ? keptAs.apply(original) : allocate(original);
             copies.put(original, copy);
         }
         return copy;

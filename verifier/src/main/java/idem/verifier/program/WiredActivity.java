@@ -13,6 +13,9 @@ public abstract class WiredActivity extends Activity {
         return (WiredActivity) current();
     }
 
+    /** Returns the id of the object, or of the wiring. */
+    public abstract long id();
+
     /** Sends a request, or a merged object's mark or close, and returns its future if it has one. */
     public abstract @Nullable Object send(long receiver, Method method, @Nullable Object[] arguments);
 

@@ -1,6 +1,7 @@
 package idem.verifier.program;
 
 import idem.api.Merged;
+import idem.api.spi.Misuse;
 import idem.verifier.heap.RawFields;
 import java.lang.invoke.MethodHandle;
 import java.lang.invoke.MethodType;
@@ -12,8 +13,12 @@ import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
 
-/** What stands behind a reference. References are equal if they lead to the same object, and print as its name. */
-public record WiredReference(long id, String name) implements InvocationHandler {
+/**
+ * What stands behind a reference. References are equal if they lead to the same object, and print as its name.
+ *
+ * @param holder the id of the one object, or the wiring, that may call through it
+ */
+public record WiredReference(long id, String name, long holder) implements InvocationHandler {
     private static final ClassValue<Map<Method, MethodHandle>> DEFAULT_METHODS = new ClassValue<>() {
         @Override
         protected Map<Method, MethodHandle> computeValue(Class<?> type) {
@@ -33,12 +38,17 @@ public record WiredReference(long id, String name) implements InvocationHandler 
         return type.cast(Proxy.newProxyInstance(type.getClassLoader(), new Class<?>[] {type}, this));
     }
 
+    /** Returns the handler of a reference to the same object, for another to hold. */
+    public WiredReference heldBy(long other) {
+        return new WiredReference(id, name, other);
+    }
+
     @Override
     public @Nullable Object invoke(Object proxy, Method method, Object @Nullable [] given) throws Throwable {
         Object[] arguments = given == null ? new Object[0] : given;
         if (method.getDeclaringClass() == Object.class) {
             return switch (method.getName()) {
-                case "equals" -> equals(behind(arguments[0]));
+                case "equals" -> hasReceiverOf(behind(arguments[0]));
                 case "hashCode" -> Long.hashCode(id);
                 default -> name;
             };
@@ -50,11 +60,19 @@ public record WiredReference(long id, String name) implements InvocationHandler 
                     .invokeExact(proxy, arguments);
         }
         try {
-            return WiredActivity.running().send(id, method, arguments);
+            WiredActivity caller = WiredActivity.running();
+            if (caller.id() != holder) {
+                throw Misuse.foreignReference(name);
+            }
+            return caller.send(id, method, arguments);
         } finally {
             // A child is forgotten once its reference is unreachable, which must not happen halfway through a call.
             Reference.reachabilityFence(proxy);
         }
+    }
+
+    private boolean hasReceiverOf(@Nullable WiredReference other) {
+        return other != null && other.id == id;
     }
 
     /** {@link InvocationHandler#invokeDefault} would not do, since it refuses an interface that is not public. */

@@ -30,7 +30,8 @@ public final class Exceptions {
     public static String message(Throwable thrown) {
         try {
             return Objects.requireNonNullElse(settle(thrown).getMessage(), "");
-        } catch (RuntimeException _) {
+        } catch (RuntimeException e) {
+            MachineFailures.rethrowAnyIn(e);
             // The program's own getMessage threw, which must not cost the run its report.
             return "";
         }
@@ -50,26 +51,9 @@ public final class Exceptions {
         return "";
     }
 
-    /**
-     * Tells the machine's failures from the program's. The only errors that a program can create are {@link Error}
-     * itself, {@link AssertionError} and its own subclasses of them, and those count as ordinary exceptions.
-     */
-    public static boolean isMachineFailure(Throwable thrown) {
-        return thrown instanceof Error
-                && !(thrown instanceof Identified)
-                && thrown.getClass() != AssertionError.class
-                && thrown.getClass() != Error.class;
-    }
-
     /** Runs before each of the program's handlers: rethrows a machine's failure, and returns what the handler sees. */
     public static Throwable caught(Throwable thrown) {
-        if (isMachineFailure(thrown)) {
-            throw (Error) thrown;
-        }
-        if (thrown instanceof PatternSyntaxException syntax
-                && syntax.getDescription().startsWith("Stack overflow")) {
-            throw new StackOverflowError(syntax.getDescription());
-        }
+        MachineFailures.rethrowAnyIn(thrown);
         return settle(thrown);
     }
 

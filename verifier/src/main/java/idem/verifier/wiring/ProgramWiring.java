@@ -6,6 +6,7 @@ import idem.api.Sender;
 import idem.api.Wiring;
 import idem.verifier.graph.Node;
 import idem.verifier.heap.StaticObjects;
+import idem.verifier.program.ObjectIds;
 import idem.verifier.program.WiredPublisher;
 import idem.verifier.program.WiredReference;
 import idem.verifier.refusal.RefusalCode;
@@ -67,14 +68,15 @@ final class ProgramWiring extends Anonymous implements Wiring {
                     RefusalCode.BAD_INTERFACE, problem, "put the object's requests in an interface that is not sealed");
             throw new IllegalArgumentException(problem);
         }
-        T reference = new WiredReference(declarations.size(), name).as(type);
+        T reference = new WiredReference(declarations.size(), name, ObjectIds.WIRING).as(type);
         declarations.add(new Declaration(name, type, findings.location()));
         return reference;
     }
 
     @Override
     public <T> void define(T reference, T object) {
-        Declaration declared = declarations.get(idOf(reference, "define"));
+        int id = idOf(reference, "define");
+        Declaration declared = declarations.get(id);
         if (declared.node != null) {
             findings.refuseHere(
                     RefusalCode.BAD_WIRING, declared.name + " is defined twice", "define each declared object once");
@@ -86,11 +88,11 @@ final class ProgramWiring extends Anonymous implements Wiring {
                             + declared.type.getName(),
                     "pass a new instance, not null or a reference");
         }
-        StateCopy copy = new StateCopy(object, statics);
+        StateCopy copy = new StateCopy(object, statics, id);
         Object state = copy.result();
         @Nullable Object[] ownStatics = activity.ownStatics.heldBy(copy);
         if (ownStatics != null) {
-            copy = new StateCopy(new Object[] {object, ownStatics}, statics);
+            copy = new StateCopy(new Object[] {object, ownStatics}, statics, id);
             Object[] both = (Object[]) copy.result();
             state = both[0];
             ownStatics = (Object[]) both[1];

@@ -5,6 +5,7 @@ import idem.api.Wiring;
 import idem.verifier.heap.DeepCopy;
 import idem.verifier.heap.Nature;
 import idem.verifier.heap.StaticObjects;
+import idem.verifier.program.ObjectIds;
 import idem.verifier.program.WiredPublisher;
 import idem.verifier.program.WiredReference;
 import idem.verifier.program.WiringFuture;
@@ -24,18 +25,26 @@ final class StateCopy {
     private @Nullable Object uncopyable;
     private final DeepCopy copy;
 
+    /** Makes a copy for the wiring. */
     StateCopy(Object root, StaticObjects statics) {
+        this(root, statics, ObjectIds.WIRING);
+    }
+
+    /** Makes a copy whose references only the object {@code holder} may call. */
+    StateCopy(Object root, StaticObjects statics, long holder) {
         this.statics = statics;
-        copy = new DeepCopy(root, this::isKept);
+        copy = new DeepCopy(root, this::isKept, kept -> handTo(holder, kept));
     }
 
     Object result() {
         return copy.result();
     }
 
-    /** Returns the objects of which there is now a copy. */
+    /** Returns the objects of which there is now a copy, other than references. */
     Set<Object> originals() {
-        return copy.originals();
+        Set<Object> originals = copy.originals();
+        originals.removeIf(original -> WiredReference.behind(original) != null);
+        return originals;
     }
 
     /** Returns the references that were reached, each once. */
@@ -52,6 +61,13 @@ final class StateCopy {
     @Nullable
     Object uncopyable() {
         return uncopyable;
+    }
+
+    private static Object handTo(long holder, Object kept) {
+        WiredReference reference = WiredReference.behind(kept);
+        return reference == null
+                ? kept
+                : reference.heldBy(holder).as(kept.getClass().getInterfaces()[0]);
     }
 
     private boolean isKept(Object original) {

@@ -3,6 +3,7 @@ package idem.verifier.wiring;
 import idem.api.Merged;
 import idem.api.Sender;
 import idem.verifier.heap.StaticObjects;
+import idem.verifier.program.ObjectIds;
 import idem.verifier.program.WiredActivity;
 import idem.verifier.program.WiringFuture;
 import idem.verifier.program.WiringRequest;
@@ -44,6 +45,11 @@ final class WiringActivity extends WiredActivity {
     }
 
     @Override
+    public long id() {
+        return ObjectIds.WIRING;
+    }
+
+    @Override
     public @Nullable Object send(long receiver, Method method, @Nullable Object[] arguments) {
         if (method.getDeclaringClass() == Merged.class) {
             return null;
@@ -70,6 +76,12 @@ final class WiringActivity extends WiredActivity {
     @Override
     public void serve(Sender sender) {
         throw refuse("the wiring calls Idem.serve, but has no requests to serve", "call it in a request's method");
+    }
+
+    /** Leaves it to the wait itself to be refused, with better advice. */
+    @Override
+    public boolean canWait() {
+        return true;
     }
 
     @Override

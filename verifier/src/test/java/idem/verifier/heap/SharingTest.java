@@ -169,6 +169,11 @@ class SharingTest {
         }
 
         @Override
+        public boolean canWait() {
+            return true;
+        }
+
+        @Override
         public Object self() {
             throw new UnsupportedOperationException();
         }

@@ -1,0 +1,105 @@
+package idem.verifier.rewrite;
+
+import idem.verifier.classes.Hierarchy;
+import idem.verifier.classes.Method;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Deque;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.objectweb.asm.Opcodes;
+import org.objectweb.asm.tree.AbstractInsnNode;
+import org.objectweb.asm.tree.ClassNode;
+import org.objectweb.asm.tree.InsnList;
+import org.objectweb.asm.tree.InsnNode;
+import org.objectweb.asm.tree.MethodInsnNode;
+import org.objectweb.asm.tree.MethodNode;
+
+/**
+ * Adds the calls of {@link idem.verifier.runtime.Waiting}. It knows nothing of what the JDK does, and relies on two rules
+ * of the JVM alone: a call enters a method of the same name and descriptor, and code that was compiled without the
+ * program can call it only through a method that one of the program's supertypes declares.
+ */
+public final class WaitGuards {
+    private final Set<String> callbacks = new HashSet<>();
+    private final Map<String, Set<MethodNode>> callers = new HashMap<>();
+    private final Map<MethodNode, List<MethodInsnNode>> waits = new HashMap<>();
+
+    private WaitGuards() {}
+
+    /** Guards the waits in {@code classes}, which are all of the program's. */
+    public static void addTo(Collection<ClassNode> classes, Hierarchy hierarchy) {
+        var guards = new WaitGuards();
+        classes.forEach(type -> guards.survey(type, hierarchy));
+        Set<MethodNode> doubtful = new HashSet<>();
+        guards.waits.forEach((method, calls) -> {
+            List<MethodNode> entrances = guards.entrancesTo(method);
+            if (!entrances.isEmpty()) {
+                doubtful.addAll(entrances);
+                calls.forEach(call -> method.instructions.insertBefore(call, guard(call)));
+            }
+        });
+        doubtful.forEach(method -> method.instructions.insert(Substitutes.runtime("Waiting", "doubt", "()V")));
+    }
+
+    private void survey(ClassNode type, Hierarchy hierarchy) {
+        for (Method inherited : hierarchy.platformMethods(type)) {
+            // Only the check calls the wiring, and it refuses any wait there.
+            if (!inherited.owner().name.equals("idem/api/Program")) {
+                callbacks.add(signature(inherited.node()));
+            }
+        }
+        for (MethodNode method : type.methods) {
+            for (AbstractInsnNode instruction : method.instructions) {
+                if (instruction instanceof MethodInsnNode call && isWait(call)) {
+                    waits.computeIfAbsent(method, _ -> new ArrayList<>()).add(call);
+                } else if (instruction instanceof MethodInsnNode call) {
+                    callers.computeIfAbsent(call.name + call.desc, _ -> new HashSet<>())
+                            .add(method);
+                }
+            }
+        }
+    }
+
+    /** {@return the nearest initializers and callbacks that may lead to a method, which may be that method itself} */
+    private List<MethodNode> entrancesTo(MethodNode waiting) {
+        List<MethodNode> entrances = new ArrayList<>();
+        Set<MethodNode> seen = new HashSet<>(Set.of(waiting));
+        Deque<MethodNode> pending = new ArrayDeque<>(seen);
+        while (!pending.isEmpty()) {
+            MethodNode method = pending.remove();
+            if (method.name.startsWith("<") || callbacks.contains(signature(method))) {
+                entrances.add(method);
+            } else {
+                callers.getOrDefault(signature(method), Set.of()).stream()
+                        .filter(seen::add)
+                        .forEach(pending::add);
+            }
+        }
+        return entrances;
+    }
+
+    private static boolean isWait(MethodInsnNode call) {
+        return (call.owner.equals("idem/api/Future") && call.name.equals("get"))
+                || (call.owner.equals("idem/api/Idem") && call.name.equals("serve"));
+    }
+
+    private static InsnList guard(MethodInsnNode wait) {
+        var code = new InsnList();
+        if (wait.getOpcode() == Opcodes.INVOKESTATIC) {
+            code.add(Substitutes.runtime("Waiting", "beforeWait", "()V"));
+        } else {
+            code.add(new InsnNode(Opcodes.DUP));
+            code.add(Substitutes.runtime("Waiting", "beforeGet", "(Ljava/lang/Object;)V"));
+        }
+        return code;
+    }
+
+    private static String signature(MethodNode method) {
+        return method.name + method.desc;
+    }
+}
