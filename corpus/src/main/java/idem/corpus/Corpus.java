@@ -39,7 +39,14 @@ public final class Corpus {
 
     /** {@return programs that try to give two answers, and must be refused or give one; each has an {@link Ends}} */
     public static List<Class<? extends Program>> hostile() {
-        return within(Program.class, HiddenWaits.class, Overflows.class, UnseenStatics.class, JdkInsides.class);
+        return within(
+                Program.class,
+                BrokenKeys.class,
+                TravellingKeys.class,
+                HiddenWaits.class,
+                Overflows.class,
+                UnseenStatics.class,
+                JdkInsides.class);
     }
 
     private static <T> List<Class<? extends T>> within(Class<T> kind, Class<?>... themes) {

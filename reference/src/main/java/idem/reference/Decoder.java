@@ -2,14 +2,14 @@ package idem.reference;
 
 import idem.api.Future;
 import idem.api.RequestFailedException;
+import idem.verifier.runtime.StableMap;
+import idem.verifier.runtime.StableSet;
 import java.lang.reflect.Array;
 import java.lang.reflect.Field;
 import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.util.ArrayList;
 import java.util.Collection;
-import java.util.LinkedHashMap;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -52,7 +52,7 @@ final class Decoder {
             case Tags.RECORD -> record(RecordShape.of(type()));
             case Tags.ARRAY -> array(type());
             case Tags.LIST -> fill(new ArrayList<>());
-            case Tags.SET -> fill(new LinkedHashSet<>());
+            case Tags.SET -> fill(StableSet.withRoomFor(source.words()[nextWord]));
             case Tags.MAP -> map();
             case Tags.OPTIONAL -> Optional.ofNullable(value());
             case Tags.READY_FUTURE -> ready();
@@ -121,7 +121,7 @@ final class Decoder {
     }
 
     private Object map() {
-        Map<@Nullable Object, @Nullable Object> map = new LinkedHashMap<>();
+        Map<@Nullable Object, @Nullable Object> map = StableMap.withRoomFor(source.words()[nextWord]);
         for (int left = word(); left > 0; left--) {
             map.put(value(), value());
         }

@@ -1,7 +1,9 @@
 package idem.engine.calls;
 
+import idem.verifier.runtime.ObjectReference;
+
 /** A reference as a program holds it. References are equal if they lead to the same object, and print as its name. */
-public abstract class Stub {
+public abstract class Stub implements ObjectReference {
     protected final Outlet outlet;
     protected final Values values;
 

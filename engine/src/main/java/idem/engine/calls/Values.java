@@ -6,13 +6,13 @@ import idem.api.Sender;
 import idem.api.spi.Misuse;
 import idem.api.spi.NamedFuture;
 import idem.api.spi.Ready;
+import idem.verifier.runtime.StableMap;
+import idem.verifier.runtime.StableSet;
 import java.lang.reflect.Array;
 import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.util.ArrayList;
 import java.util.Collection;
-import java.util.LinkedHashMap;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -135,7 +135,7 @@ public final class Values {
             case RECORD -> readClass(in).readRecord(this, in);
             case ARRAY -> readArray(in);
             case LIST -> readElements(new ArrayList<>(in.peek()), in);
-            case SET -> readElements(LinkedHashSet.newLinkedHashSet(in.peek()), in);
+            case SET -> readElements(StableSet.withRoomFor(in.peek()), in);
             case MAP -> readMap(in);
             case OPTIONAL -> Optional.ofNullable(read(in));
             case READY_FUTURE -> new Ready<>(read(in));
@@ -272,7 +272,7 @@ public final class Values {
     }
 
     private Object readMap(WordReader in) {
-        Map<@Nullable Object, @Nullable Object> map = LinkedHashMap.newLinkedHashMap(in.peek());
+        Map<@Nullable Object, @Nullable Object> map = StableMap.withRoomFor(in.peek());
         for (int left = in.getInt(); left > 0; left--) {
             map.put(read(in), read(in));
         }

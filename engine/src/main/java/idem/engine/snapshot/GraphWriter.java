@@ -1,8 +1,8 @@
 package idem.engine.snapshot;
 
-import idem.verifier.heap.HashTables;
 import idem.verifier.heap.RawFields;
 import idem.verifier.heap.StaticObjects;
+import idem.verifier.runtime.StableMap;
 import java.lang.reflect.Array;
 import java.nio.charset.Charset;
 import java.time.ZoneId;
@@ -67,9 +67,7 @@ final class GraphWriter {
                 Throwables.materialize((Throwable) object);
             }
             if (shape.isLinkedTable) {
-                for (Object node = HashTables.first(object); node != null; node = HashTables.after(node)) {
-                    writeReference(node, externals);
-                }
+                StableMap.forEachNode((StableMap<?, ?>) object, node -> writeReference(node, externals));
                 writeReference(null, externals);
             }
             shape.writePrimitives(object, out);

@@ -4,11 +4,11 @@ import idem.verifier.heap.HashTables;
 import idem.verifier.heap.Layout;
 import idem.verifier.heap.Layout.Slot;
 import idem.verifier.heap.RawFields;
+import idem.verifier.runtime.StableMap;
 import java.lang.reflect.Field;
 import java.lang.reflect.Modifier;
 import java.nio.Buffer;
 import java.util.ArrayList;
-import java.util.LinkedHashMap;
 import java.util.List;
 
 /** A class as an image sees it. Its fields go in the order of their {@link Layout}, so offsets may differ by JVM. */
@@ -41,7 +41,7 @@ final class Shape {
         this.type = type;
         kind = Kind.of(type);
         isThrowable = Throwable.class.isAssignableFrom(type);
-        isLinkedTable = LinkedHashMap.class.isAssignableFrom(type);
+        isLinkedTable = StableMap.class.isAssignableFrom(type);
         isHashTable = HashTables.includes(type);
         boolean hasFields = kind == Kind.FIELDS || kind == Kind.BOX;
         Layout layout = Layout.of(hasFields ? type : Object.class);

@@ -16,7 +16,7 @@ package idem.engine.snapshot;
  * </pre>
  *
  * An object met before goes by the shorter distance, which an insertion elsewhere is less likely to change. A {@code
- * LinkedHashMap}'s body starts with references to its nodes and a null. That numbers them in linked order, which is
+ * StableMap}'s body starts with references to its nodes and a null. That numbers them in linked order, which is
  * roughly their order in memory; in the order of their buckets, every step would miss the cache.
  */
 final class Tag {

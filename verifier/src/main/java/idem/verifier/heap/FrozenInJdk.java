@@ -1,12 +1,12 @@
 package idem.verifier.heap;
 
+import idem.verifier.runtime.StableMap;
+import idem.verifier.runtime.StableSet;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.EnumMap;
 import java.util.EnumSet;
-import java.util.LinkedHashMap;
-import java.util.LinkedHashSet;
 import java.util.LinkedList;
 import java.util.List;
 import java.util.Map;
@@ -24,12 +24,12 @@ final class FrozenInJdk {
             ArrayList.class,
             ArrayDeque.class,
             LinkedList.class,
-            LinkedHashMap.class,
-            LinkedHashSet.class,
+            StableMap.class,
+            StableSet.class,
             TreeMap.class,
             TreeSet.class,
             EnumMap.class);
-    private static final long ACCESS_ORDER = Layout.of(LinkedHashMap.class).offsetOf("accessOrder");
+    private static final long ACCESS_ORDER = Layout.of(StableMap.class).offsetOf("inAccessOrder");
 
     private FrozenInJdk() {}
 
@@ -49,7 +49,7 @@ final class FrozenInJdk {
     /** {@return whether it is a collection that lookups and iteration leave as it was} */
     static boolean isUnchangedByReading(Object object) {
         return (UNCHANGED_BY_READING.contains(object.getClass()) || object instanceof EnumSet)
-                && !(object instanceof LinkedHashMap && RawFields.getByte(object, ACCESS_ORDER) != 0);
+                && !(object instanceof StableMap && RawFields.getByte(object, ACCESS_ORDER) != 0);
     }
 
     /** {@return the collection behind an unmodifiable wrapper, if reading leaves that unchanged, and otherwise null} */

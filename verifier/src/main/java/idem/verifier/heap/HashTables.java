@@ -1,5 +1,7 @@
 package idem.verifier.heap;
 
+import idem.verifier.runtime.Hashes;
+import idem.verifier.runtime.StableMap;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
@@ -12,8 +14,8 @@ import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Moves the keys of copied or restored hash tables to the buckets where this JVM will look for them. Sizes, modification counts,
- * linked order and live iterators over that order stay as they were, and a table whose hashes hold is not touched.
+ * Repairs copies of the tables that the JDK keeps inside its own objects, such as a formatter's, whose keys may hash by
+ * address. No program can see such a table or put a key in it: its own are {@link StableMap}s, which need no repair.
  */
 public final class HashTables {
     private static final Class<?> SET_N = nested("ImmutableCollections$SetN");
@@ -24,8 +26,6 @@ public final class HashTables {
     private static final long BUCKETS = Layout.of(HashMap.class).offsetOf("table");
     private static final long HASH = Layout.of(NODE).offsetOf("hash");
     private static final long NEXT = Layout.of(NODE).offsetOf("next");
-    private static final long HEAD = Layout.of(LinkedHashMap.class).offsetOf("head");
-    private static final long AFTER = Layout.of(LINKED_NODE).offsetOf("after");
 
     /** The plain node that takes each tree node's place, since a bucket that starts with one is taken for a tree. */
     private final IdentityHashMap<Object, Object> flattened = new IdentityHashMap<>();
@@ -33,17 +33,7 @@ public final class HashTables {
     private HashTables() {}
 
     public static boolean includes(Class<?> type) {
-        return HashMap.class.isAssignableFrom(type) || type == SET_N || type == MAP_N;
-    }
-
-    /** Returns the eldest node of a {@link LinkedHashMap}, bypassing whatever a subclass overrides. */
-    public static @Nullable Object first(Object linkedMap) {
-        return RawFields.getReference(linkedMap, HEAD);
-    }
-
-    /** Returns the next node in linked order. */
-    public static @Nullable Object after(Object linkedNode) {
-        return RawFields.getReference(linkedNode, AFTER);
+        return type == HashMap.class || type == LinkedHashMap.class || type == SET_N || type == MAP_N;
     }
 
     /** Repairs the {@code tables} among the {@code objects} of a finished copy, and returns the copy's root. */
@@ -98,16 +88,11 @@ public final class HashTables {
     }
 
     private static int currentHash(@Nullable Object key, int stored) {
-        try {
-            if (!KeyHashes.dependsOnJvm(key)) {
-                return stored;
-            }
-            int hash = Objects.hashCode(key);
-            return hash ^ (hash >>> 16);
-        } catch (RuntimeException _) {
-            // The key has been broken since it was put in (a stale sublist, say), so no lookup can find it anyway.
+        if (!Hashes.isAnAddress(key)) {
             return stored;
         }
+        int hash = System.identityHashCode(key);
+        return hash ^ (hash >>> 16);
     }
 
     private Object flatten(Object treeNode) {
@@ -149,7 +134,7 @@ public final class HashTables {
         @Nullable Object[] old = (Object[]) Objects.requireNonNull(RawFields.getReference(table, offset));
         boolean moves = false;
         for (int i = 0; i < old.length && !moves; i += stride) {
-            moves = KeyHashes.dependsOnJvm(old[i]);
+            moves = Hashes.isAnAddress(old[i]);
         }
         if (!moves) {
             return;

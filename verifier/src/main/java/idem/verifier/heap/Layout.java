@@ -1,5 +1,6 @@
 package idem.verifier.heap;
 
+import idem.verifier.runtime.StableMap;
 import java.lang.reflect.Field;
 import java.lang.reflect.Modifier;
 import java.util.ArrayList;
@@ -23,7 +24,7 @@ public record Layout(Slot[] primitives, Slot[] references) {
                 references.addAll(Arrays.asList(inherited.references));
             }
             for (Field field : fieldsByName(type)) {
-                if (!Modifier.isStatic(field.getModifiers())) {
+                if (!Modifier.isStatic(field.getModifiers()) && !isDerived(field)) {
                     Slot slot = new Slot(field, RawFields.offsetOf(field), widthBytes(field.getType()));
                     (field.getType().isPrimitive() ? primitives : references).add(slot);
                 }
@@ -73,6 +74,11 @@ public record Layout(Slot[] primitives, Slot[] references) {
         Field[] fields = type.getDeclaredFields();
         Arrays.sort(fields, Comparator.comparing(Field::getName));
         return fields;
+    }
+
+    /** A table's index of addresses holds for one JVM and one set of objects. A copy makes its own. */
+    private static boolean isDerived(Field field) {
+        return field.getDeclaringClass() == StableMap.class && Modifier.isTransient(field.getModifiers());
     }
 
     private static int widthBytes(Class<?> type) {

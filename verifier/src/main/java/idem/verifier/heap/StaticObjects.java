@@ -11,7 +11,6 @@ import java.util.Collections;
 import java.util.Deque;
 import java.util.HashSet;
 import java.util.IdentityHashMap;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -133,12 +132,6 @@ public final class StaticObjects {
                 if (object instanceof Map<?, ?> map && map.getClass().getClassLoader() == null) {
                     // A map makes its views when first asked, and keeps them. They are constants too.
                     var _ = List.of(map.keySet(), map.values(), map.entrySet());
-                }
-                if (object instanceof LinkedHashMap) {
-                    // Before its buckets, whose order differs between JVMs if the keys are enums.
-                    for (Object node = HashTables.first(object); node != null; node = HashTables.after(node)) {
-                        offer(node, seen, pending);
-                    }
                 }
                 if (object instanceof Object[] elements) {
                     for (Object element : elements) {

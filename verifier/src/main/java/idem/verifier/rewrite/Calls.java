@@ -24,9 +24,13 @@ import org.objectweb.asm.tree.VarInsnNode;
 final class Calls {
     static final Map<String, String> REPLACED_CLASSES = Map.of(
             "java/util/HashMap",
+            RUNTIME + "StableMap",
             "java/util/LinkedHashMap",
+            RUNTIME + "StableMap",
             "java/util/HashSet",
+            RUNTIME + "StableSet",
             "java/util/LinkedHashSet",
+            RUNTIME + "StableSet",
             "java/io/PrintWriter",
             RUNTIME + "PortablePrintWriter");
     static final String HASH = "(Ljava/lang/Object;)I";

@@ -1,9 +1,12 @@
 package idem.verifier.runtime;
 
+import idem.api.Publisher;
 import idem.api.spi.Activity;
 import idem.api.spi.NamedFuture;
 import idem.api.spi.Ready;
+import java.lang.reflect.Proxy;
 import java.math.MathContext;
+import java.nio.ByteBuffer;
 import java.time.Period;
 import java.time.chrono.ChronoPeriod;
 import java.time.chrono.Chronology;
@@ -17,11 +20,23 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The hash codes that a program sees. They follow the JDK's formulas, but never reach an address: an enum hashes by its
- * name, a program's object by a number from its active object, and an array or any other object to a constant. The
- * JDK's tables may go on hashing by address, since they iterate in insertion order.
+ * name, a program's object by a number from its active object, and an array or any other object to a constant. Its
+ * tables use the same ones.
  */
 public final class Hashes {
     private static final int OPAQUE = 1;
+
+    private static final ClassValue<Boolean> HASHES_BY_ADDRESS = new ClassValue<>() {
+        @Override
+        protected Boolean computeValue(Class<?> type) {
+            try {
+                return !Identified.class.isAssignableFrom(type)
+                        && type.getMethod("hashCode").getDeclaringClass() == Object.class;
+            } catch (NoSuchMethodException e) {
+                throw new IllegalStateException(type + " has no hashCode", e);
+            }
+        }
+    };
 
     private Hashes() {}
 
@@ -79,7 +94,8 @@ public final class Hashes {
             case Optional<?> optional -> of(optional.orElse(null));
             case Ready<?> ready -> of(ready.value());
             case NamedFuture<?> future -> future.hashCode();
-            case BitSet bits -> bits.hashCode();
+            case BitSet _, ByteBuffer _ -> object.hashCode();
+            case Proxy _, ObjectReference _, Publisher _ -> object.hashCode();
             case MathContext context -> context.getPrecision();
             case Chronology _ -> OPAQUE;
             // Other calendars' periods mix in the hash of their chronology's class.
@@ -87,6 +103,16 @@ public final class Hashes {
             when !(period instanceof Period) -> period.toString().hashCode();
             default -> Identities.isPlainValue(object) ? object.hashCode() : OPAQUE;
         };
+    }
+
+    /** {@return whether the JDK's own tables would hash the object by its address} */
+    public static boolean isAnAddress(@Nullable Object object) {
+        return object instanceof Enum || (object != null && HASHES_BY_ADDRESS.get(object.getClass()));
+    }
+
+    /** {@return whether an object that hashed to {@code hash} is, like an array, equal to nothing but itself} */
+    static boolean isOpaque(int hash, @Nullable Object object) {
+        return hash == OPAQUE && object != null && HASHES_BY_ADDRESS.get(object.getClass());
     }
 
     private static int inOrder(List<?> elements) {

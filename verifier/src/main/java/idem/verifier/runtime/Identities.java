@@ -35,13 +35,13 @@ public final class Identities {
             "java.util.OptionalDouble",
             "java.util.UUID");
 
-    /** The packages of values also hold exceptions, queries and lambdas, which hash and print their addresses. */
-    private static final ClassValue<Boolean> HASHES_ITS_CONTENT = new ClassValue<>() {
+    private static final ClassValue<Boolean> IS_PLAIN_VALUE = new ClassValue<>() {
         @Override
         protected Boolean computeValue(Class<?> type) {
-            return Arrays.stream(type.getMethods())
-                    .anyMatch(method ->
-                            method.getName().equals("hashCode") && method.getDeclaringClass() != Object.class);
+            return VALUE_CLASSES.contains(type.getName())
+                    || (!type.isArray() && VALUE_PACKAGES.contains(type.getPackageName()) && hashesItsContent(type))
+                    || Charset.class.isAssignableFrom(type)
+                    || Sender.class.isAssignableFrom(type);
         }
     };
 
@@ -60,17 +60,21 @@ public final class Identities {
             return type;
         } else if (object instanceof Future) {
             return Future.class;
+        } else if (object instanceof StableMap || object instanceof StableSet) {
+            return type.getSuperclass();
         }
         return isOfTheJdk(type) && !type.isHidden() ? type : Object.class;
     }
 
     /** {@return whether the object is an immutable one of the JDK's that holds nothing of the program's} */
     static boolean isPlainValue(Object object) {
-        Class<?> type = object.getClass();
-        return VALUE_CLASSES.contains(type.getName())
-                || (!type.isArray() && VALUE_PACKAGES.contains(type.getPackageName()) && HASHES_ITS_CONTENT.get(type))
-                || object instanceof Charset
-                || object instanceof Sender;
+        return IS_PLAIN_VALUE.get(object.getClass());
+    }
+
+    /** The packages of values also hold exceptions, queries and lambdas, which hash and print their addresses. */
+    private static boolean hashesItsContent(Class<?> type) {
+        return Arrays.stream(type.getMethods())
+                .anyMatch(method -> method.getName().equals("hashCode") && method.getDeclaringClass() != Object.class);
     }
 
     static boolean isOfTheJdk(Class<?> type) {
@@ -84,6 +88,8 @@ public final class Identities {
             return right instanceof Ready<?> other && same(ready.value(), other.value());
         } else if (left instanceof Optional<?> optional) {
             return right instanceof Optional<?> other && same(optional.orElse(null), other.orElse(null));
+        } else if (left instanceof Collection || left instanceof Map || left instanceof Map.Entry) {
+            return left instanceof MapView<?, ?, ?> view ? view.isSameAs(right) : areOneSingleton(left, right);
         } else if (left instanceof NamedFuture || isPlainValue(left) || !isOfTheJdk(left.getClass())) {
             // The last case is an array, or an executor's reference or publisher, which is equal to its copies.
             return left.equals(right);
@@ -93,6 +99,10 @@ public final class Identities {
                     && Arrays.equals(
                             left.getClass().getInterfaces(), right.getClass().getInterfaces());
         }
+        return areOneSingleton(left, right);
+    }
+
+    private static boolean areOneSingleton(Object left, Object right) {
         return left.getClass() == right.getClass() && isSingleton(left) && isSingleton(right);
     }
 

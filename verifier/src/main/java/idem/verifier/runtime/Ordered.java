@@ -1,16 +1,27 @@
 package idem.verifier.runtime;
 
+import java.time.format.DateTimeFormatter;
+import java.time.temporal.TemporalField;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
 import java.util.Collections;
-import java.util.LinkedHashMap;
-import java.util.LinkedHashSet;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
-/** The JDK's unmodifiable sets and maps, in insertion order instead of one that changes at each launch. */
+/** Replacements for the members of the JDK, other than collectors, that would put a program's objects in its own tables. */
 public final class Ordered {
+    private record NotSeen<T>(Set<T> seen) implements Predicate<T> {
+        @Override
+        public boolean test(T element) {
+            return seen.add(element);
+        }
+    }
+
     private Ordered() {}
 
     /** Replaces {@code Set.of}. */
@@ -24,7 +35,7 @@ public final class Ordered {
 
     /** Replaces {@code Set.copyOf}. */
     public static Set<Object> copyOf(Collection<?> elements) {
-        Set<Object> set = new LinkedHashSet<>();
+        Set<Object> set = new StableSet<>();
         for (Object element : elements) {
             set.add(Objects.requireNonNull(element));
         }
@@ -45,12 +56,24 @@ public final class Ordered {
 
     /** Replaces {@code Map.ofEntries}. */
     public static Map<Object, Object> ofEntries(Map.Entry<?, ?>[] entries) {
-        Map<Object, Object> map = new LinkedHashMap<>();
+        Map<Object, Object> map = new StableMap<>();
         for (Map.Entry<?, ?> entry : entries) {
             if (map.put(Objects.requireNonNull(entry.getKey()), Objects.requireNonNull(entry.getValue())) != null) {
                 throw new IllegalArgumentException("duplicate key: " + Texts.of(entry.getKey()));
             }
         }
         return Collections.unmodifiableMap(map);
+    }
+
+    /** Replaces {@code Stream.distinct}. */
+    public static <T> Stream<T> distinct(Stream<T> stream) {
+        return stream.filter(new NotSeen<>(new StableSet<>()));
+    }
+
+    /** Replaces {@code DateTimeFormatter.withResolverFields}, which would hash whatever an unchecked cast put in the set. */
+    public static DateTimeFormatter withResolverFields(
+            DateTimeFormatter formatter, @Nullable Set<TemporalField> fields) {
+        return formatter.withResolverFields(
+                fields == null ? null : new ArrayList<>(fields).toArray(new TemporalField[0]));
     }
 }

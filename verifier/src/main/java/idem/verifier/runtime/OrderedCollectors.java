@@ -1,8 +1,6 @@
 package idem.verifier.runtime;
 
 import java.util.Collection;
-import java.util.LinkedHashMap;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -20,14 +18,14 @@ public final class OrderedCollectors {
     private record NewSet<T>() implements Supplier<Set<T>> {
         @Override
         public Set<T> get() {
-            return new LinkedHashSet<>();
+            return new StableSet<>();
         }
     }
 
     private record NewMap<K, V>() implements Supplier<Map<K, V>> {
         @Override
         public Map<K, V> get() {
-            return new LinkedHashMap<>();
+            return new StableMap<>();
         }
     }
 

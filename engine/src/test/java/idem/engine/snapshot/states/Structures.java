@@ -1,5 +1,10 @@
 package idem.engine.snapshot.states;
 
+import idem.verifier.runtime.Hashes;
+import idem.verifier.runtime.Identified;
+import idem.verifier.runtime.Ordered;
+import idem.verifier.runtime.StableMap;
+import idem.verifier.runtime.StableSet;
 import java.math.MathContext;
 import java.time.Month;
 import java.time.chrono.IsoChronology;
@@ -101,7 +106,7 @@ public final class Structures {
         SortedMap<String, Integer> head = sorted.headMap("m");
         PriorityQueue<String> ties = new PriorityQueue<>(String.CASE_INSENSITIVE_ORDER);
         ArrayDeque<Integer> ring = new ArrayDeque<>(4);
-        Map<Integer, Integer> recent = new LinkedHashMap<>(4, 0.75f, true);
+        Map<Integer, Integer> recent = new StableMap<>(4, 0.75f, true);
         Map<String, Integer> plain = new HashMap<>(1024);
         Iterator<Map.Entry<String, Integer>> halfway;
 
@@ -139,7 +144,7 @@ public final class Structures {
 
     public static final class Sentinels extends State {
         private static final List<int[]> TABLE = List.of(new int[] {1}, new int[] {2});
-        private static final Map<Object, Object> MARKERS = new LinkedHashMap<>();
+        private static final Map<Object, Object> MARKERS = new StableMap<>();
 
         static {
             Stream.of(Peril.values()).forEach(peril -> MARKERS.put(peril, new Object()));
@@ -184,11 +189,11 @@ public final class Structures {
     public static final class IdentityKeys extends State {
         record Key(Peril peril, int year) {}
 
-        /** All of these collide, so that their bucket becomes a tree. */
-        record Colliding(Peril peril, int number) {
+        /** All of these collide, so that their bucket is sorted. */
+        record Colliding(Peril peril, int number) implements Identified {
             @Override
             public int hashCode() {
-                return peril.hashCode();
+                return Hashes.of(peril);
             }
         }
 
@@ -205,18 +210,18 @@ public final class Structures {
                 MathContext.DECIMAL32,
                 IsoChronology.INSTANCE,
                 Map.entry(1, Peril.WIND),
-                new HashSet<>(Set.of(Peril.WIND, Peril.FIRE))));
-        Map<Object, Integer> linked = new LinkedHashMap<>();
+                new StableSet<>(List.of(Peril.WIND, Peril.FIRE))));
+        Map<Object, Integer> linked = new StableMap<>();
         Set<Object> frozenSet;
-        Map<Object, Integer> frozenMap;
+        Map<Object, Object> frozenMap;
         Iterator<Map.Entry<Object, Integer>> halfway;
         Map.Entry<Object, Integer> held;
 
         public IdentityKeys() {
             IntStream.range(0, 40).forEach(i -> keys.add(new Colliding(Peril.FIRE, i)));
             keys.forEach(key -> linked.put(key, linked.size()));
-            frozenSet = Set.copyOf(keys);
-            frozenMap = Map.copyOf(linked);
+            frozenSet = Ordered.copyOf(keys);
+            frozenMap = Ordered.copyOf(linked);
             halfway = linked.entrySet().iterator();
             IntStream.range(0, 20).forEach(_ -> held = halfway.next());
         }
@@ -238,9 +243,34 @@ public final class Structures {
         }
     }
 
+    /** Tables such as those that the JDK keeps inside a formatter. */
+    public static final class TablesOfTheJdk extends State {
+        List<Object> keys = new ArrayList<>(List.of(Peril.FLOOD, String.class, new Object(), "plain"));
+        Map<Object, Integer> table = new HashMap<>();
+        Set<Object> frozenSet;
+        Map<Object, Integer> frozenMap;
+
+        public TablesOfTheJdk() {
+            keys.addAll(List.of(Month.values()));
+            // These collide, so that their bucket becomes a tree.
+            LongStream.range(0, 40).forEach(i -> keys.add(i << 32 | i));
+            keys.forEach(key -> table.put(key, table.size()));
+            frozenSet = Set.copyOf(keys);
+            frozenMap = Map.copyOf(table);
+        }
+
+        @Override
+        List<?> observe() {
+            return List.of(
+                    keys.stream().map(table::remove).toList(),
+                    frozenSet.containsAll(keys),
+                    keys.stream().map(frozenMap::get).toList());
+        }
+    }
+
     public static final class ChangedKey extends State {
-        List<String> key = new ArrayList<>(List.of("a"));
-        Set<Object> set = new LinkedHashSet<>(List.of(key, Peril.WIND));
+        List<Object> key = new ArrayList<>(List.of("a", Peril.FIRE));
+        Set<Object> set = new StableSet<>(List.of(key, Peril.WIND));
         boolean changed = key.add("b");
 
         @Override
