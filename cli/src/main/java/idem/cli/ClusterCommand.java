@@ -5,7 +5,7 @@ import picocli.CommandLine.Command;
 /** {@code idem cluster}, which only groups its subcommands. */
 @Command(
         name = "cluster",
-        description = "Make, start, stop, grow or shrink a cluster that stays.",
+        description = "Make, start, stop, grow, shrink or recover a cluster that stays.",
         synopsisSubcommandLabel = "COMMAND",
         subcommands = {
             ClusterInitCommand.class,
@@ -14,6 +14,7 @@ import picocli.CommandLine.Command;
             ClusterDownCommand.class,
             ClusterAddCommand.class,
             ClusterDrainCommand.class,
-            ClusterRemoveCommand.class
+            ClusterRemoveCommand.class,
+            ClusterRecoverCommand.class
         })
 final class ClusterCommand {}

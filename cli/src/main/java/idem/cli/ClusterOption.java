@@ -4,7 +4,9 @@ import idem.cluster.client.ClusterClient;
 import idem.cluster.net.ClusterConfig;
 import idem.cluster.net.Reach;
 import idem.cluster.net.TurnedAwayException;
+import idem.cluster.protocol.ClusterStatus;
 import java.io.IOException;
+import java.io.PrintWriter;
 import java.nio.file.Path;
 import java.time.Duration;
 import picocli.CommandLine.Option;
@@ -24,6 +26,14 @@ final class ClusterOption {
 
     ClusterConfig load() {
         return Setup.attempt(() -> ClusterConfig.load(folder));
+    }
+
+    /** Asks for the cluster's status, and warns if it has forgotten runs. */
+    ClusterStatus checkedStatus(ClusterClient client, PrintWriter err) throws IOException {
+        SubmissionLog submitted = new SubmissionLog(folder);
+        ClusterStatus status = client.status();
+        submitted.warnOfForgotten(status, err);
+        return status;
     }
 
     /** Connects, or says at once why it can't. Later calls wait for a leader for as long as {@code patience}. */

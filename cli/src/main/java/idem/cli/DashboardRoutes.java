@@ -6,6 +6,7 @@ import idem.cli.dashboard.Response;
 import idem.cli.dashboard.Timeline;
 import idem.cli.report.Ending;
 import idem.cli.report.Json;
+import idem.cli.report.ResultsReport;
 import idem.cli.report.RunReport;
 import idem.cli.report.StatusReport;
 import idem.cluster.client.ClusterClient;
@@ -74,7 +75,7 @@ final class DashboardRoutes implements Function<String, Response> {
                         lookout.timeline(run.id()).stream()
                                 .map(DashboardRoutes::point)
                                 .toList())
-                .put("results", newest.stream().map(ResultsCommand::describe).toList())
+                .put("results", newest.stream().map(ResultsReport::describe).toList())
                 .put("ending", ending);
     }
 

@@ -5,6 +5,7 @@ import idem.cluster.net.ClusterConfig;
 import idem.cluster.net.Reach;
 import idem.cluster.net.TurnedAwayException;
 import idem.cluster.node.Node;
+import idem.cluster.node.NodeRunner;
 import idem.cluster.node.NodeSettings;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -57,7 +58,7 @@ final class NodeCommand extends Subcommand {
     @Override
     public Integer call() throws IOException {
         ClusterConfig config = cluster.load();
-        try (Node node = Setup.attempt(() -> start(config))) {
+        try (NodeRunner node = Setup.attempt(() -> start(config))) {
             stderr().println("listening on " + address);
             CompletableFuture<String> refusal = node.refusal();
             Thread.startVirtualThread(() -> stopIfTurnedAway(config, refusal));
@@ -65,7 +66,7 @@ final class NodeCommand extends Subcommand {
         }
     }
 
-    private Node start(ClusterConfig config) throws IOException {
+    private NodeRunner start(ClusterConfig config) throws IOException {
         Address own = Address.parse(address);
         NodeSettings settings =
                 new NodeSettings(config, own, machine == null ? own.host() : machine, data, cores, allowFaults, true);
@@ -76,7 +77,7 @@ final class NodeCommand extends Subcommand {
         if (found) {
             Node.format(config, own, data);
         }
-        return Node.start(settings);
+        return NodeRunner.start(settings);
     }
 
     private void stopIfTurnedAway(ClusterConfig config, CompletableFuture<String> refusal) {

@@ -42,7 +42,7 @@ final class ReferenceCommand extends Subcommand {
         Candidate candidate = Candidate.of(program);
         Outcome outcome = run(new Reference(candidate.program()));
         double seconds = (System.nanoTime() - startNs) / 1e9;
-        manifest.save(() -> new Manifest(candidate.provenance(), resultHashes, Account.of(outcome)));
+        manifest.save(() -> new Manifest(null, candidate.provenance(), resultHashes, Account.of(outcome)));
         return new Summary(program.name(), outcome, resultHashes.size(), 0, seconds)
                 .print(stderr(), json, out.folder().toString());
     }

@@ -1,31 +1,67 @@
 package idem.cli;
 
 import idem.cluster.client.ClusterClient;
+import idem.cluster.ledger.RunListing;
+import idem.cluster.protocol.ClusterStatus;
 import idem.cluster.protocol.RunStatus;
+import idem.cluster.recovery.FoundRun;
 import java.util.Comparator;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Parameters;
 
-/** {@code [RUN]}, the number that {@code submit} printed. */
+/** {@code [RUN]}: the number that {@code submit} printed, or the identity that a manifest carries. */
 final class RunOption {
     @Parameters(
             index = "0",
             arity = "0..1",
             paramLabel = "RUN",
-            description = "A run's number (default: the latest; for status, all).")
-    private @Nullable Long id;
+            description = "A run's number or identity (default: the latest; for status, all).")
+    private @Nullable String name;
 
     boolean isGiven() {
-        return id != null;
+        return name != null;
     }
 
     RunStatus find(ClusterClient client) {
-        return client.status().runs().stream()
-                .filter(run -> id == null || run.id() == id)
+        return find(client.status());
+    }
+
+    RunStatus find(ClusterStatus cluster) {
+        return cluster.runs().stream()
+                .filter(run -> matches(run.id(), run.identity()))
                 .max(Comparator.comparingLong(RunStatus::id))
                 .orElseThrow(() -> CommandException.badUsage(
-                        id == null
+                        name == null
                                 ? "this cluster has no runs yet; start one with `idem submit`"
-                                : "this cluster has no run " + id + "; `idem status` lists those that it has"));
+                                : "this cluster has no run " + name + "; `idem status` lists those that it has"));
+    }
+
+    /** Takes runs in the order of their numbers, which two may share if the cluster was restored from a backup. */
+    FoundRun find(List<FoundRun> runs) {
+        List<RunListing> named = runs.stream()
+                .map(FoundRun::listing)
+                .filter(run -> matches(run.number(), run.identity()))
+                .toList();
+        if (named.isEmpty()) {
+            throw CommandException.badUsage("these data folders know of no run" + (name == null ? "" : " " + name)
+                    + "; name more of the cluster's with --data");
+        }
+        List<String> latest = named.stream()
+                .filter(run -> run.number() == named.getLast().number())
+                .map(RunListing::identity)
+                .toList();
+        if (latest.size() > 1) {
+            throw CommandException.badUsage(
+                    "more than one run has had the number " + named.getLast().number() + "; name one of " + latest);
+        }
+        return runs.stream()
+                .filter(run -> latest.contains(run.listing().identity()))
+                .findAny()
+                .orElseThrow();
+    }
+
+    private boolean matches(long number, String identity) {
+        return name == null || name.equals(Long.toString(number)) || name.equals(identity);
     }
 }

@@ -6,8 +6,10 @@ import idem.cli.report.StatusReport;
 import idem.cluster.client.ClusterClient;
 import idem.cluster.client.Inspection;
 import idem.cluster.ledger.NodeRecord;
+import idem.cluster.protocol.ClusterStatus;
 import idem.cluster.protocol.RunStatus;
 import idem.engine.run.Phase;
+import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -39,11 +41,12 @@ final class StatusCommand extends ClientCommand {
     }
 
     @Override
-    int call(ClusterClient client) {
+    int call(ClusterClient client) throws IOException {
+        ClusterStatus status = cluster.checkedStatus(client, stderr());
         if (object != null) {
             locate(client, object);
         } else if (run.isGiven()) {
-            showOne(client, run.find(client).id());
+            showOne(client, run.find(status).id());
         } else {
             showAll(client);
         }
@@ -63,11 +66,12 @@ final class StatusCommand extends ClientCommand {
                 .findAny()
                 .orElseThrow();
         var report = new StatusReport(inspection, List.of(status));
+        String text = report.text() + System.lineSeparator() + "  identity: " + status.identity();
         if (status.phase() == Phase.FINISHED) {
             var ending = new Ending(client.outcome(status));
-            json.print(report.text() + ending.text(), report.json().put("ending", ending.json()));
+            json.print(text + ending.text(), report.json().put("ending", ending.json()));
         } else {
-            json.print(report.text(), report.json());
+            json.print(text, report.json());
         }
     }
 

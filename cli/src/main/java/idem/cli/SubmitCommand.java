@@ -2,7 +2,10 @@ package idem.cli;
 
 import idem.cli.report.Json;
 import idem.cluster.client.ClusterClient;
+import idem.cluster.protocol.ClusterStatus;
+import idem.cluster.protocol.RunStatus;
 import java.io.IOException;
+import java.time.Duration;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.ArgGroup;
 import picocli.CommandLine.Command;
@@ -35,9 +38,16 @@ final class SubmitCommand extends ClientCommand {
         if (out != null) {
             out.prepare();
         }
+        SubmissionLog submitted = new SubmissionLog(cluster.folder());
+        if (submitted.lastNumber() > 0) {
+            passOverForgottenNumbers(client, submitted);
+        }
         SubmittedRun run = candidate.submitTo(client);
+        RunStatus accepted =
+                client.watch(run.id(), Integer.MAX_VALUE, Duration.ZERO).status();
+        submitted.add(accepted, stderr());
         if (detach) {
-            json.print(Long.toString(run.id()), new Json().put("run", run.id()));
+            json.print(Long.toString(run.id()), new Json().put("run", run.id()).put("identity", accepted.identity()));
             return ExitCode.DONE;
         }
         stderr().println(candidate.name() + " is run " + run.id());
@@ -48,6 +58,14 @@ final class SubmitCommand extends ClientCommand {
                             stderr(),
                             json,
                             out == null ? "the cluster" : out.folder().toString());
+        }
+    }
+
+    private void passOverForgottenNumbers(ClusterClient client, SubmissionLog submitted) {
+        ClusterStatus status = client.status();
+        submitted.warnOfForgotten(status, stderr());
+        if (status.lastRun() < submitted.lastNumber()) {
+            client.skipRuns(submitted.lastNumber());
         }
     }
 }

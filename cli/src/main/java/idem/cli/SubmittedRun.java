@@ -52,7 +52,8 @@ final class SubmittedRun {
             downloads.awaitAll();
         }
         Outcome outcome = status.phase() == Phase.FINISHED ? client.outcome(status) : null;
-        manifest.save(() -> Manifest.of(status.origin(), client.inputHashes(status), saved, outcome));
+        manifest.save(
+                () -> Manifest.of(status.identity(), status.origin(), client.inputHashes(status), saved, outcome));
         String kept = status.results() == 0 ? "" : " (" + status.results() + " saved results stand)";
         if (status.phase() == Phase.FAILED) {
             throw CommandException.runFailed("run " + id + " failed: " + status.error() + kept);

@@ -45,12 +45,13 @@ class VerifyCommandTest {
     }
 
     @Test
-    void aClusterWritesTheSameManifestAsTheReference() throws IOException {
+    void aClusterWritesTheReferencesManifestAndTheRunsIdentity() throws IOException {
         Path other = folder.resolve("records/cluster.txt");
         Invocation run = Invocation.of(
                 "run", jar, "--input", input, "--out", folder.resolve("far"), "--manifest", other, "--nodes", 2);
         assertThat(run.exitCode()).as(run.err()).isZero();
-        assertThat(other).hasSameBinaryContentAs(manifest);
+        assertThat(Files.readAllLines(other).get(1)).matches("run [0-9a-f-]{36}");
+        assertThat(Files.readString(other).replaceFirst("\nrun .*", "")).isEqualTo(Files.readString(manifest));
     }
 
     @Test

@@ -9,13 +9,15 @@ import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The record of a run. It holds nothing that depends on where or when the run took place, so a cluster's manifest is
- * the reference's, byte for byte.
+ * The record of a run. Only its identity depends on where or when the run took place, so the rest of a cluster's
+ * manifest is the reference's, byte for byte.
  *
+ * @param identity of a run on a cluster, which no other has; null for the reference
  * @param results the SHA-256 of each, by its name
  * @param account null if the run had not finished: it was cancelled, was stopped by an error, or was still going
  */
 public record Manifest(
+        @Nullable String identity,
         Provenance provenance,
         Map<String, String> results,
         @Nullable Account account) {
@@ -25,10 +27,15 @@ public record Manifest(
 
     /** Describes a run by what a cluster keeps of it. */
     public static Manifest of(
-            Origin origin, Map<String, String> inputHashes, List<SavedResult> saved, @Nullable Outcome outcome) {
+            String identity,
+            Origin origin,
+            Map<String, String> inputHashes,
+            List<SavedResult> saved,
+            @Nullable Outcome outcome) {
         Map<String, String> results = new TreeMap<>();
         saved.forEach(result -> results.put(result.name(), result.blob().sha256()));
         return new Manifest(
+                identity,
                 new Provenance(origin.name(), origin.jar().sha256(), origin.codeSha256(), origin.jdk(), inputHashes),
                 results,
                 outcome == null ? null : Account.of(outcome));

@@ -18,6 +18,7 @@ import java.util.TreeMap;
 // and control characters are written as Unicode escapes are in Java.
 //
 //   idem-manifest 1
+//   run IDENTITY                             only for a run on a cluster
 //   program JAR-SHA256 CODE-SHA256 NAME
 //   jdk VERSION
 //   input SHA256 NAME                        for each input file
@@ -46,6 +47,9 @@ public final class ManifestText {
         Provenance from = manifest.provenance();
         List<String> lines = new ArrayList<>();
         lines.add(HEADER + " " + VERSION);
+        if (manifest.identity() != null) {
+            lines.add("run " + escape(manifest.identity()));
+        }
         lines.add("program " + from.jarSha256() + " " + from.codeSha256() + " " + escape(from.name()));
         lines.add("jdk " + escape(from.jdk()));
         from.inputs().forEach((name, hash) -> lines.add("input " + hash + " " + escape(name)));
@@ -89,9 +93,10 @@ public final class ManifestText {
             throw new InvalidInputException(
                     file, "is in another version's format; verify it with the Idem that wrote it");
         }
+        String identity = isNext("run") ? take("run", 1)[0] : null;
         String[] program = take("program", 3);
         Provenance provenance = new Provenance(program[2], program[0], program[1], take("jdk", 1)[0], hashes("input"));
-        Manifest manifest = new Manifest(provenance, hashes("result"), isNext("receipt") ? account() : null);
+        Manifest manifest = new Manifest(identity, provenance, hashes("result"), isNext("receipt") ? account() : null);
         if (!lines.subList(read, lines.size()).equals(List.of("end"))) {
             throw invalid(read + 1, "expected the last line, \"end\"");
         }

@@ -49,6 +49,7 @@ public record StatusReport(Inspection inspection, List<RunStatus> runs) {
         return new Json()
                 .put("leader", inspection.status().leader().address())
                 .put("settled", inspection.status().settled())
+                .put("forgotten_runs", inspection.status().forgotten())
                 .put("nodes", nodes().map(NodeReport::json).toList())
                 .put("runs", runs.stream().map(this::jsonInDetail).toList());
     }
@@ -76,6 +77,7 @@ public record StatusReport(Inspection inspection, List<RunStatus> runs) {
     public static Json json(RunStatus run) {
         return new Json()
                 .put("run", run.id())
+                .put("identity", run.identity())
                 .put("name", run.origin().name())
                 .put("phase", word(run.phase()))
                 .put("submitted_ms", run.origin().submittedAtMillis())

@@ -154,9 +154,17 @@ public final class ClusterClient implements AutoCloseable {
      * @param onStatus is called at least twice a second while there is a leader
      */
     public RunStatus await(long run, Consumer<SavedResult> onResult, Consumer<RunStatus> onStatus) {
+        String identity = null;
         for (int known = 0; ; ) {
             Reply.Watched news = watch(run, known, WATCH_WAIT);
-            news.results().forEach(onResult);
+            if (identity != null && !identity.equals(news.status().identity())) {
+                throw new ClusterException("the cluster has forgotten run " + identity
+                        + ", and has given its number to another; see `idem cluster recover`");
+            }
+            identity = news.status().identity();
+            news.results().stream()
+                    .filter(result -> !news.status().unconfirmed().contains(result.name()))
+                    .forEach(onResult);
             known += news.results().size();
             onStatus.accept(news.status());
             if (news.status().phase() != Phase.RUNNING && known >= news.status().results()) {
@@ -208,6 +216,11 @@ public final class ClusterClient implements AutoCloseable {
         Layout layout = layouts.computeIfAbsent(run, _ -> Layout.inPlan(fetch(status.plan())));
         int owner = status.owners().get(layout.shardOf(object));
         return cluster.nodes().stream().filter(node -> node.node() == owner).findAny();
+    }
+
+    /** Gives no later run a number up to {@code lastRun}. */
+    public void skipRuns(long lastRun) {
+        line.ask(new Request.SkipRuns(lastRun), Reply.Done.class);
     }
 
     /** Stops a run, unless it has stopped already. What it has saved stays. */

@@ -4,6 +4,7 @@ import idem.cluster.membership.Directory;
 import idem.cluster.membership.LeaderSearch;
 import idem.cluster.net.Address;
 import idem.cluster.net.ClusterConfig;
+import idem.cluster.net.Era;
 import idem.cluster.protocol.Calls;
 import idem.cluster.protocol.ClusterStatus;
 import idem.cluster.protocol.Leader;
@@ -28,6 +29,7 @@ final class LeaderLine {
     private final Directory directory = new Directory(this::askLater);
     private final LeaderSearch search;
     private volatile @Nullable Leader leader;
+    private Era era = Era.FIRST;
 
     LeaderLine(ClusterConfig config, Calls calls, Duration patience) {
         this.config = config;
@@ -42,7 +44,7 @@ final class LeaderLine {
 
     ClusterStatus status() {
         ClusterStatus status = ask(new Request.Status(), Reply.Status.class).status();
-        directory.update(status.nodes());
+        learn(status);
         search.votersAre(status.voters());
         return status;
     }
@@ -76,6 +78,14 @@ final class LeaderLine {
             Thread.currentThread().interrupt();
             throw new ClusterException("interrupted while waiting for the cluster", e);
         }
+    }
+
+    private synchronized void learn(ClusterStatus status) {
+        if (!status.era().equals(era)) {
+            era = status.era();
+            directory.clear();
+        }
+        directory.update(status.nodes());
     }
 
     private Reply attempt(Request request, Duration held) {
@@ -119,7 +129,8 @@ final class LeaderLine {
                 .handle((_, failure) -> failure == null ? "it answers, but knows of none" : cause(failure))
                 .join();
         return "no leader answered in " + patience.toSeconds() + " s (" + first + ": " + found
-                + "); check that the cluster is up, and that most of its voters can reach each other";
+                + "); check that the cluster is up, and that most of its voters can reach each other;"
+                + " if some are lost for good, see `idem cluster recover`";
     }
 
     private static String cause(Throwable failure) {

@@ -6,6 +6,7 @@ import idem.engine.wire.RecordCodec;
 import java.io.File;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import org.apache.ratis.io.MD5Hash;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
@@ -33,7 +34,7 @@ final class LedgerMachine extends BaseStateMachine {
     static final RecordCodec<Proposal> PROPOSALS = RecordCodec.of(Proposal.class);
     static final Message APPLIED = Message.valueOf("applied");
 
-    private static final RecordCodec<Ledger> LEDGERS = RecordCodec.of(Ledger.class);
+    static final RecordCodec<Ledger> LEDGERS = RecordCodec.of(Ledger.class);
 
     private final SimpleStateMachineStorage snapshots = new SimpleStateMachineStorage();
     private final SeatStorage files;
@@ -43,6 +44,13 @@ final class LedgerMachine extends BaseStateMachine {
     LedgerMachine(SeatStorage files, Runnable onChange) {
         this.files = files;
         this.onChange = onChange;
+    }
+
+    /** Returns nothing for a proposal that does not count. */
+    static Optional<Entry> entryOf(LogEntryProto logged) {
+        Proposal proposal =
+                PROPOSALS.decode(logged.getStateMachineLogEntry().getLogData().toByteArray());
+        return proposal.term() == logged.getTerm() ? Optional.of(proposal.entry()) : Optional.empty();
     }
 
     Ledger ledger() {
@@ -84,15 +92,13 @@ final class LedgerMachine extends BaseStateMachine {
     @Override
     public CompletableFuture<Message> applyTransaction(TransactionContext transaction) {
         LogEntryProto logged = transaction.getLogEntry();
-        Proposal proposal =
-                PROPOSALS.decode(logged.getStateMachineLogEntry().getLogData().toByteArray());
-        boolean counts = proposal.term() == logged.getTerm();
-        if (counts) {
-            ledger = ledger.apply(proposal.entry());
+        Optional<Entry> entry = entryOf(logged);
+        if (entry.isPresent()) {
+            ledger = ledger.apply(entry.get());
             onChange.run();
         }
         updateLastAppliedTermIndex(logged.getTerm(), logged.getIndex());
-        return CompletableFuture.completedFuture(counts ? APPLIED : Message.EMPTY);
+        return CompletableFuture.completedFuture(entry.isPresent() ? APPLIED : Message.EMPTY);
     }
 
     @Override

@@ -62,7 +62,7 @@ final class Reopening {
             List<Address> silent = survey.silent();
             LOG.warn(
                     "{}: the control group has no leader, and too few of its disks have answered to be sure of what"
-                            + " it saved; {}",
+                            + " it saved; {}; if that can't be done, see `idem cluster recover`",
                     voter.seat().address(),
                     silent.isEmpty()
                             ? "every voter's node is up, so give back their data folders to those that lost them"

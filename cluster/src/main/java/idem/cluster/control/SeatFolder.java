@@ -84,14 +84,14 @@ final class SeatFolder {
     }
 
     boolean isBlank() {
-        return contents().size() <= 1;
+        return contents(folder).size() <= 1;
     }
 
-    /** Starts a seat that has never promised anything, and so needs no fence. */
-    synchronized void openNew() throws IOException {
+    /** Starts a seat that has never promised anything, and so needs no fence. Only a new group's has {@code first} seats. */
+    synchronized void openNew(List<Seat> first) throws IOException {
         reserve.drawIfShort();
         create(folder);
-        start(Fence.open());
+        start(Fence.open(), first);
     }
 
     /** Loads the seat if need be, and surveys its peers unless it is current. */
@@ -118,14 +118,14 @@ final class SeatFolder {
     }
 
     void delete() {
-        contents().reversed().forEach(path -> path.toFile().delete());
+        contents(folder).reversed().forEach(path -> path.toFile().delete());
     }
 
     private synchronized @Nullable Reopening load() {
         if (voter == null && !closed && (!unreadable || System.nanoTime() - failedAtNs > RELOAD_GAP.toNanos())) {
             try {
                 reserve.drawIfShort();
-                Voter loaded = start(Fence.closed());
+                Voter loaded = start(Fence.closed(), foundingSeats());
                 if (loaded.seating().all().equals(List.of(seat))) {
                     // A group of one has no peer to ask, and Ratis does not wait to elect it.
                     loaded.fence().lowerTo(Fence.NONE);
@@ -149,15 +149,19 @@ final class SeatFolder {
         return reopening;
     }
 
-    private Voter start(Fence fence) throws IOException {
+    /** Once the log has been trimmed, the first configuration must not stand in for a later one that was lost. */
+    private List<Seat> foundingSeats() {
+        boolean trimmed = contents(folder).stream()
+                .anyMatch(path -> path.toFile().getName().startsWith("snapshot."));
+        List<Seat> founders = Seat.founding(config);
+        return founders.contains(seat) && !trimmed ? founders : List.of();
+    }
+
+    private Voter start(Fence fence, List<Seat> first) throws IOException {
         if (closed) {
             throw new IOException("the node is stopping");
         }
-        // Once the log has been trimmed, the first configuration must not stand in for a later one that was lost.
-        boolean trimmed =
-                contents().stream().anyMatch(path -> path.toFile().getName().startsWith("snapshot."));
-        List<Seat> founders = Seat.founding(config);
-        List<Seat> first = founders.contains(seat) && !trimmed ? founders : List.of();
+
         Voter started = new Voter(seat, folder, first, config.founders().size(), fence, calls, onChange);
         voter = started;
         return started;
@@ -177,7 +181,7 @@ final class SeatFolder {
     }
 
     /** Lists the folder and everything in it, parents first. A running server may rename files meanwhile. */
-    private List<Path> contents() {
+    static List<Path> contents(Path folder) {
         List<Path> paths = new ArrayList<>(List.of(folder));
         for (int i = 0; i < paths.size(); i++) {
             File[] children = paths.get(i).toFile().listFiles();

@@ -78,6 +78,11 @@ public final class Seats implements AutoCloseable {
         }
     }
 
+    /** Frees the room that is held for the seats in a folder, which are never to open again. */
+    public static void giveUpReserve(Path folder) {
+        new Reserve(folder).giveUp();
+    }
+
     public void start() {
         held.values().forEach(seat -> threads.execute(() -> tend(seat)));
     }
@@ -141,17 +146,13 @@ public final class Seats implements AutoCloseable {
     }
 
     public CompletableFuture<Reply> take(Seat offered) {
-        return later(() -> {
-            SeatFolder seat = seatFolder(offered.id());
-            if (held.putIfAbsent(offered.id(), seat) == null) {
-                try {
-                    seat.openNew();
-                } finally {
-                    threads.execute(() -> tend(seat));
-                }
-            }
-            return new Reply.Done();
-        });
+        return open(offered, List.of());
+    }
+
+    /** Begins a group of one. Only one node is ever asked to in an era, but it may be asked again. */
+    public CompletableFuture<Reply> foundAlone() {
+        Seat only = Seat.firstOfEra(address);
+        return everLed ? CompletableFuture.completedFuture(new Reply.Done()) : open(only, List.of(only));
     }
 
     @Override
@@ -159,6 +160,20 @@ public final class Seats implements AutoCloseable {
         closed = true;
         held.values().forEach(SeatFolder::close);
         threads.shutdown();
+    }
+
+    private CompletableFuture<Reply> open(Seat fresh, List<Seat> first) {
+        return later(() -> {
+            SeatFolder seat = seatFolder(fresh.id());
+            if (held.putIfAbsent(fresh.id(), seat) == null) {
+                try {
+                    seat.openNew(first);
+                } finally {
+                    threads.execute(() -> tend(seat));
+                }
+            }
+            return new Reply.Done();
+        });
     }
 
     /** Looks after one seat for as long as the node has it. */

@@ -2,6 +2,7 @@ package idem.cluster.leader;
 
 import idem.cluster.ledger.Ledger;
 import idem.cluster.ledger.NodeRecord;
+import idem.cluster.ledger.RunRecord;
 import idem.cluster.protocol.Leader;
 import idem.cluster.protocol.Reply;
 import idem.cluster.protocol.Request;
@@ -14,6 +15,7 @@ import java.util.PriorityQueue;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.stream.Collectors;
 
 /** Holds each node's heartbeat until there is news for it, or until it is time to hear from it again. */
 final class Heartbeats {
@@ -38,6 +40,7 @@ final class Heartbeats {
 
     private Ledger ledger = Ledger.EMPTY;
     private Map<Long, BlobRef> plans = Map.of();
+    private Map<Long, String> identities = Map.of();
     private int liveNodes;
     private long runsChangedAt;
     private long rosterChangedAt;
@@ -103,6 +106,7 @@ final class Heartbeats {
             rosterChangedAt = latest.version();
         }
         plans = running;
+        identities = latest.running().stream().collect(Collectors.toMap(RunRecord::id, RunRecord::identity));
         ledger = latest;
         changedSince.clear();
     }
@@ -114,7 +118,8 @@ final class Heartbeats {
                 changedSince.computeIfAbsent(heartbeat.version(), ledger.roster()::changedSince),
                 seats.addresses(),
                 plans,
-                ledger.runs().size(),
+                identities,
+                ledger.lastRun(),
                 seats.retired(heartbeat.heldSeats()));
     }
 }

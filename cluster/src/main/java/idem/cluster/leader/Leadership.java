@@ -30,6 +30,7 @@ public final class Leadership implements Catalogue {
     private final Coordinators coordinators;
     private final RunDesk runs;
     private final NodeDesk nodes;
+    private final RecoveryDesk recovery;
 
     public Leadership(Leader self, Voter voter, Calls calls, RunPorts ports, Executor thread) {
         LOG.info("{} leads in term {}", self.address(), self.term());
@@ -39,6 +40,7 @@ public final class Leadership implements Catalogue {
         this.coordinators = new Coordinators(term, ports);
         this.runs = new RunDesk(term, clock, coordinators);
         this.nodes = new NodeDesk(term, seats);
+        this.recovery = new RecoveryDesk(term, calls.era());
     }
 
     /** May be called from any thread. */
@@ -61,6 +63,9 @@ public final class Leadership implements Catalogue {
     }
 
     public CompletableFuture<Reply> answer(Request.ForLeader request) {
+        if (recovery.holdsBack(request)) {
+            return CompletableFuture.completedFuture(RecoveryDesk.UNFINISHED);
+        }
         return switch (request) {
             case Request.Join join -> membership.join(join);
             case Request.Heartbeat heartbeat -> membership.heartbeat(heartbeat);
@@ -71,6 +76,10 @@ public final class Leadership implements Catalogue {
             case Request.Drain drain -> nodes.drain(drain.node(), drain.draining());
             case Request.Drained drained -> nodes.drained(drained.node());
             case Request.Remove remove -> nodes.remove(remove.node());
+            case Request.UpdateIndex update -> recovery.updateIndex(update);
+            case Request.SkipRuns skip -> recovery.commit(new Entry.SkipRuns(skip.lastRun()));
+            case Request.Restore restore -> recovery.commit(new Entry.Restore(restore.run()));
+            case Request.EndRecovery _ -> recovery.end();
             case Request.Status _ -> term.read().thenApply(this::status);
             case Request.Locate locate ->
                 term.read().thenApplyAsync(ledger -> new Reply.Located(ledger.holdersOf(locate.sha256())));
@@ -94,6 +103,9 @@ public final class Leadership implements Catalogue {
 
     @Override
     public CompletableFuture<Wanted> wanted() {
+        if (recovery.isUnderWay()) {
+            return CompletableFuture.failedFuture(new IllegalStateException(RecoveryDesk.UNFINISHED.why()));
+        }
         return term.read()
                 .thenApplyAsync(ledger -> new Wanted(
                         ledger.lastingBlobs(),
@@ -119,10 +131,13 @@ public final class Leadership implements Catalogue {
 
     private Reply status(Ledger ledger) {
         return new Reply.Status(new ClusterStatus(
+                ledger.era(),
                 term.leader(),
                 ledger.roster().disks(),
                 seats.addresses(),
                 seats.isSettled(ledger.roster()),
-                ledger.runs().stream().map(run -> runs.status(run, ledger)).toList()));
+                ledger.runs().stream().map(run -> runs.status(run, ledger)).toList(),
+                ledger.lastRun(),
+                recovery.forgotten(ledger)));
     }
 }

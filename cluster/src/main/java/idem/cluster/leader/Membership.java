@@ -86,8 +86,10 @@ final class Membership {
     CompletableFuture<Reply> join(Request.Join join) {
         if (join.history() != 0 && join.history() != term.ledger().roster().history()) {
             return term.read()
-                    .thenApply(_ -> new Reply.Refused("its data folder is from before this cluster was founded again;"
-                            + " start the other nodes of that time, or give this one an empty folder"));
+                    .thenApply(
+                            _ -> new Reply.Refused(
+                                    "its data folder is from before this cluster was founded again;"
+                                            + " to keep its runs, stop the new voters and use `idem cluster recover`, or else empty it"));
         }
         Optional<NodeRecord> twin = term.ledger()
                 .roster()

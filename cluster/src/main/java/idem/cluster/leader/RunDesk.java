@@ -2,7 +2,6 @@ package idem.cluster.leader;
 
 import idem.cluster.ledger.Entry;
 import idem.cluster.ledger.Ledger;
-import idem.cluster.ledger.Origin;
 import idem.cluster.ledger.OversizedEntryException;
 import idem.cluster.ledger.RunRecord;
 import idem.cluster.protocol.Reply;
@@ -36,9 +35,9 @@ final class RunDesk {
     }
 
     CompletableFuture<Reply> submit(Request.Submit submit) {
-        return term.commit(new Entry.Submit(submit.token(), submit.origin(), submit.state()))
+        return term.commit(new Entry.Submit(submit.identity(), submit.origin(), submit.state()))
                 .<Reply>thenApply(ledger -> new Reply.Submitted(
-                        ledger.runWithToken(submit.token()).orElseThrow().id()))
+                        ledger.runWithIdentity(submit.identity()).orElseThrow().id()))
                 .exceptionallyCompose(failure -> failure.getCause() instanceof OversizedEntryException oversized
                         ? CompletableFuture.completedFuture(
                                 new Reply.Refused("the submission " + oversized.getMessage()))
@@ -66,21 +65,16 @@ final class RunDesk {
 
     RunStatus status(RunRecord run, Ledger ledger) {
         RunState state = run.state();
-        Origin origin = run.origin();
+
         BlobRef outcome = state.outcome();
         return new RunStatus(
                 run.id(),
-                new Origin(
-                        origin.name(),
-                        ledger.locate(origin.jar()),
-                        origin.codeSha256(),
-                        ledger.locate(origin.inputs()),
-                        origin.jdk(),
-                        origin.build(),
-                        origin.submittedAtMillis()),
+                run.identity(),
+                run.origin().withBlobs(ledger::locate),
                 ledger.locate(state.plan()),
                 state.phase(),
                 state.results().size(),
+                run.unconfirmed(),
                 state.recoveries(),
                 state.course().rollbacks(),
                 state.committedEpoch(),

@@ -1,5 +1,6 @@
 package idem.cluster.ledger;
 
+import idem.cluster.net.Era;
 import idem.engine.run.RunCommand;
 import idem.engine.run.RunState;
 import java.util.List;
@@ -19,9 +20,17 @@ public sealed interface Entry {
     /** Sets {@link NodeRecord#forfeits}. */
     record Forfeit(int disk, int inARow) implements Entry {}
 
-    record Submit(String token, Origin origin, RunState state) implements Entry {}
+    record Submit(String identity, Origin origin, RunState state) implements Entry {}
 
     record Advance(long run, RunCommand command) implements Entry {}
 
     record Move(String sha256, List<Integer> holders) implements Entry {}
+
+    /** Gives no later run a number up to this one. */
+    record SkipRuns(long lastRun) implements Entry {}
+
+    /** Adds what a recovery found of a run. */
+    record Restore(RunListing run) implements Entry {}
+
+    record EndRecovery(Era era) implements Entry {}
 }

@@ -1,5 +1,6 @@
 package idem.cluster.ledger;
 
+import idem.cluster.net.Era;
 import idem.engine.ports.BlobRef;
 import idem.engine.run.SavedResult;
 import java.util.ArrayList;
@@ -8,6 +9,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
@@ -15,10 +17,14 @@ import java.util.stream.Stream;
  * The control group's whole state.
  *
  * @param version how many entries have been applied
+ * @param era the latest whose recovery has ended
+ * @param lastRun the highest number that a run has had, or may have had
+ * @param runs in the order of their numbers, which may have gaps
  * @param moved the holders of each lasting blob that repair has moved, by its hash
  */
-public record Ledger(long version, Roster roster, List<RunRecord> runs, Map<String, List<Integer>> moved) {
-    public static final Ledger EMPTY = new Ledger(0, Roster.EMPTY, List.of(), Map.of());
+public record Ledger(
+        long version, Era era, long lastRun, Roster roster, List<RunRecord> runs, Map<String, List<Integer>> moved) {
+    public static final Ledger EMPTY = new Ledger(0, Era.FIRST, 0, Roster.EMPTY, List.of(), Map.of());
 
     public Ledger apply(Entry entry) {
         long next = version + 1;
@@ -29,18 +35,22 @@ public record Ledger(long version, Roster roster, List<RunRecord> runs, Map<Stri
             case Entry.Drain drain -> with(roster.drain(drain.disk(), drain.draining(), next));
             case Entry.Remove remove -> with(roster.remove(remove.disk(), next));
             case Entry.Forfeit forfeit -> with(roster.forfeit(forfeit.disk(), forfeit.inARow(), next));
-            case Entry.Submit submit -> new Ledger(next, roster, submit(submit), moved);
+            case Entry.Submit submit -> submit(submit);
             case Entry.Advance advance -> advance(advance);
-            case Entry.Move move -> new Ledger(next, roster, runs, move(move));
+            case Entry.Move move -> new Ledger(next, era, lastRun, roster, runs, move(move));
+            case Entry.SkipRuns skip -> new Ledger(next, era, Math.max(lastRun, skip.lastRun()), roster, runs, moved);
+            case Entry.Restore restore -> restore(restore.run());
+            case Entry.EndRecovery end -> new Ledger(next, end.era(), lastRun, roster, runs, moved);
         };
     }
 
     public Optional<RunRecord> run(long id) {
-        return id >= 1 && id <= runs.size() ? Optional.of(runs.get((int) id - 1)) : Optional.empty();
+        int place = placeOf(id);
+        return place < 0 ? Optional.empty() : Optional.of(runs.get(place));
     }
 
-    public Optional<RunRecord> runWithToken(String token) {
-        return runs.stream().filter(run -> run.token().equals(token)).findAny();
+    public Optional<RunRecord> runWithIdentity(String identity) {
+        return runs.stream().filter(run -> run.identity().equals(identity)).findAny();
     }
 
     public List<RunRecord> running() {
@@ -77,22 +87,52 @@ public record Ledger(long version, Roster roster, List<RunRecord> runs, Map<Stri
                 runs.stream().flatMap(run -> run.state().results().stream()).map(SavedResult::blob);
         Stream<BlobRef> others = runs.stream()
                 .flatMap(run -> Stream.concat(
-                        run.state().lastingBlobs().stream(),
-                        Stream.of(run.origin().jar(), run.origin().inputs())));
+                        run.state().lastingBlobs().stream(), run.origin().blobs()));
         return Stream.concat(results, others);
     }
 
     private Ledger with(Roster nextRoster) {
-        return new Ledger(version + 1, nextRoster, runs, moved);
+        return new Ledger(version + 1, era, lastRun, nextRoster, runs, moved);
     }
 
-    private List<RunRecord> submit(Entry.Submit submit) {
-        if (runWithToken(submit.token()).isPresent()) {
-            return runs;
-        }
+    /** Adds a run, or replaces the one with its number. */
+    private Ledger with(RunRecord run) {
         List<RunRecord> next = new ArrayList<>(runs);
-        next.add(new RunRecord(runs.size() + 1L, submit.token(), submit.origin(), submit.state()));
-        return next;
+        int place = placeOf(run.id());
+        if (place < 0) {
+            next.add(-place - 1, run);
+        } else {
+            next.set(place, run);
+        }
+        return new Ledger(version + 1, era, Math.max(lastRun, run.id()), roster, next, moved);
+    }
+
+    /** Answers as {@link Collections#binarySearch} does. */
+    private int placeOf(long id) {
+        int low = 0;
+        for (int high = runs.size(); low < high; ) {
+            int middle = (low + high) >>> 1;
+            if (runs.get(middle).id() < id) {
+                low = middle + 1;
+            } else {
+                high = middle;
+            }
+        }
+        return low < runs.size() && runs.get(low).id() == id ? low : -low - 1;
+    }
+
+    private Ledger submit(Entry.Submit submit) {
+        return runWithIdentity(submit.identity()).isPresent()
+                ? with(roster)
+                : with(new RunRecord(lastRun + 1, submit.identity(), submit.origin(), submit.state(), false, Set.of()));
+    }
+
+    /** A run keeps its number, unless a history that had forgotten it gave that to another. */
+    private Ledger restore(RunListing found) {
+        long number = run(found.number()).isEmpty() ? found.number() : lastRun + 1;
+        return with(runWithIdentity(found.identity())
+                .map(known -> known.completedBy(found))
+                .orElseGet(() -> RunRecord.restored(number, found)));
     }
 
     private Ledger advance(Entry.Advance advance) {
@@ -100,11 +140,8 @@ public record Ledger(long version, Roster roster, List<RunRecord> runs, Map<Stri
         if (run == null) {
             return with(roster);
         }
-        var advanced =
-                new RunRecord(run.id(), run.token(), run.origin(), run.state().apply(advance.command()));
-        List<RunRecord> nextRuns = new ArrayList<>(runs);
-        nextRuns.set((int) run.id() - 1, advanced);
-        var next = new Ledger(version + 1, roster, nextRuns, moved);
+        RunRecord advanced = run.with(run.state().apply(advance.command()));
+        Ledger next = with(advanced);
         return advanced.isRunning() ? next : next.withoutUnwantedMoves();
     }
 
@@ -112,7 +149,7 @@ public record Ledger(long version, Roster roster, List<RunRecord> runs, Map<Stri
     private Ledger withoutUnwantedMoves() {
         Map<String, List<Integer>> wanted = new HashMap<>(moved);
         wanted.keySet().retainAll(namedBlobs().map(BlobRef::sha256).collect(Collectors.toSet()));
-        return new Ledger(version, roster, runs, wanted);
+        return new Ledger(version, era, lastRun, roster, runs, wanted);
     }
 
     private Map<String, List<Integer>> move(Entry.Move move) {

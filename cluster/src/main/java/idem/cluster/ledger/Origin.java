@@ -1,6 +1,9 @@
 package idem.cluster.ledger;
 
 import idem.engine.ports.BlobRef;
+import java.util.List;
+import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
 
 /**
  * What a run was made from, kept so that its results can be checked against the reference later.
@@ -12,10 +15,18 @@ import idem.engine.ports.BlobRef;
  * @param submittedAtMillis by the client's wall clock; it is only ever shown
  */
 public record Origin(
-        String name,
-        BlobRef jar,
-        String codeSha256,
-        BlobRef inputs,
-        String jdk,
-        String build,
-        long submittedAtMillis) {}
+        String name, BlobRef jar, String codeSha256, BlobRef inputs, String jdk, String build, long submittedAtMillis) {
+    private static final BlobRef NO_BLOB = new BlobRef("0".repeat(64), 0, List.of());
+
+    /** Of a run that a recovery knows only by its results. */
+    public static final Origin UNKNOWN =
+            new Origin("unknown", NO_BLOB, NO_BLOB.sha256(), NO_BLOB, "unknown", "unknown", 0);
+
+    public Stream<BlobRef> blobs() {
+        return Stream.of(jar, inputs);
+    }
+
+    public Origin withBlobs(UnaryOperator<BlobRef> change) {
+        return new Origin(name, change.apply(jar), codeSha256, change.apply(inputs), jdk, build, submittedAtMillis);
+    }
+}

@@ -2,15 +2,66 @@ package idem.cluster.ledger;
 
 import idem.engine.run.Phase;
 import idem.engine.run.RunState;
+import idem.engine.run.SavedResult;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.stream.Collectors;
 
 /**
  * A run.
  *
- * @param id counts up from 1
- * @param token drawn at random by the client, so that a submission that is sent twice makes one run
+ * @param id its number, which counts up from 1. A cluster that is restored from a backup may give a number twice.
+ * @param identity drawn at random by the client, so no other run anywhere has it, and a submission that is sent twice
+ *     makes one run
+ * @param cutShort whether a recovery found the run, but not its end
+ * @param unconfirmed the names of the results that a recovery found with no proof that they had been saved
  */
-public record RunRecord(long id, String token, Origin origin, RunState state) {
+public record RunRecord(
+        long id, String identity, Origin origin, RunState state, boolean cutShort, Set<String> unconfirmed) {
+    private static final String CUT_SHORT = "the control group was lost, and no disk holds a whole record of this run;"
+            + " the results that were found stand, but submit it again for the rest";
+
+    /** Makes a stopped run. Its checkpoints are no use: its senders have trimmed their logs up to a later one. */
+    static RunRecord restored(long id, RunListing listing) {
+        Map<String, SavedResult> byName = new LinkedHashMap<>();
+        listing.results().forEach(result -> byName.putIfAbsent(result.name(), result));
+        RunListing.Stop stop = listing.wholeStop().orElse(new RunListing.Stop(Phase.FAILED, null, CUT_SHORT, 0));
+        return new RunRecord(
+                id,
+                listing.identity(),
+                Objects.requireNonNullElse(listing.origin(), Origin.UNKNOWN),
+                RunState.stopped(stop.phase(), List.copyOf(byName.values()), stop.outcome(), stop.error()),
+                listing.wholeStop().isEmpty(),
+                listing.unconfirmed().stream().map(SavedResult::name).collect(Collectors.toSet()));
+    }
+
     public boolean isRunning() {
         return state.phase() == Phase.RUNNING;
+    }
+
+    public RunListing listing() {
+        Map<Boolean, List<SavedResult>> doubtful = state.results().stream()
+                .collect(Collectors.partitioningBy(result -> unconfirmed.contains(result.name())));
+        var stop = new RunListing.Stop(
+                state.phase(), state.outcome(), state.error(), state.results().size());
+        return new RunListing(
+                id,
+                identity,
+                origin.equals(Origin.UNKNOWN) ? null : origin,
+                isRunning() || cutShort ? null : stop,
+                doubtful.getOrDefault(false, List.of()),
+                doubtful.getOrDefault(true, List.of()));
+    }
+
+    RunRecord with(RunState next) {
+        return new RunRecord(id, identity, origin, next, cutShort, unconfirmed);
+    }
+
+    /** Adds what a recovery found. A confirmed result never changes, and a run that is running is left to run. */
+    RunRecord completedBy(RunListing found) {
+        return isRunning() ? this : restored(id, RunListing.merge(List.of(listing(), found)));
     }
 }

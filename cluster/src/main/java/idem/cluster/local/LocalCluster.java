@@ -41,6 +41,7 @@ import java.util.stream.Collectors;
 public final class LocalCluster implements AutoCloseable {
     private static final Duration START_TIMEOUT = Duration.ofSeconds(90);
     private static final Duration POLL = Duration.ofMillis(10);
+    private static final String FOUNDED = "founded";
 
     private final Path folder;
     private final boolean temporary;
@@ -103,6 +104,30 @@ public final class LocalCluster implements AutoCloseable {
             cluster.leaveRunning();
             return added;
         }
+    }
+
+    /**
+     * Starts those nodes of a cluster that are not running, for good, without waiting for a leader. It does nothing unless
+     * the cluster has been up from this folder. Returns why each node that did not start failed to.
+     */
+    public static List<String> startSurvivors(Path folder, NodeOptions options)
+            throws IOException, InterruptedException {
+        List<String> failures = new ArrayList<>();
+        if (Files.exists(folder.resolve(FOUNDED))) {
+            try (var cluster = new LocalCluster(folder, false, options, Lifetime.DETACHED)) {
+                for (LocalNode node : cluster.nodes) {
+                    try {
+                        if (node.process().isEmpty()) {
+                            cluster.restart(node);
+                        }
+                    } catch (IOException e) {
+                        failures.add(String.valueOf(e.getMessage()));
+                    }
+                }
+                cluster.leaveRunning();
+            }
+        }
+        return failures;
     }
 
     /** Kills the nodes that were started from a folder, by any process, and returns how many there were. */
@@ -183,7 +208,7 @@ public final class LocalCluster implements AutoCloseable {
 
     /** The mark is outside the data folders, so that a node that has been wiped never founds the cluster again. */
     private synchronized void foundOnce() throws IOException {
-        Path mark = folder.resolve("founded");
+        Path mark = folder.resolve(FOUNDED);
         if (!Files.exists(mark)) {
             for (LocalNode node : nodes.subList(0, config.founders().size())) {
                 Node.format(config, node.address(), node.data());
@@ -255,7 +280,8 @@ public final class LocalCluster implements AutoCloseable {
     private void pauseUnlessLate(long startNs, String what) throws IOException, InterruptedException {
         if (System.nanoTime() - startNs > START_TIMEOUT.toNanos()) {
             throw new IOException(what + " within " + START_TIMEOUT.toSeconds()
-                    + " s; see the nodes' logs in a cluster folder that you keep, or try fewer nodes");
+                    + " s; see the nodes' logs in a cluster folder that you keep, or try fewer nodes;"
+                    + " if data folders were lost, see `idem cluster recover`");
         }
         Thread.sleep(POLL);
     }

@@ -9,6 +9,7 @@ import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
@@ -23,6 +24,20 @@ public final class LocalRoll {
 
     public static boolean isLocal(ClusterConfig config) {
         return config.founders().stream().allMatch(Address::isLoopback);
+    }
+
+    /** Lists the addresses of the nodes that have not been removed. */
+    public static List<Address> members(Path folder) throws IOException {
+        return nodesIn(folder, ClusterConfig.load(folder)).stream()
+                .map(LocalNode::address)
+                .toList();
+    }
+
+    /** Lists where each node that there has been would keep its data. */
+    public static List<Path> dataFolders(Path folder) throws IOException {
+        return IntStream.range(0, addresses(folder, ClusterConfig.load(folder)).size())
+                .mapToObj(index -> NodeFiles.of(folder, index).data())
+                .toList();
     }
 
     /** Lists one more node, at a free port. */

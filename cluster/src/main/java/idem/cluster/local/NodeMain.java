@@ -1,7 +1,7 @@
 package idem.cluster.local;
 
 import idem.cluster.net.ClusterConfig;
-import idem.cluster.node.Node;
+import idem.cluster.node.NodeRunner;
 import idem.cluster.node.NodeSettings;
 import idem.verifier.UnsuitableJvmException;
 import java.io.IOException;
@@ -28,7 +28,7 @@ public final class NodeMain {
             ClusterConfig config = ClusterConfig.load(cluster);
             int index = Integer.parseInt(arguments[1]);
             NodeFiles files = NodeFiles.of(cluster, index);
-            Node node = Node.start(new NodeSettings(
+            NodeRunner node = NodeRunner.start(new NodeSettings(
                     config,
                     LocalRoll.addresses(cluster, config).get(index),
                     "local-" + index,

@@ -26,10 +26,12 @@ public final class Directory implements DiskDirectory {
             Map<Integer, Address> byNode,
             Map<Address, List<Integer>> byAddress,
             List<Disk> live,
-            List<Disk> known) {}
+            List<Disk> known) {
+        static final Index EMPTY = new Index(Map.of(), Map.of(), Map.of(), List.of(), List.of());
+    }
 
     private final Function<Request.ForLeader, CompletableFuture<Reply>> askLeader;
-    private volatile Index index = new Index(Map.of(), Map.of(), Map.of(), List.of(), List.of());
+    private volatile Index index = Index.EMPTY;
 
     public Directory(Function<Request.ForLeader, CompletableFuture<Reply>> askLeader) {
         this.askLeader = askLeader;
@@ -53,6 +55,11 @@ public final class Directory implements DiskDirectory {
                                 NodeRecord::address, Collectors.mapping(NodeRecord::node, Collectors.toList()))),
                 disksOf(known.stream().filter(NodeRecord::isLive)),
                 disksOf(known.stream()));
+    }
+
+    /** Forgets every disk, since a recovery has numbered them anew. */
+    public synchronized void clear() {
+        index = Index.EMPTY;
     }
 
     /** Returns null if the node has not been heard of yet, or has been followed by another. */

@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.io.Reader;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.util.List;
 import java.util.Properties;
 import java.util.Set;
@@ -18,9 +19,10 @@ import org.jspecify.annotations.Nullable;
  * @param founders the nodes that the cluster began with, and through which others find it
  * @param credentials for mutual TLS, or null if the cluster is confined to loopback
  * @param directUpTo the most nodes that all connect to each other; more than that talk through a {@link Grid}
+ * @param era the one that a node's data folder is in. A client reaches nodes of any.
  */
 public record ClusterConfig(
-        String id, List<Address> founders, @Nullable Credentials credentials, int directUpTo) {
+        String id, List<Address> founders, @Nullable Credentials credentials, int directUpTo, Era era) {
     public static final int USUAL_DIRECT_UP_TO = 48;
 
     private static final String FILE = "cluster.properties";
@@ -30,6 +32,10 @@ public record ClusterConfig(
         if (founders.isEmpty() || Set.copyOf(founders).size() < founders.size()) {
             throw new IllegalArgumentException("a cluster needs one or more addresses, all different: " + founders);
         }
+    }
+
+    public ClusterConfig(String id, List<Address> founders, @Nullable Credentials credentials, int directUpTo) {
+        this(id, founders, credentials, directUpTo, Era.FIRST);
     }
 
     public ClusterConfig(String id, List<Address> founders, @Nullable Credentials credentials) {
@@ -57,12 +63,24 @@ public record ClusterConfig(
         if (secured) {
             config = new ClusterConfig(config.id, founders, Credentials.create(folder), directUpTo);
         }
-        String addresses = founders.stream().map(Address::toString).collect(Collectors.joining(","));
+
         Secrets.write(
                 folder.resolve(FILE),
-                "id=" + config.id + "\nfounders=" + addresses + "\ntls=" + secured + "\ndirectUpTo=" + directUpTo
+                "id=" + config.id + "\nfounders=" + listOf(founders) + "\ntls=" + secured + "\ndirectUpTo=" + directUpTo
                         + "\n");
         return config;
+    }
+
+    /** Adds addresses through which a recovered cluster is found. Of two lines with one key, the later counts. */
+    public static void addFounders(Path folder, List<Address> more) throws IOException {
+        List<Address> all = Stream.concat(load(folder).founders.stream(), more.stream())
+                .distinct()
+                .toList();
+        Files.writeString(
+                folder.resolve(FILE),
+                "\nfounders=" + listOf(all) + "\n",
+                StandardOpenOption.APPEND,
+                StandardOpenOption.SYNC);
     }
 
     public static boolean existsIn(Path folder) {
@@ -91,6 +109,10 @@ public record ClusterConfig(
         }
     }
 
+    public ClusterConfig in(Era other) {
+        return new ClusterConfig(id, founders, credentials, directUpTo, other);
+    }
+
     /** Says whether the cluster is too large for all to connect to all, when it has, or was founded with, so many. */
     public boolean isLarge(int nodes) {
         return Math.max(nodes, founders.size()) > directUpTo;
@@ -102,6 +124,10 @@ public record ClusterConfig(
             throw new TurnedAwayException(address + " is not on loopback, and this cluster has no credentials;"
                     + " make one that has with `idem cluster init --tls`");
         }
+    }
+
+    private static String listOf(List<Address> addresses) {
+        return addresses.stream().map(Address::toString).collect(Collectors.joining(","));
     }
 
     private static String required(Properties values, String key) {

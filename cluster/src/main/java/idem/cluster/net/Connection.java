@@ -217,6 +217,14 @@ final class Connection extends ChannelInboundHandlerAdapter {
             writeNow(context, Frame.ofHandshake(Frame.Kind.TURNED_AWAY, objection));
             throw new TurnedAwayException("it differs in cluster, JDK or build");
         }
+        if (ours.isAcrossRecoveryFrom(theirs)) {
+            // Either end may be the one that is behind, so both must hear the other's era.
+            if (!dialled) {
+                writeNow(context, ours.toFrame());
+            }
+            links.receiver().met(theirs.era());
+            throw new TurnedAwayException("only one of the two nodes has followed the cluster's last recovery");
+        }
         peer = theirs.peer();
         tally = links.tallyOf(theirs.peer());
         if (!dialled) {

@@ -7,4 +7,7 @@ public interface LinkListener {
 
     /** The peer's machine says that nothing listens there: the process is dead, or not yet started. */
     default void refused(Address peer) {}
+
+    /** A node of another era has greeted this one, and was turned away. */
+    default void met(Era other) {}
 }

@@ -24,6 +24,9 @@ public interface Links extends AutoCloseable {
 
         /** The peer's machine says that nothing listens there. */
         void refused(Address peer);
+
+        /** A node of another era has greeted this one, and was turned away. */
+        void met(Era other);
     }
 
     Peer self();

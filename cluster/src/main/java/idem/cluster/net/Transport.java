@@ -21,6 +21,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Transport implements AutoCloseable {
     private final Peer self;
+    private final Era era;
     private final Links links;
     private final Loop loop;
     private final Handlers handlers = new Handlers();
@@ -29,6 +30,11 @@ public final class Transport implements AutoCloseable {
     private final @Nullable Router router;
 
     public Transport(Links links) {
+        this(links, Era.FIRST);
+    }
+
+    private Transport(Links links, Era era) {
+        this.era = era;
         this.links = links;
         self = links.self();
         loop = links.loop();
@@ -50,7 +56,7 @@ public final class Transport implements AutoCloseable {
             throws IOException {
         config.checkAllowed(address);
         var links = new TcpLinks(config, address, threads, heapBytes);
-        var transport = new Transport(links);
+        var transport = new Transport(links, config.era());
         transport.onRequest(Service.PING, (_, body) -> CompletableFuture.completedFuture(body));
         if (allowFaults) {
             FaultInjection.serve(transport, links);
@@ -76,6 +82,10 @@ public final class Transport implements AutoCloseable {
     /** Returns a loop on the network's thread. Its tasks must be short. */
     public Loop loop() {
         return loop;
+    }
+
+    public Era era() {
+        return era;
     }
 
     public Grid grid() {
@@ -203,6 +213,11 @@ public final class Transport implements AutoCloseable {
         @Override
         public void refused(Address peer) {
             handlers.refused(peer);
+        }
+
+        @Override
+        public void met(Era other) {
+            handlers.met(other);
         }
     }
 }

@@ -2,13 +2,18 @@ package idem.cluster.node;
 
 import idem.cluster.control.MirroredFile;
 import idem.cluster.control.SealedFile;
+import idem.cluster.control.SeatArchive;
+import idem.cluster.control.Seats;
+import idem.cluster.index.ResultIndex;
 import idem.cluster.net.ClusterConfig;
+import idem.cluster.net.Era;
 import idem.engine.wire.RecordCodec;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.channels.OverlappingFileLockException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
 import java.util.Optional;
 import java.util.UUID;
@@ -23,7 +28,10 @@ import org.slf4j.LoggerFactory;
  * lock
  * identity   which disk this is, and of which cluster; mirrored
  * probe      written now and then, to see that the disk answers
+ * era        which recovery it has followed, if any; mirrored
+ * index      the runs, and their results' names and hashes
  * control/   a folder for each seat, and the reserve
+ * fenced-N/  the seats of an earlier era, which never open again
  * blobs/
  * </pre>
  */
@@ -35,6 +43,7 @@ final class DataFolder implements AutoCloseable {
     record Identity(String folder, int cluster, long history) {}
 
     private static final RecordCodec<Identity> IDENTITIES = RecordCodec.of(Identity.class);
+    private static final RecordCodec<Era> ERAS = RecordCodec.of(Era.class);
     private static final Logger LOG = LoggerFactory.getLogger(DataFolder.class);
 
     private final Path root;
@@ -59,8 +68,20 @@ final class DataFolder implements AutoCloseable {
         return identity;
     }
 
-    Path control() {
+    static Path controlIn(Path root) {
         return root.resolve("control");
+    }
+
+    static Path blobsIn(Path root) {
+        return root.resolve("blobs");
+    }
+
+    static Path indexIn(Path root) {
+        return root.resolve("index");
+    }
+
+    Path control() {
+        return controlIn(root);
     }
 
     Path probe() {
@@ -68,7 +89,30 @@ final class DataFolder implements AutoCloseable {
     }
 
     Path blobs() {
-        return root.resolve("blobs");
+        return blobsIn(root);
+    }
+
+    /** A folder that has lost its era is in the first, and follows the first node of a later one that it meets. */
+    Era era() {
+        return MirroredFile.readAndMend(root.resolve("era")).map(ERAS::decode).orElse(Era.FIRST);
+    }
+
+    /**
+     * Leaves the old history for good, and keeps what its seats knew of runs. The era is written last: a folder that stops
+     * short of that has only lost its seats, and goes through this again.
+     */
+    void enter(Era later) throws IOException {
+        Seats.giveUpReserve(control());
+        new ResultIndex(indexIn(root))
+                .keep(SeatArchive.readAll(control()).stream()
+                        .flatMap(seat -> seat.runs().stream())
+                        .toList());
+        if (Files.exists(control())) {
+            Files.move(control(), root.resolve("fenced-" + UUID.randomUUID()), StandardCopyOption.ATOMIC_MOVE);
+            SealedFile.sync(root);
+        }
+        joined(0);
+        MirroredFile.write(root.resolve("era"), ERAS.encode(later));
     }
 
     void joined(long history) throws IOException {

@@ -73,6 +73,7 @@ final class Hosts implements AutoCloseable {
             leader = view.leader();
             connectionReset(view.leader().address());
         }
+        view.identities().forEach(store::identify);
         view.plans().forEach((run, plan) -> byRun.computeIfAbsent(run, _ -> start(run, plan)));
         lastRun = view.lastRun();
         List<Early> waiting = List.copyOf(early);

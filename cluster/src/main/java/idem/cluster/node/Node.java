@@ -1,6 +1,8 @@
 package idem.cluster.node;
 
 import idem.cluster.control.Seats;
+import idem.cluster.index.IndexFollower;
+import idem.cluster.index.ResultIndex;
 import idem.cluster.leader.Leadership;
 import idem.cluster.leader.RunPorts;
 import idem.cluster.ledger.Applicant;
@@ -9,18 +11,22 @@ import idem.cluster.membership.Acquaintance;
 import idem.cluster.membership.Attendance;
 import idem.cluster.net.Address;
 import idem.cluster.net.ClusterConfig;
+import idem.cluster.net.Era;
 import idem.cluster.net.Label;
 import idem.cluster.net.LinkListener;
 import idem.cluster.net.Service;
 import idem.cluster.net.Transport;
 import idem.cluster.protocol.Calls;
+import idem.cluster.protocol.DiskContents;
 import idem.cluster.protocol.Reply;
 import idem.cluster.protocol.Request;
 import idem.cluster.protocol.Vitals;
 import idem.cluster.store.BlobStore;
+import idem.cluster.store.Disk;
 import idem.cluster.store.Repairer;
 import idem.verifier.JvmSettings;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
@@ -28,6 +34,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -46,6 +53,10 @@ public final class Node implements AutoCloseable {
     private final Workers workers;
     private final Watchdog watchdog;
     private final CompletableFuture<String> refusal = new CompletableFuture<>();
+    private final CompletableFuture<Era> laterEra = new CompletableFuture<>();
+    private final ResultIndex index;
+    private final IndexFollower indexFollower;
+    private volatile int disk = -1;
     private @Nullable BlobStore store;
     private volatile @Nullable Hosts hosts;
 
@@ -55,7 +66,7 @@ public final class Node implements AutoCloseable {
      */
     public static void format(ClusterConfig config, Address address, Path data) throws IOException {
         try (DataFolder folder = new DataFolder(data, config)) {
-            if (folder.identity().history() == 0) {
+            if (folder.identity().history() == 0 && folder.era().equals(Era.FIRST)) {
                 Seats.found(folder.control(), config, address);
             }
         }
@@ -68,7 +79,8 @@ public final class Node implements AutoCloseable {
         Transport transport = null;
         try {
             int threads = Math.clamp(settings.cores() / 4, 1, 8);
-            transport = Transport.listen(settings.config(), settings.address(), threads, settings.allowFaults());
+            transport = Transport.listen(
+                    settings.config().in(data.era()), settings.address(), threads, settings.allowFaults());
             return new Node(settings, data, transport);
         } catch (IOException | RuntimeException e) {
             if (transport != null) {
@@ -85,6 +97,8 @@ public final class Node implements AutoCloseable {
         this.transport = transport;
         Calls calls = new Calls(transport);
         Events events = new Events();
+        this.index = new ResultIndex(DataFolder.indexIn(settings.data()));
+        this.indexFollower = new IndexFollower(index, calls);
         this.control = new ControlThread(settings, data.control(), calls, events, this::repairFor, this::beginLeading);
         DataFolder.Identity identity = data.identity();
         this.who = new Applicant(
@@ -106,11 +120,17 @@ public final class Node implements AutoCloseable {
         control.start();
         attendance.start();
         watchdog.start();
+        indexFollower.start();
     }
 
     /** Completes, with the reason, if the cluster turns this node away for good. Its process should then stop. */
     public CompletableFuture<String> refusal() {
         return refusal;
+    }
+
+    /** Completes when the node hears that the cluster has been recovered without it. It should then be closed. */
+    CompletableFuture<Era> laterEra() {
+        return laterEra;
     }
 
     @Override
@@ -119,6 +139,7 @@ public final class Node implements AutoCloseable {
         acquaintance.close();
         transport.close();
         attendance.close();
+        indexFollower.close();
         control.close();
         stopHosting();
         workers.close();
@@ -142,6 +163,15 @@ public final class Node implements AutoCloseable {
                 attendance.announce(announce.leader());
                 yield now(new Reply.Done());
             }
+            case Request.Inventory _ -> CompletableFuture.supplyAsync(this::inventory, Thread::startVirtualThread);
+            case Request.EnterEra enter -> {
+                heardOf(enter.era());
+                yield now(new Reply.Whereabouts(transport.era(), disk));
+            }
+            case Request.FoundGroup found ->
+                found.era().equals(transport.era())
+                        ? control.seats().foundAlone()
+                        : now(new Reply.NotYet("it is in another era"));
             case Request.Inspect inspect -> inspect(inspect.runs());
             case Request.Counters counters -> now(new Reply.Counters(counters(counters.run())));
         };
@@ -154,6 +184,27 @@ public final class Node implements AutoCloseable {
                 () -> new Reply.Inspected(
                         Vitals.measure(settings.data(), transport), now == null ? Map.of() : now.inspect(runs)),
                 Thread::startVirtualThread);
+    }
+
+    private Reply inventory() {
+        try {
+            DiskContents onDisk = new DiskReader(settings.data()).contents();
+            List<Address> members = Stream.concat(
+                            onDisk.nodes().stream(),
+                            attendance.directory().known().stream().map(Disk::address))
+                    .toList();
+            return new Reply.Inventory(
+                    new Reply.Whereabouts(transport.era(), disk),
+                    new DiskContents(onDisk.runs(), onDisk.copies(), members));
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    private void heardOf(Era era) {
+        if (era.isAfter(transport.era())) {
+            laterEra.complete(era);
+        }
     }
 
     private Map<String, Long> counters(long run) {
@@ -210,8 +261,9 @@ public final class Node implements AutoCloseable {
         public void joined(NodeRecord self, long history) throws IOException {
             data.joined(history);
             if (store == null) {
-                store = BlobStore.open(data.blobs(), self.disk(), transport, attendance.directory());
+                store = BlobStore.open(data.blobs(), index, self.disk(), transport, attendance.directory());
             }
+            disk = self.disk();
             Hosts old = hosts;
             if (old == null || old.node() != self.node()) {
                 stopHosting();
@@ -227,6 +279,7 @@ public final class Node implements AutoCloseable {
                 transport.follow(attendance.directory().grid(settings.config(), view.voters()));
             }
             Objects.requireNonNull(hosts).follow(view);
+            indexFollower.viewed(view, attendance.directory().live().size());
         }
 
         @Override
@@ -247,6 +300,11 @@ public final class Node implements AutoCloseable {
         @Override
         public void refused(Address peer) {
             control.refused(peer);
+        }
+
+        @Override
+        public void met(Era other) {
+            heardOf(other);
         }
 
         @Override

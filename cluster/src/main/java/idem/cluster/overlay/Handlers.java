@@ -2,6 +2,7 @@ package idem.cluster.overlay;
 
 import idem.cluster.net.Address;
 import idem.cluster.net.DistinctLog;
+import idem.cluster.net.Era;
 import idem.cluster.net.Frame;
 import idem.cluster.net.Label;
 import idem.cluster.net.LinkListener;
@@ -88,6 +89,10 @@ public final class Handlers {
 
     public void refused(Address peer) {
         tell(listener -> listener.refused(peer));
+    }
+
+    public void met(Era other) {
+        tell(listener -> listener.met(other));
     }
 
     private void reply(Peer from, Service service, long call, byte[] request, Consumer<Frame> back) {

@@ -1,6 +1,7 @@
 package idem.cluster.protocol;
 
 import idem.cluster.net.Address;
+import idem.cluster.net.Era;
 import idem.cluster.net.Service;
 import idem.cluster.net.Transport;
 import idem.engine.wire.RecordCodec;
@@ -27,6 +28,10 @@ public final class Calls {
         return transport
                 .request(to, serviceOf(request), REQUESTS.encode(request), timeout)
                 .thenApply(REPLIES::decode);
+    }
+
+    public Era era() {
+        return transport.era();
     }
 
     /** Says whether replies may be waiting behind all else that this process is being sent. */
@@ -69,7 +74,12 @@ public final class Calls {
                     Request.Announce _,
                     Request.WhoLeads _,
                     Request.Identify _ -> Service.MEMBERSHIP;
-            case Request.ForLeader _, Request.Counters _, Request.Inspect _ -> Service.CLIENT;
+            case Request.ForLeader _,
+                    Request.Counters _,
+                    Request.Inspect _,
+                    Request.Inventory _,
+                    Request.EnterEra _,
+                    Request.FoundGroup _ -> Service.CLIENT;
         };
     }
 }

@@ -2,6 +2,7 @@ package idem.cluster.protocol;
 
 import idem.cluster.ledger.NodeRecord;
 import idem.cluster.net.Address;
+import idem.cluster.net.Era;
 import java.util.List;
 
 /**
@@ -10,9 +11,18 @@ import java.util.List;
  * @param nodes every disk that has ever joined, by its number
  * @param voters where the control group's seats are
  * @param settled whether every one of those seats is serving, with no change under way
+ * @param lastRun the highest number that a run has had
+ * @param forgotten the identities of runs that some disk knows, and the control group does not
  */
 public record ClusterStatus(
-        Leader leader, List<NodeRecord> nodes, List<Address> voters, boolean settled, List<RunStatus> runs) {
+        Era era,
+        Leader leader,
+        List<NodeRecord> nodes,
+        List<Address> voters,
+        boolean settled,
+        List<RunStatus> runs,
+        long lastRun,
+        List<String> forgotten) {
     public List<NodeRecord> live() {
         return nodes.stream().filter(NodeRecord::isLive).toList();
     }

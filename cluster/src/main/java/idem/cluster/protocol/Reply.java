@@ -1,8 +1,10 @@
 package idem.cluster.protocol;
 
 import idem.cluster.ledger.Applicant;
+import idem.cluster.ledger.IndexUpdate;
 import idem.cluster.ledger.NodeRecord;
 import idem.cluster.net.Address;
+import idem.cluster.net.Era;
 import idem.engine.insight.HostView;
 import idem.engine.ports.BlobRef;
 import idem.engine.run.SavedResult;
@@ -45,7 +47,8 @@ public sealed interface Reply {
      *
      * @param changed the records that are newer than the node's version
      * @param plans the plan of each running run
-     * @param lastRun the id of the latest run to have been submitted
+     * @param identities of those runs
+     * @param lastRun the highest number that a run has had
      * @param retiredSeats those of the node's seats that have left the group for good
      */
     record View(
@@ -54,6 +57,7 @@ public sealed interface Reply {
             List<NodeRecord> changed,
             List<Address> voters,
             Map<Long, BlobRef> plans,
+            Map<Long, String> identities,
             long lastRun,
             List<String> retiredSeats)
             implements Reply {}
@@ -66,4 +70,11 @@ public sealed interface Reply {
     record Status(ClusterStatus status) implements Reply {}
 
     record Located(List<Integer> holders) implements Reply {}
+
+    record IndexUpdates(List<IndexUpdate> updates) implements Reply {}
+
+    /** The disk's number is -1 until the node has joined. */
+    record Whereabouts(Era era, int disk) implements Reply {}
+
+    record Inventory(Whereabouts node, DiskContents contents) implements Reply {}
 }

@@ -1,10 +1,14 @@
 package idem.cluster.protocol;
 
 import idem.cluster.ledger.Applicant;
+import idem.cluster.ledger.IndexUpdate;
 import idem.cluster.ledger.Origin;
+import idem.cluster.ledger.RunListing;
 import idem.cluster.net.Address;
+import idem.cluster.net.Era;
 import idem.engine.run.RunState;
 import java.util.List;
+import java.util.Map;
 
 /** Everything that can be asked of a node. Each may be sent again if its reply is lost. */
 public sealed interface Request {
@@ -38,6 +42,15 @@ public sealed interface Request {
     /** Asks a node how it is, and what its shards of some runs are doing. */
     record Inspect(List<Long> runs) implements Request {}
 
+    /** Asks a node what its disk holds. */
+    record Inventory() implements Request {}
+
+    /** Has a node leave its era for this one, if this is later. It answers with where it is so far. */
+    record EnterEra(Era era) implements Request {}
+
+    /** Has a node of a new era begin its control group. */
+    record FoundGroup(Era era) implements Request {}
+
     /** A request that only the leader answers. Any other node replies with a {@link Reply.Redirect}. */
     sealed interface ForLeader extends Request {}
 
@@ -59,7 +72,7 @@ public sealed interface Request {
     /** Says that a node's next heartbeat is late because the answer to its last is probably queued behind other data. */
     record Swamped(int disk, long life) implements ForLeader {}
 
-    record Submit(String token, Origin origin, RunState state) implements ForLeader {}
+    record Submit(String identity, Origin origin, RunState state) implements ForLeader {}
 
     /** Waits until a run has more than {@code knownResults} results, or has stopped, or the time is up. */
     record Watch(long run, int knownResults, long waitMillis) implements ForLeader {}
@@ -76,4 +89,16 @@ public sealed interface Request {
     record Drained(Address node) implements ForLeader {}
 
     record Remove(Address node) implements ForLeader {}
+
+    /** Asks for what a disk's index lacks, given how much it has of each run, by identity. */
+    record UpdateIndex(Map<String, IndexUpdate.Position> held) implements ForLeader {}
+
+    /** Gives no later run a number up to this one. */
+    record SkipRuns(long lastRun) implements ForLeader {}
+
+    /** Adds what a recovery found of a run. */
+    record Restore(RunListing run) implements ForLeader {}
+
+    /** Says that all runs have been restored, so that the group may serve clients and collect garbage. */
+    record EndRecovery() implements ForLeader {}
 }

@@ -29,6 +29,11 @@ public record Seat(String id, Address address) {
                 term + "-" + Long.toHexString(ThreadLocalRandom.current().nextLong()), address);
     }
 
+    /** Returns the seat that a recovered cluster begins with, which is none of the {@link #founding} ones. */
+    public static Seat firstOfEra(Address address) {
+        return new Seat("0-" + MOST, address);
+    }
+
     /** Returns the seats that a cluster begins with, on as many hosts as there are. */
     public static List<Seat> founding(ClusterConfig config) {
         Set<String> hosts = new HashSet<>();

@@ -37,6 +37,8 @@ import org.jspecify.annotations.Nullable;
 final class BlobFolder {
     private static final Pattern NAME = Pattern.compile("([0-9a-f]{64})(?:_(-?\\d{1,19})_(\\d{1,10}))?");
 
+    static final String COPIES = "copies";
+
     private record Copy(String sha256, Shelf shelf) {}
 
     private final Drafts drafts;
@@ -50,7 +52,7 @@ final class BlobFolder {
     BlobFolder(Path folder) throws IOException {
         Path uploads = Files.createDirectories(folder.resolve("uploads"));
         drafts = new Drafts(uploads);
-        copies = Files.createDirectories(folder.resolve("copies"));
+        copies = Files.createDirectories(folder.resolve(COPIES));
         sync(folder);
         sync(Objects.requireNonNull(folder.toAbsolutePath().getParent()));
         for (Path upload : list(uploads)) {

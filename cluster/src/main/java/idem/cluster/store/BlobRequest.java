@@ -2,6 +2,7 @@ package idem.cluster.store;
 
 import idem.engine.ports.BlobRef;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** What a disk can be asked. */
 sealed interface BlobRequest {
@@ -12,7 +13,15 @@ sealed interface BlobRequest {
     record Addressed(int disk, BlobRequest request) {}
 
     /** One piece of an upload. Pieces come in order, and the answer to the last means that the blob is synced. */
-    record Write(long upload, Shelf shelf, String sha256, int size, int offset, int checksum, byte[] piece)
+    record Write(
+            long upload,
+            Shelf shelf,
+            String sha256,
+            int size,
+            int offset,
+            int checksum,
+            byte[] piece,
+            @Nullable ResultLabel label)
             implements BlobRequest {}
 
     record Read(String sha256, int size, int offset) implements BlobRequest {}

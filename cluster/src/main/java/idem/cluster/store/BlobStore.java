@@ -11,11 +11,14 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Semaphore;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /** A node's disk, served to the cluster, and the node's way to everyone else's. No method but {@link #open} blocks. */
 public final class BlobStore implements AutoCloseable {
@@ -32,31 +35,42 @@ public final class BlobStore implements AutoCloseable {
     private final Semaphore checkpointTurns = new Semaphore(CHECKPOINTS_AT_ONCE, true);
     private final Map<Long, RunBlobs> runs = new ConcurrentHashMap<>();
 
-    private BlobStore(BlobFolder folder, int id, Disks disks, Duration betweenLayerScrubs) {
+    private BlobStore(BlobFolder folder, ResultNames names, int id, Disks disks, Duration betweenLayerScrubs) {
         this.id = id;
         this.disks = disks;
         spread = new Spread(disks, id, operations);
-        service = new DiskService(id, folder, disks, spread, operations);
+        service = new DiskService(id, folder, names, disks, spread, operations);
         scrubber = Thread.ofPlatform().name("idem-scrub").daemon().start(new Scrubber(folder));
         var _ = operations.start(() -> scrubLayersUntilClosed(betweenLayerScrubs));
     }
 
     /** Opens or creates the blobs of disk {@code id} in {@code folder}, and starts answering for them. */
-    public static BlobStore open(Path folder, int id, Transport transport, DiskDirectory directory) throws IOException {
-        return open(folder, id, transport, directory, Scrubber.BETWEEN_PASSES);
+    public static BlobStore open(Path folder, ResultNames names, int id, Transport transport, DiskDirectory directory)
+            throws IOException {
+        return open(folder, names, id, transport, directory, Scrubber.BETWEEN_PASSES);
     }
 
     static BlobStore open(
-            Path folder, int id, Transport transport, DiskDirectory directory, Duration betweenLayerScrubs)
+            Path folder,
+            ResultNames names,
+            int id,
+            Transport transport,
+            DiskDirectory directory,
+            Duration betweenLayerScrubs)
             throws IOException {
         BlobStore store =
-                new BlobStore(new BlobFolder(folder), id, new Disks(transport, directory), betweenLayerScrubs);
+                new BlobStore(new BlobFolder(folder), names, id, new Disks(transport, directory), betweenLayerScrubs);
         transport.onRequest(Service.BLOBS, store.service);
         return store;
     }
 
     public Blobs forRun(long run) {
         return runs.computeIfAbsent(run, RunBlobs::new);
+    }
+
+    /** Tells the store a run's identity, with which it labels the results that it is given for that run. */
+    public void identify(long run, String identity) {
+        runs.computeIfAbsent(run, RunBlobs::new).identity = identity;
     }
 
     /** Says that every node will want this blob, so that {@link Blobs#get} takes it from a neighbour. */
@@ -113,6 +127,8 @@ public final class BlobStore implements AutoCloseable {
         /** Checkpoints whose trailing copy was never confirmed. */
         private final Set<BlobRef> shortOfCopies = ConcurrentHashMap.newKeySet();
 
+        private volatile @Nullable String identity;
+
         RunBlobs(long run) {
             this.run = run;
         }
@@ -130,9 +146,12 @@ public final class BlobStore implements AutoCloseable {
 
         @Override
         public CompletableFuture<BlobRef> putLasting(byte[] content) {
-            return underWay.start(
-                    () -> new Put(disks, Content.of(new Shelf.Lasting(), content), BlobStore.this::neighbours)
-                            .awaitQuorum(log));
+            return put(() -> Content.of(new Shelf.Lasting(), content));
+        }
+
+        @Override
+        public CompletableFuture<BlobRef> putResult(String name, byte[] content) {
+            return put(() -> Content.ofResult(new ResultLabel(run, Objects.requireNonNull(identity), name), content));
         }
 
         @Override
@@ -164,6 +183,11 @@ public final class BlobStore implements AutoCloseable {
                 layers.epochOpened(retention.openEpoch());
             }
             service.retainCheckpoints(run, retention);
+        }
+
+        /** Makes the content on the operation's thread, since that hashes it. */
+        private CompletableFuture<BlobRef> put(Supplier<Content> content) {
+            return underWay.start(() -> new Put(disks, content.get(), BlobStore.this::neighbours).awaitQuorum(log));
         }
     }
 }

@@ -4,14 +4,20 @@ import java.util.Arrays;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.stream.IntStream;
 import java.util.zip.CRC32C;
+import org.jspecify.annotations.Nullable;
 
 /** A blob on its way to a shelf. */
-record Content(Shelf shelf, String sha256, byte[] bytes) {
+record Content(
+        Shelf shelf, String sha256, byte[] bytes, @Nullable ResultLabel label) {
     /** What a slowish disk needs to sync a byte: 25 MB/s. */
     private static final long SYNC_NS_PER_BYTE = 40;
 
     static Content of(Shelf shelf, byte[] bytes) {
-        return new Content(shelf, Sha256.of(bytes), bytes);
+        return new Content(shelf, Sha256.of(bytes), bytes, null);
+    }
+
+    static Content ofResult(ResultLabel label, byte[] bytes) {
+        return new Content(new Shelf.Lasting(), Sha256.of(bytes), bytes, label);
     }
 
     static byte[] pieceAt(byte[] bytes, int offset) {
@@ -38,7 +44,15 @@ record Content(Shelf shelf, String sha256, byte[] bytes) {
         return () -> IntStream.of(offsets(bytes.length))
                 .mapToObj(offset -> {
                     byte[] piece = pieceAt(bytes, offset);
-                    return new BlobRequest.Write(upload, shelf, sha256, bytes.length, offset, checksum(piece), piece);
+                    return new BlobRequest.Write(
+                            upload,
+                            shelf,
+                            sha256,
+                            bytes.length,
+                            offset,
+                            checksum(piece),
+                            piece,
+                            offset == 0 ? label : null);
                 })
                 .iterator();
     }

@@ -7,6 +7,7 @@ import idem.engine.ports.BlobRef;
 import idem.engine.ports.Retention;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
@@ -31,6 +32,7 @@ final class DiskService implements RequestHandler, AutoCloseable {
 
     private final int id;
     private final BlobFolder folder;
+    private final ResultNames names;
     private final Disks disks;
     private final Spread spread;
     private final Operations operations;
@@ -44,9 +46,10 @@ final class DiskService implements RequestHandler, AutoCloseable {
             Thread.ofPlatform().name("idem-disk-", 0).daemon().factory(),
             new ThreadPoolExecutor.DiscardPolicy());
 
-    DiskService(int id, BlobFolder folder, Disks disks, Spread spread, Operations operations) {
+    DiskService(int id, BlobFolder folder, ResultNames names, Disks disks, Spread spread, Operations operations) {
         this.id = id;
         this.folder = folder;
+        this.names = names;
         this.disks = disks;
         this.spread = spread;
         this.operations = operations;
@@ -75,7 +78,7 @@ final class DiskService implements RequestHandler, AutoCloseable {
 
     private CompletableFuture<BlobAnswer> serve(BlobRequest request) {
         return switch (request) {
-            case BlobRequest.Write write -> change(() -> folder.write(write));
+            case BlobRequest.Write write -> change(() -> write(write));
             case BlobRequest.Read(String sha256, int size, int offset) ->
                 onDisk(() -> {
                     byte[] piece = folder.read(sha256, size, offset);
@@ -91,12 +94,20 @@ final class DiskService implements RequestHandler, AutoCloseable {
         };
     }
 
+    private void write(BlobRequest.Write write) throws IOException {
+        if (write.label() != null) {
+            names.label(write.label(), new BlobRef(write.sha256(), write.size(), List.of()));
+        }
+        folder.write(write);
+    }
+
     private CompletableFuture<BlobAnswer> replicate(BlobRef blob) {
         return operations
                 .start(() -> fetchInTurn(blob))
                 .orTimeout(Repairer.timeToCopy(blob).toMillis(), TimeUnit.MILLISECONDS)
                 .thenCompose(bytes -> change(() -> {
-                    for (BlobRequest.Write write : new Content(new Shelf.Lasting(), blob.sha256(), bytes).writes()) {
+                    for (BlobRequest.Write write :
+                            new Content(new Shelf.Lasting(), blob.sha256(), bytes, null).writes()) {
                         folder.write(write);
                     }
                 }));
@@ -118,7 +129,10 @@ final class DiskService implements RequestHandler, AutoCloseable {
             folder.dropCheckpoints(run);
         }
         for (LastingCopy orphan : collect.orphans()) {
-            folder.dropUnlessRewritten(orphan);
+            // A leader that was restored from a backup takes the results of later runs for garbage.
+            if (!names.names(orphan.sha256())) {
+                folder.dropUnlessRewritten(orphan);
+            }
         }
     }
 

@@ -49,11 +49,13 @@ class AdmissionTest {
         answerTo(node, bytesOf(good.toFrame()), oversized);
         assertThat(answerTo(
                         node,
-                        bytesOf(new Hello(good.cluster(), "17.0.1", good.build(), Lane.BULK, good.peer()).toFrame())))
+                        bytesOf(new Hello(good.cluster(), "17.0.1", good.build(), Lane.BULK, good.peer(), good.era())
+                                .toFrame())))
                 .contains("not 17.0.1");
         assertThat(answerTo(
                         node,
-                        bytesOf(new Hello(good.cluster(), good.jdk(), "0.0.1", Lane.BULK, good.peer()).toFrame())))
+                        bytesOf(new Hello(good.cluster(), good.jdk(), "0.0.1", Lane.BULK, good.peer(), good.era())
+                                .toFrame())))
                 .contains("not 0.0.1");
         Transport stranger = ends.client(ClusterConfig.onLoopback(config.founders()));
         assertThatThrownBy(() -> Ends.echo(stranger, node.address(), PING))

@@ -35,7 +35,8 @@ class BuildTest {
     void aGreetingCarriesTheHash() throws IOException {
         Hello ours = Hello.of(ClusterConfig.onLoopback(FreePorts.onLoopback(1)), Lane.BULK, new Peer(null, 1));
         String sameVersion = ours.build().replaceFirst("\\+\\p{XDigit}{12}$", "+000000000000");
-        assertThat(ours.objectionTo(new Hello(ours.cluster(), ours.jdk(), sameVersion, Lane.BULK, ours.peer())))
+        assertThat(ours.objectionTo(
+                        new Hello(ours.cluster(), ours.jdk(), sameVersion, Lane.BULK, ours.peer(), ours.era())))
                 .contains(ours.build(), sameVersion, "idem --version");
     }
 }

@@ -49,7 +49,7 @@ final class InProcessCluster implements AutoCloseable {
     private final Transport transport;
     private final Calls calls;
     private final List<Address> addresses = new ArrayList<>();
-    private final Map<Address, Node> running = new HashMap<>();
+    private final Map<Address, NodeRunner> running = new HashMap<>();
 
     InProcessCluster(Path root, int founders) throws IOException {
         this(root, founders, ClusterConfig.USUAL_DIRECT_UP_TO);
@@ -84,7 +84,7 @@ final class InProcessCluster implements AutoCloseable {
         return List.copyOf(addresses);
     }
 
-    Node node(Address address) {
+    NodeRunner node(Address address) {
         return running.get(address);
     }
 
@@ -96,7 +96,8 @@ final class InProcessCluster implements AutoCloseable {
         for (Address address : nodes) {
             running.put(
                     address,
-                    Node.start(new NodeSettings(config, address, address.toString(), data(address), 1, true, false)));
+                    NodeRunner.start(
+                            new NodeSettings(config, address, address.toString(), data(address), 1, true, false)));
         }
     }
 
@@ -106,7 +107,7 @@ final class InProcessCluster implements AutoCloseable {
         if (nodes.size() > 1) {
             nodes.forEach(node -> setFaults(node, Faults.NONE.withCuts(all, all)));
         }
-        List<Node> victims = nodes.stream().map(running::remove).toList();
+        List<NodeRunner> victims = nodes.stream().map(running::remove).toList();
         try (ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor()) {
             victims.forEach(node -> threads.submit(() -> {
                 node.close();

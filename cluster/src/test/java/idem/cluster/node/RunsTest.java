@@ -235,7 +235,7 @@ class RunsTest {
         assertThat(cluster.client.fetch(results.getFirst().blob())).asString().isEqualTo("128");
     }
 
-    private static long submit(InProcessCluster cluster, Class<? extends Program> program) {
+    static long submit(InProcessCluster cluster, Class<? extends Program> program) {
         CheckedProgram checked = Verifier.check(ProgramSource.ofClass(program), MemoryInput.EMPTY);
         return cluster.client.submit(program.getSimpleName(), checked, JAR, Map.of());
     }

@@ -123,6 +123,9 @@ class RepairerTest {
         try (Shelves shelves = new Shelves(folder, Shelves.machines(1))) {
             BlobRef result = shelves.store(0).forRun(1).putLasting(bytes(1)).get();
             BlobRef orphan = shelves.store(0).forRun(1).putLasting(bytes(2)).get();
+            shelves.store(0).identify(3, "forgotten");
+            BlobRef forgotten =
+                    shelves.store(0).forRun(3).putResult("name", bytes(5)).get();
             BlobRef ofEnded =
                     shelves.store(0).forRun(1).putCheckpoint(1, bytes(3)).get();
             BlobRef ofRunning =
@@ -136,6 +139,10 @@ class RepairerTest {
                 shelves.running.clear();
                 eventually(() -> shelves.disksWith(orphan).isEmpty()
                         && shelves.disksWith(ofRunning).isEmpty());
+                // Whichever order they are collected in, a later orphan goes in a later round.
+                BlobRef later = shelves.store(0).forRun(1).putLasting(bytes(6)).get();
+                eventually(() -> shelves.disksWith(later).isEmpty());
+                assertThat(shelves.disksWith(forgotten)).containsExactly(0);
                 assertThat(shelves.disksWith(result)).containsExactly(0);
             }
         }

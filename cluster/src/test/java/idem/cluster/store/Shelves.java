@@ -2,6 +2,7 @@ package idem.cluster.store;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import idem.cluster.index.ResultIndex;
 import idem.cluster.net.ClusterConfig;
 import idem.cluster.net.FaultInjection;
 import idem.cluster.net.Faults;
@@ -79,7 +80,15 @@ final class Shelves implements DiskDirectory, Catalogue, AutoCloseable {
     void start(int id, Duration betweenLayerScrubs) throws IOException {
         starts.merge(id, 1, Integer::sum);
         transports.put(id, Transport.listen(config, disks.get(id).address(), 1, true));
-        stores.put(id, BlobStore.open(folderOf(id), id, transports.get(id), this, betweenLayerScrubs));
+        stores.put(
+                id,
+                BlobStore.open(
+                        folderOf(id),
+                        new ResultIndex(folderOf(id).resolve("index")),
+                        id,
+                        transports.get(id),
+                        this,
+                        betweenLayerScrubs));
     }
 
     void stop(int id) {

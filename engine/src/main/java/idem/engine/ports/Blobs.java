@@ -16,6 +16,11 @@ public interface Blobs {
     /** Stores a blob for good, completing as {@link #putCheckpoint} does. It is repaired once a run's state names it. */
     CompletableFuture<BlobRef> putLasting(byte[] content);
 
+    /** Stores a result as {@link #putLasting} does. A store may keep the name beside it. */
+    default CompletableFuture<BlobRef> putResult(String name, byte[] content) {
+        return putLasting(content);
+    }
+
     /** Fetches and verifies a blob, or fails with {@link BlobGoneException}. */
     CompletableFuture<byte[]> get(BlobRef blob);
 

@@ -29,6 +29,12 @@ public record RunState(
         return new RunState(Phase.RUNNING, plan, List.copyOf(packs), Course.unplaced(shards), List.of(), null, "");
     }
 
+    /** Makes a run that has stopped, of which nothing else is left. */
+    public static RunState stopped(Phase phase, List<SavedResult> results, @Nullable BlobRef outcome, String error) {
+        return new RunState(
+                phase, new BlobRef("", 0, List.of()), List.of(), Course.unplaced(0), results, outcome, error);
+    }
+
     /** Returns the state after {@code command}. Nothing changes a run that has stopped. */
     public RunState apply(RunCommand command) {
         if (phase != Phase.RUNNING) {

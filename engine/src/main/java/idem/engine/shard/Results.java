@@ -127,7 +127,7 @@ final class Results {
     }
 
     private void store(Result result) {
-        result.storing = world.blobs().putLasting(result.content);
+        result.storing = world.blobs().putResult(result.name, result.content);
         var _ = result.storing.whenComplete((blob, failure) -> driver.post(() -> {
             if (blob == null) {
                 driver.fail("the result " + result.name + " could not be stored: " + failure.getMessage(), failure);

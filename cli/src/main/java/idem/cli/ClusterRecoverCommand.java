@@ -1,0 +1,130 @@
+package idem.cli;
+
+import idem.cli.report.RecoveryReport;
+import idem.cluster.local.LocalCluster;
+import idem.cluster.local.LocalRoll;
+import idem.cluster.net.Address;
+import idem.cluster.net.ClusterConfig;
+import idem.cluster.protocol.ClusterStatus;
+import idem.cluster.protocol.RunStatus;
+import idem.cluster.recovery.FoundRun;
+import idem.cluster.recovery.Recovery;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+/** {@code idem cluster recover}. */
+@Command(
+        name = "recover",
+        description = {
+            "Rebuild the control group from the disks that survive, or give it back the runs that it has forgotten.",
+            "First start `idem node` on each of those disks; a local cluster's nodes are started for you. If there is no"
+                    + " leader, the old group ends for good, and so do runs that were running. No saved result changes."
+        })
+final class ClusterRecoverCommand extends Subcommand {
+    @Mixin
+    private ClusterOption cluster = new ClusterOption();
+
+    @Mixin
+    private JsonOption json = new JsonOption();
+
+    @Parameters(
+            paramLabel = "HOST:PORT",
+            description = "Nodes to ask besides the first ones and those that they know of.")
+    private List<String> others = new ArrayList<>();
+
+    @Option(names = "--dry-run", description = "Only say what the running nodes hold, and what would be done.")
+    private boolean dryRun;
+
+    @Override
+    public Integer call() throws InterruptedException {
+        ClusterConfig config = cluster.load();
+        List<Address> nodes = Setup.attempt(() -> nodesToAsk(config));
+        try {
+            SubmissionLog submitted = new SubmissionLog(cluster.folder());
+            try (Recovery recovery = Recovery.survey(config, nodes)) {
+                return dryRun ? foretell(recovery) : carryOut(recovery, config, submitted);
+            }
+        } catch (IOException e) {
+            throw CommandException.runFailed(String.valueOf(e.getMessage()));
+        }
+    }
+
+    private List<Address> nodesToAsk(ClusterConfig config) throws IOException, InterruptedException {
+        List<Address> nodes =
+                new ArrayList<>(others.stream().map(Address::parse).toList());
+        if (LocalRoll.isLocal(config)) {
+            nodes.addAll(LocalRoll.members(cluster.folder()));
+            if (!dryRun) {
+                var options = new LocalOptions();
+                options.recallSizeFrom(cluster.folder());
+                LocalCluster.startSurvivors(
+                                cluster.folder(),
+                                options.forEachOf(config.founders().size()))
+                        .forEach(stderr()::println);
+            }
+        }
+        return nodes;
+    }
+
+    private int foretell(Recovery recovery) {
+        return print(
+                new RecoveryReport(recovery.survivors(), List.of()),
+                recovery,
+                List.of("nothing was changed; without --dry-run, "
+                        + (recovery.needsNewGroup()
+                                ? "these nodes would leave the old control group for good, and make a new one"
+                                : "the control group would be kept, and be given any of these runs that it lacks")));
+    }
+
+    private int carryOut(Recovery recovery, ClusterConfig config, SubmissionLog submitted)
+            throws IOException, InterruptedException {
+        Recovery.Report done = recovery.carryOut(submitted.lastNumber());
+        ClusterStatus status = done.status();
+        List<String> deeds = new ArrayList<>();
+        for (RunStatus run : status.runs()) {
+            if (done.found().runs().stream()
+                    .map(FoundRun::listing)
+                    .anyMatch(old -> old.identity().equals(run.identity()) && old.number() != run.id())) {
+                deeds.add("run " + run.identity() + " is now run " + run.id() + ", since another has its number");
+            }
+        }
+        deeds.add((recovery.needsNewGroup() ? "made a new control group" : "kept the control group, which works")
+                + " (voters: " + status.voters().size() + ", runs: "
+                + status.runs().size() + "); the next run is number "
+                + (status.lastRun() + 1));
+        if (Collections.disjoint(config.founders(), done.found().nodes())) {
+            ClusterConfig.addFounders(cluster.folder(), status.voters());
+            deeds.add("none of the first nodes is left, so " + cluster.folder() + " now names the new voters too;"
+                    + " copy it to every client and node");
+        }
+        List<SubmissionLog.Submission> lost = submitted.forgottenBy(status);
+        submitted.strikeOut(lost);
+        return print(
+                new RecoveryReport(
+                        done.found(),
+                        lost.stream()
+                                .map(run -> run.number() + " (" + run.identity() + ")")
+                                .toList()),
+                recovery,
+                deeds);
+    }
+
+    private int print(RecoveryReport report, Recovery recovery, List<String> deeds) {
+        json.print(
+                Stream.concat(report.lines().stream(), deeds.stream())
+                        .collect(Collectors.joining(System.lineSeparator())),
+                report.json()
+                        .put("new_group", recovery.needsNewGroup())
+                        .put("dry_run", dryRun)
+                        .put("done", deeds));
+        return ExitCode.DONE;
+    }
+}

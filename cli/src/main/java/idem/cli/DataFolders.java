@@ -1,0 +1,50 @@
+package idem.cli;
+
+import idem.cluster.local.LocalRoll;
+import idem.cluster.net.ClusterConfig;
+import idem.cluster.node.DiskReader;
+import idem.cluster.recovery.Findings;
+import idem.cluster.recovery.FoundRun;
+import idem.engine.ports.BlobRef;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.Stream;
+
+/** Nodes' data folders on this machine, read with no cluster up. */
+final class DataFolders {
+    private final List<DiskReader> disks = new ArrayList<>();
+
+    /** Takes data folders, and local clusters' folders, which stand for those of all their nodes. */
+    DataFolders(List<Path> folders) throws IOException {
+        for (Path folder : folders) {
+            List<Path> roots = ClusterConfig.existsIn(folder) ? LocalRoll.dataFolders(folder) : List.of();
+            List<DiskReader> found = Stream.concat(Stream.of(folder), roots.stream())
+                    .map(DiskReader::new)
+                    .filter(DiskReader::isDataFolder)
+                    .toList();
+            if (found.isEmpty()) {
+                throw CommandException.badUsage(
+                        folder + " holds no node's data; name the folder that was given to `idem node --data`");
+            }
+            disks.addAll(found);
+        }
+    }
+
+    List<FoundRun> runs() throws IOException {
+        Findings findings = new Findings();
+        for (int disk = 0; disk < disks.size(); disk++) {
+            findings.add(disk, disks.get(disk).contents());
+        }
+        return findings.runs();
+    }
+
+    /** Returns the first intact copy of a blob that {@link #runs} named. */
+    Optional<byte[]> read(BlobRef blob) {
+        return blob.holders().stream()
+                .flatMap(disk -> disks.get(disk).read(blob).stream())
+                .findFirst();
+    }
+}

@@ -1,0 +1,100 @@
+package idem.cli;
+
+import idem.cluster.protocol.ClusterStatus;
+import idem.cluster.protocol.RunStatus;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+
+/**
+ * The runs that were submitted with a cluster's folder, a line each. When every disk has been restored from a backup,
+ * this is the only witness of the runs that came after it.
+ */
+final class SubmissionLog {
+    private static final Pattern LINE = Pattern.compile("(\\d{1,18}) (\\S{36})");
+
+    record Submission(long number, String identity) {
+        @Override
+        public String toString() {
+            return number + " " + identity;
+        }
+    }
+
+    private final Path file;
+    private final List<Submission> earlier = new ArrayList<>();
+
+    /** Reads the log. That must come before asking the cluster, or a run submitted in between would seem forgotten. */
+    SubmissionLog(Path clusterFolder) throws IOException {
+        file = clusterFolder.resolve("submitted");
+        for (String line :
+                Files.isReadable(file) ? Files.readAllLines(file, StandardCharsets.ISO_8859_1) : List.<String>of()) {
+            Matcher fields = LINE.matcher(line);
+            if (fields.matches()) {
+                earlier.add(new Submission(Long.parseLong(fields.group(1)), fields.group(2)));
+            }
+        }
+    }
+
+    /** Returns 0 if there is none. */
+    long lastNumber() {
+        return earlier.stream().mapToLong(Submission::number).max().orElse(0);
+    }
+
+    List<Submission> forgottenBy(ClusterStatus cluster) {
+        Set<String> known = cluster.runs().stream().map(RunStatus::identity).collect(Collectors.toSet());
+        return earlier.stream().filter(run -> !known.contains(run.identity())).toList();
+    }
+
+    /** Says so if the cluster has forgotten runs that this log, or one of its own disks, knows of. */
+    void warnOfForgotten(ClusterStatus cluster, PrintWriter err) {
+        List<Submission> logged = forgottenBy(cluster);
+        long count = Stream.concat(logged.stream().map(Submission::identity), cluster.forgotten().stream())
+                .distinct()
+                .count();
+        if (count > 0) {
+            String such = logged.isEmpty()
+                    ? cluster.forgotten().getFirst()
+                    : "run " + logged.getFirst().number();
+            err.println("warning: the cluster has forgotten " + count + " of its runs, such as " + such
+                    + "; if disks were restored from a backup, run `idem cluster recover`");
+        }
+    }
+
+    /** A folder that can't be written is no reason to fail a run. */
+    void add(RunStatus run, PrintWriter err) {
+        if (Files.isWritable(Files.exists(file) ? file : file.resolveSibling("."))) {
+            try {
+                Files.writeString(
+                        file,
+                        new Submission(run.id(), run.identity()) + "\n",
+                        StandardOpenOption.CREATE,
+                        StandardOpenOption.APPEND);
+            } catch (IOException e) {
+                err.println("warning: can't note the run in " + file + " (" + FileTrouble.reason(e) + ")");
+            }
+        }
+    }
+
+    /** Strikes out runs that a recovery has reported as lost, so that nothing warns of them again. */
+    void strikeOut(List<Submission> lost) throws IOException {
+        if (!lost.isEmpty() && Files.isWritable(file)) {
+            Set<String> lines = lost.stream().map(Submission::toString).collect(Collectors.toSet());
+            Files.write(
+                    file,
+                    Files.readAllLines(file, StandardCharsets.ISO_8859_1).stream()
+                            .map(line -> lines.contains(line) ? "lost " + line : line)
+                            .toList(),
+                    StandardCharsets.ISO_8859_1);
+        }
+    }
+}

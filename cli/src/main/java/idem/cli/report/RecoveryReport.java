@@ -1,0 +1,98 @@
+package idem.cli.report;
+
+import idem.cluster.ledger.Origin;
+import idem.cluster.ledger.RunListing;
+import idem.cluster.recovery.FoundRun;
+import idem.cluster.recovery.Survivors;
+import idem.engine.run.SavedResult;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.stream.Collectors;
+
+/**
+ * What a recovery found, and what may be missing.
+ *
+ * @param traceless the number and identity of each run that is known to have been submitted, and that no disk knows
+ */
+public record RecoveryReport(Survivors found, List<String> traceless) {
+    private static final int MOST_NAMED = 10;
+
+    public List<String> lines() {
+        List<String> lines = new ArrayList<>();
+        lines.add("nodes that answered: " + firstFew(found.nodes()));
+        if (!found.silent().isEmpty()) {
+            lines.add("nodes that did not: " + firstFew(found.silent()));
+        }
+        for (FoundRun run : found.runs()) {
+            lines.add(line(run));
+            if (!run.missing().isEmpty()) {
+                lines.add("  ! saved, but on none of these disks: " + firstFew(names(run.missing())));
+            }
+            if (!run.disputed().isEmpty()) {
+                lines.add("  ! left out, since the disks give two hashes: " + firstFew(names(run.disputed())));
+            }
+            if (run.listing().wholeStop().isEmpty()) {
+                lines.add("  ! no disk has a whole record of it, so it may have saved more");
+            }
+        }
+        traceless.forEach(
+                run -> lines.add("! run " + run + " was submitted from here, and none of these disks knows it"));
+        lines.add(
+                found.silent().isEmpty()
+                        ? "what was saved only on disks that have since been emptied or restored can't be known"
+                        : "later runs and results may be on the disks that did not answer; if one returns, start its node and"
+                                + " recover again");
+        return lines.stream().map(Table::printable).toList();
+    }
+
+    public Json json() {
+        return new Json()
+                .put("nodes", found.nodes())
+                .put("silent", found.silent())
+                .put("runs", found.runs().stream().map(RecoveryReport::json).toList())
+                .put("traceless", traceless);
+    }
+
+    public static String line(FoundRun run) {
+        RunListing listing = run.listing();
+        int found = listing.results().size() - run.missing().size();
+        return Table.printable("run " + listing.number() + ", " + name(listing) + ": " + phase(listing)
+                + " (results found: " + found
+                + (listing.unconfirmed().isEmpty()
+                        ? ""
+                        : ", of which unconfirmed: " + listing.unconfirmed().size())
+                + ", identity: " + listing.identity() + ")");
+    }
+
+    public static String phase(RunListing run) {
+        return run.wholeStop().map(stop -> StatusReport.word(stop.phase())).orElse("end unknown");
+    }
+
+    private static Json json(FoundRun run) {
+        RunListing listing = run.listing();
+        return new Json()
+                .put("run", listing.number())
+                .put("identity", listing.identity())
+                .put("name", name(listing))
+                .put("phase", phase(listing))
+                .put("whole", run.isWhole())
+                .put("results", listing.results().size() - run.missing().size())
+                .put("unconfirmed", names(listing.unconfirmed()))
+                .put("missing", names(run.missing()))
+                .put("disputed", names(run.disputed()));
+    }
+
+    private static String name(RunListing run) {
+        return Objects.requireNonNullElse(run.origin(), Origin.UNKNOWN).name();
+    }
+
+    private static List<String> names(List<SavedResult> results) {
+        return results.stream().map(SavedResult::name).distinct().toList();
+    }
+
+    private static String firstFew(List<?> items) {
+        return items.stream().limit(MOST_NAMED).map(String::valueOf).collect(Collectors.joining(", "))
+                + (items.size() > MOST_NAMED ? " and " + (items.size() - MOST_NAMED) + " more" : "");
+    }
+}

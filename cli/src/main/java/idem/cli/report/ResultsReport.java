@@ -1,0 +1,76 @@
+package idem.cli.report;
+
+import idem.engine.run.SavedResult;
+import java.util.Collections;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Optional;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+
+/**
+ * A run's results, for people and for scripts.
+ *
+ * @param remarks by name, for each result that is anything but saved and at hand
+ */
+public record ResultsReport(
+        long run, String identity, String phase, List<SavedResult> results, Map<String, String> remarks) {
+    public static final String UNCONFIRMED = "unconfirmed";
+    public static final String MISSING = "missing";
+    public static final String DISPUTED = "disputed";
+
+    public String text() {
+        String listing = results.stream()
+                .map(result -> String.format(
+                        Locale.ROOT,
+                        "%s %,13d  %s%s%n",
+                        result.blob().sha256(),
+                        result.blob().size(),
+                        result.name(),
+                        remarks.containsKey(result.name()) ? "  (" + remarks.get(result.name()) + ")" : ""))
+                .collect(Collectors.joining());
+        String doubts = Stream.of(UNCONFIRMED, MISSING, DISPUTED)
+                .filter(remarks::containsValue)
+                .map(remark -> count(remark) + " " + remark)
+                .collect(Collectors.joining(", "));
+        long names = results.stream().map(SavedResult::name).distinct().count();
+        return listing + "run " + run + " (" + phase + ") has "
+                + (doubts.isEmpty() ? "saved " + names : names + " results (" + doubts + ")");
+    }
+
+    public Json json() {
+        return new Json()
+                .put("run", run)
+                .put("identity", identity)
+                .put("phase", phase)
+                .put(
+                        "results",
+                        results.stream()
+                                .map(result ->
+                                        describe(result).put("state", remarks.getOrDefault(result.name(), "saved")))
+                                .toList());
+    }
+
+    /** Says why some results can't be had, if any can't. */
+    public Optional<String> shortfall() {
+        if (remarks.containsValue(DISPUTED)) {
+            return Optional.of("the disks give two hashes for " + count(DISPUTED)
+                    + " of the names, so those are left out; suspect a machine, and run the program again");
+        }
+        return Optional.of(count(MISSING) + " of the results have no intact copy in these folders;"
+                        + " name more of the cluster's with --data")
+                .filter(_ -> remarks.containsValue(MISSING));
+    }
+
+    public static Json describe(SavedResult result) {
+        return new Json()
+                .put("name", result.name())
+                .put("bytes", result.blob().size())
+                .put("sha256", result.blob().sha256());
+    }
+
+    private int count(String remark) {
+        return Collections.frequency(remarks.values(), remark);
+    }
+}

@@ -1,0 +1,125 @@
+package idem.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import idem.cluster.local.Folders;
+import idem.cluster.store.Sha256;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Objects;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+/** What an operator does after a disaster, to node processes. */
+@Timeout(240)
+class RecoverCommandTest {
+    @TempDir
+    Path folder;
+
+    @AfterEach
+    void stopTheNodes() {
+        succeed("cluster", "down");
+    }
+
+    @Test
+    void resultsOutliveThreeOfFiveVoters() throws IOException {
+        succeed("cluster", "up", "--nodes", 5, "--heap", "256m", "--cores", 1);
+        succeed("submit", "hello", "--out", folder.resolve("first"));
+        succeed("cluster", "down");
+        Path result = onlyFileIn("first");
+        String sha256 = Sha256.of(Files.readAllBytes(result));
+        List<Path> disks = IntStream.range(0, 5)
+                .mapToObj(this::data)
+                .sorted(Comparator.comparing(data -> Files.exists(data.resolve("blobs/copies/" + sha256))))
+                .toList();
+        for (Path lost : disks.subList(0, 3)) {
+            Folders.delete(lost);
+        }
+
+        assertThat(succeed("results", "--data", disks.getLast(), "--out", folder.resolve("offline"))
+                        .out())
+                .contains(sha256, result.getFileName().toString());
+        assertThat(onlyFileIn("offline")).hasSameBinaryContentAs(result);
+
+        assertThat(succeed("cluster", "recover").out())
+                .contains("run 1, hello: ", "made a new control group (voters: 5");
+        succeed("results", 1, "--out", folder.resolve("again"));
+        assertThat(onlyFileIn("again")).hasSameBinaryContentAs(result);
+        assertThat(identityIn("again")).isEqualTo(identityIn("first")).isEqualTo(identityIn("offline"));
+        assertThat(Invocation.of("verify", "hello", "--out", folder.resolve("again"))
+                        .out())
+                .contains("identical");
+
+        succeed("cluster", "down");
+        for (int node = 0; node < 5; node++) {
+            Files.writeString(data(node).resolve("blobs/copies/" + sha256), "rotten");
+        }
+        Invocation rotten = invoke("results", "--data", folder.resolve("cluster"), "--out", folder.resolve("none"));
+        assertThat(rotten.exitCode()).isOne();
+        assertThat(rotten.out()).contains("(missing)");
+        assertThat(folder.resolve("none")).isEmptyDirectory();
+    }
+
+    @Test
+    void aClusterThatIsRestoredFromABackupSaysWhatItForgotAndGivesNoRunsNameToAnother() throws IOException {
+        succeed("cluster", "up", "--nodes", 3, "--heap", "256m", "--cores", 1);
+        succeed("submit", "hello", "--out", folder.resolve("kept"));
+        succeed("cluster", "down");
+        for (int node = 0; node < 3; node++) {
+            Folders.copy(data(node), folder.resolve("backup-" + node));
+        }
+        succeed("cluster", "up");
+        succeed("submit", "hello", "--out", folder.resolve("forgotten"));
+        succeed("cluster", "down");
+        for (int node = 0; node < 3; node++) {
+            Folders.delete(data(node));
+            Folders.copy(folder.resolve("backup-" + node), data(node));
+        }
+        succeed("cluster", "up");
+
+        assertThat(succeed("status").err()).contains("has forgotten 1 of its runs, such as run 2", "cluster recover");
+        assertThat(succeed("submit", "hello", "--out", folder.resolve("later")).err())
+                .contains("hello is run 3");
+        assertThat(Stream.of("kept", "forgotten", "later").map(this::identityIn))
+                .doesNotHaveDuplicates();
+        assertThat(invoke("results", identityIn("forgotten")).err()).contains("has no run");
+        assertThat(succeed("results", identityIn("kept")).out()).contains("run 1 (finished)");
+
+        assertThat(succeed("cluster", "recover").out())
+                .contains("run 2 (" + identityIn("forgotten") + ") was submitted from here", "kept the control group");
+        assertThat(succeed("status").err()).isEmpty();
+    }
+
+    private Path data(int node) {
+        return folder.resolve("cluster/node-" + node + "/data");
+    }
+
+    private Path onlyFileIn(String name) throws IOException {
+        try (Stream<Path> files = Files.list(folder.resolve(name))) {
+            return files.findAny().orElseThrow();
+        }
+    }
+
+    private String identityIn(String name) {
+        return Objects.requireNonNull(
+                new ManifestOption().load(folder.resolve(name)).identity());
+    }
+
+    private Invocation succeed(Object... arguments) {
+        Invocation invocation = invoke(arguments);
+        assertThat(invocation.exitCode()).as(invocation.err()).isZero();
+        return invocation;
+    }
+
+    private Invocation invoke(Object... arguments) {
+        return Invocation.of(Stream.concat(Stream.of(arguments), Stream.of("--cluster", folder.resolve("cluster")))
+                .toArray());
+    }
+}

@@ -1,0 +1,72 @@
+package idem.cluster.index;
+
+import idem.cluster.control.SealedFile;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.zip.CRC32C;
+
+/**
+ * A file that only grows. A torn or damaged record costs only itself, since a reader looks for the next mark.
+ *
+ * <pre>
+ * | mark (4) | length of the content (4) | CRC-32C of the content (4) | content |   and so on
+ * </pre>
+ */
+final class RecordFile {
+    private static final int MARK = 0xF11D_E8A5;
+    private static final int HEADER_BYTES = 3 * Integer.BYTES;
+
+    private final Path path;
+
+    RecordFile(Path path) {
+        this.path = path;
+    }
+
+    /** Does not sync. */
+    synchronized void append(byte[] content) throws IOException {
+        ByteBuffer record = ByteBuffer.allocate(HEADER_BYTES + content.length)
+                .putInt(MARK)
+                .putInt(content.length)
+                .putInt(checksum(content, 0, content.length))
+                .put(content);
+        Files.write(path, record.array(), StandardOpenOption.CREATE, StandardOpenOption.APPEND);
+    }
+
+    /** Takes no lock, so that nobody who appends waits for it. */
+    void sync() throws IOException {
+        SealedFile.sync(path);
+        SealedFile.sync(path.resolveSibling("."));
+    }
+
+    List<byte[]> readAll() throws IOException {
+        byte[] bytes = Files.exists(path) ? Files.readAllBytes(path) : new byte[0];
+        ByteBuffer in = ByteBuffer.wrap(bytes);
+        List<byte[]> records = new ArrayList<>();
+        for (int at = 0; at + HEADER_BYTES <= bytes.length; ) {
+            int start = at + HEADER_BYTES;
+            int length = in.getInt(at + Integer.BYTES);
+            if (in.getInt(at) == MARK
+                    && length > 0
+                    && length <= bytes.length - start
+                    && in.getInt(at + 2 * Integer.BYTES) == checksum(bytes, start, length)) {
+                records.add(Arrays.copyOfRange(bytes, start, start + length));
+                at = start + length;
+            } else {
+                at++;
+            }
+        }
+        return records;
+    }
+
+    private static int checksum(byte[] bytes, int start, int length) {
+        CRC32C crc = new CRC32C();
+        crc.update(bytes, start, length);
+        return (int) crc.getValue();
+    }
+}

@@ -1,0 +1,128 @@
+package idem.cluster.ledger;
+
+import idem.engine.ports.BlobRef;
+import idem.engine.run.Phase;
+import idem.engine.run.SavedResult;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.UnaryOperator;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What is known of a run without the control group: some or all of its results, and perhaps how it began and ended.
+ * Disks keep these, and a recovery merges them.
+ *
+ * @param stop null unless the run is known to have stopped
+ * @param confirmed results that the control group is known to have recorded
+ * @param unconfirmed results that the run published and stored, but that may never have been recorded
+ */
+public record RunListing(
+        long number,
+        String identity,
+        @Nullable Origin origin,
+        @Nullable Stop stop,
+        List<SavedResult> confirmed,
+        List<SavedResult> unconfirmed) {
+    /** How a run stopped, and how many {@code results} it had saved by then. */
+    public record Stop(Phase phase, @Nullable BlobRef outcome, String error, int results) {}
+
+    /** Returns one listing for each run. */
+    public static List<RunListing> byRun(Stream<RunListing> listings) {
+        return listings
+                .collect(Collectors.groupingBy(RunListing::identity, LinkedHashMap::new, Collectors.toList()))
+                .values()
+                .stream()
+                .map(RunListing::merge)
+                .sorted(Comparator.comparingLong(RunListing::number))
+                .toList();
+    }
+
+    /** Puts together what several sources say of one run. If they give a name two hashes, it is listed twice. */
+    static RunListing merge(List<RunListing> parts) {
+        List<SavedResult> confirmed = distinct(parts.stream().flatMap(part -> part.confirmed.stream()));
+        Set<String> settled = confirmed.stream().map(SavedResult::name).collect(Collectors.toSet());
+        // Two histories, one of them restored from a backup, may have ended the run differently.
+        Stop stop = parts.stream()
+                .map(RunListing::stop)
+                .filter(Objects::nonNull)
+                .max(Comparator.comparing((Stop one) -> one.phase() == Phase.FINISHED)
+                        .thenComparingInt(Stop::results))
+                .orElse(null);
+        boolean whole = stop != null && settled.size() >= stop.results();
+        return new RunListing(
+                parts.stream().mapToLong(RunListing::number).max().orElseThrow(),
+                parts.getFirst().identity,
+                parts.stream()
+                        .map(RunListing::origin)
+                        .filter(Objects::nonNull)
+                        .findFirst()
+                        .orElse(null),
+                stop,
+                confirmed,
+                distinct(parts.stream()
+                        .flatMap(part -> part.unconfirmed.stream())
+                        .filter(result -> !whole && !settled.contains(result.name()))));
+    }
+
+    /** Returns how the run stopped, but only if every result that it had saved is listed. */
+    public Optional<Stop> wholeStop() {
+        return Optional.ofNullable(stop).filter(known -> confirmed.size() >= known.results());
+    }
+
+    /** Lists the confirmed results, and then the others. */
+    public List<SavedResult> results() {
+        return Stream.concat(confirmed.stream(), unconfirmed.stream()).toList();
+    }
+
+    /** Lists every blob that it names. */
+    public Stream<BlobRef> blobs() {
+        return Stream.of(
+                        results().stream().map(SavedResult::blob),
+                        Stream.ofNullable(stop == null ? null : stop.outcome),
+                        Stream.ofNullable(origin).flatMap(Origin::blobs))
+                .flatMap(blobs -> blobs);
+    }
+
+    public RunListing withResults(List<SavedResult> nextConfirmed, List<SavedResult> nextUnconfirmed) {
+        return new RunListing(number, identity, origin, stop, nextConfirmed, nextUnconfirmed);
+    }
+
+    public RunListing withBlobs(UnaryOperator<BlobRef> change) {
+        UnaryOperator<SavedResult> result = old -> new SavedResult(old.name(), change.apply(old.blob()));
+        return new RunListing(
+                number,
+                identity,
+                origin == null ? null : origin.withBlobs(change),
+                stop == null || stop.outcome == null
+                        ? stop
+                        : new Stop(stop.phase, change.apply(stop.outcome), stop.error, stop.results),
+                confirmed.stream().map(result).toList(),
+                unconfirmed.stream().map(result).toList());
+    }
+
+    /** Keeps {@code count} of the {@link #results} at most, starting at {@code first}. */
+    public RunListing slice(int first, int count) {
+        int skipped = Math.max(0, first - confirmed.size());
+        List<SavedResult> sure = confirmed.stream().skip(first).limit(count).toList();
+        return withResults(
+                sure,
+                unconfirmed.stream().skip(skipped).limit(count - sure.size()).toList());
+    }
+
+    private static List<SavedResult> distinct(Stream<SavedResult> results) {
+        Map<List<String>, SavedResult> seen = new LinkedHashMap<>();
+        results.forEach(result -> seen.merge(
+                List.of(result.name(), result.blob().sha256()),
+                result,
+                (one, other) -> new SavedResult(
+                        one.name(), one.blob().alsoOn(other.blob().holders()))));
+        return List.copyOf(seen.values());
+    }
+}

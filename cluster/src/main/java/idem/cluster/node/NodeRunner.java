@@ -1,0 +1,70 @@
+package idem.cluster.node;
+
+import idem.cluster.net.Era;
+import java.io.IOException;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Keeps a node running through the cluster's recoveries. A node that learns of a later era stops, its folder leaves the
+ * old one, and it starts again as if its process were new. So nothing that it held in memory crosses over.
+ */
+public final class NodeRunner implements AutoCloseable {
+    private static final Logger LOG = LoggerFactory.getLogger(NodeRunner.class);
+
+    private final NodeSettings settings;
+    private final CompletableFuture<String> refusal = new CompletableFuture<>();
+    private @Nullable Node node;
+
+    private NodeRunner(NodeSettings settings) {
+        this.settings = settings;
+    }
+
+    /** Returns once the node listens, as {@link Node#start} does. */
+    public static NodeRunner start(NodeSettings settings) throws IOException {
+        NodeRunner runner = new NodeRunner(settings);
+        runner.startNode();
+        return runner;
+    }
+
+    /** Completes, with the reason, if the node can't go on. Its process should then stop. */
+    public CompletableFuture<String> refusal() {
+        return refusal;
+    }
+
+    @Override
+    public synchronized void close() throws IOException {
+        Node running = node;
+        node = null;
+        if (running != null) {
+            running.close();
+        }
+    }
+
+    private synchronized void startNode() throws IOException {
+        Node started = Node.start(settings);
+        node = started;
+        var _ = started.refusal().thenAccept(refusal::complete);
+        var _ = started.laterEra()
+                .thenAcceptAsync(this::enter, Thread.ofPlatform().name("era").daemon()::start);
+    }
+
+    private synchronized void enter(Era era) {
+        if (node == null) {
+            return;
+        }
+        LOG.info("{}: the cluster has been recovered, so this node joins its era {}", settings.address(), era);
+        try {
+            close();
+            try (DataFolder data = new DataFolder(settings.data(), settings.config())) {
+                data.enter(era);
+            }
+            startNode();
+        } catch (IOException | RuntimeException e) {
+            refusal.complete("the cluster has been recovered, and this node could not follow it (" + e.getMessage()
+                    + "); mend that, and start it again");
+        }
+    }
+}

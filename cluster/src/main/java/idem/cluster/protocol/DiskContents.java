@@ -1,0 +1,14 @@
+package idem.cluster.protocol;
+
+import idem.cluster.ledger.RunListing;
+import idem.cluster.net.Address;
+import java.util.List;
+import java.util.Set;
+
+/**
+ * What a data folder says of itself.
+ *
+ * @param copies the hashes of its lasting blobs, whose bytes have not been checked
+ * @param nodes the addresses of the members that it knows of
+ */
+public record DiskContents(List<RunListing> runs, Set<String> copies, List<Address> nodes) {}

@@ -1,0 +1,50 @@
+package idem.cluster.recovery;
+
+import idem.cluster.ledger.RunListing;
+import idem.cluster.protocol.DiskContents;
+import idem.engine.ports.BlobRef;
+import idem.engine.run.SavedResult;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+
+/** Adds up what some disks hold. */
+public final class Findings {
+    private final Map<String, List<Integer>> holders = new HashMap<>();
+    private List<RunListing> runs = List.of();
+
+    /** Takes in one disk, which the results will name by the given number. */
+    public void add(int disk, DiskContents contents) {
+        contents.copies()
+                .forEach(sha256 ->
+                        holders.computeIfAbsent(sha256, _ -> new ArrayList<>()).add(disk));
+        runs = RunListing.byRun(Stream.concat(runs.stream(), contents.runs().stream()));
+    }
+
+    /** Lists the runs by number. */
+    public List<FoundRun> runs() {
+        return runs.stream().map(run -> judge(run.withBlobs(this::locate))).toList();
+    }
+
+    private BlobRef locate(BlobRef blob) {
+        return new BlobRef(blob.sha256(), blob.size(), List.copyOf(holders.getOrDefault(blob.sha256(), List.of())));
+    }
+
+    private static FoundRun judge(RunListing run) {
+        Map<String, Long> hashes =
+                run.results().stream().collect(Collectors.groupingBy(SavedResult::name, Collectors.counting()));
+        Predicate<SavedResult> agreed = result -> hashes.getOrDefault(result.name(), 0L) == 1;
+        return new FoundRun(
+                run.withResults(
+                        run.confirmed().stream().filter(agreed).toList(),
+                        run.unconfirmed().stream()
+                                .filter(agreed.and(
+                                        result -> !result.blob().holders().isEmpty()))
+                                .toList()),
+                run.results().stream().filter(agreed.negate()).toList());
+    }
+}

@@ -1,0 +1,211 @@
+package idem.cluster.recovery;
+
+import idem.cluster.ledger.RunListing;
+import idem.cluster.net.Address;
+import idem.cluster.net.ClusterConfig;
+import idem.cluster.net.Era;
+import idem.cluster.net.Transport;
+import idem.cluster.protocol.Calls;
+import idem.cluster.protocol.ClusterStatus;
+import idem.cluster.protocol.Leader;
+import idem.cluster.protocol.Reply;
+import idem.cluster.protocol.Request;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.Predicate;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Rebuilds the control group from the disks of the nodes that answer.
+ *
+ * <ol>
+ *   <li>Every node enters a new {@link Era}, which ends its part in the old group.
+ *   <li>One of them founds a group of one. The others join it, and are given seats as any spare node is.
+ *   <li>The disks are read, and their runs are added to the ledger. Until then the group serves no client.
+ * </ol>
+ *
+ * A group that still works is kept, and is only given the runs that it lacks. No step deletes anything, so a recovery
+ * that is cut short at any point can be made again.
+ */
+public final class Recovery implements AutoCloseable {
+    /** Long enough for restarted seats to survey each other, to wait for the silent ones, and to hold an election. */
+    private static final Duration ELECTION_PATIENCE = Duration.ofSeconds(8);
+
+    private static final Duration PATIENCE = Duration.ofSeconds(60);
+    private static final Duration TIMEOUT = Duration.ofSeconds(5);
+    private static final Duration POLL = Duration.ofMillis(100);
+    private static final int RESULTS_PER_ENTRY = 1000;
+
+    /** Runs of which no trace survives had numbers too, and those should not be given again. */
+    private static final int NUMBERS_SKIPPED = 1000;
+
+    private final Transport transport;
+    private final Calls calls;
+    private final Survivors survivors;
+    private final @Nullable Leader workingLeader;
+
+    /**
+     * What came of a recovery.
+     *
+     * @param found what the disks held once nothing could be added to the old history
+     * @param status of the cluster afterwards
+     */
+    public record Report(Survivors found, ClusterStatus status) {}
+
+    private Recovery(Transport transport, List<Address> nodes) throws IOException, InterruptedException {
+        this.transport = transport;
+        this.calls = new Calls(transport);
+        this.survivors = Survivors.find(calls, nodes, _ -> true);
+        if (survivors.nodes().isEmpty()) {
+            throw new IOException("no node answers; start `idem node` on each disk that survives, without --found,"
+                    + " and name any that is not among the cluster's first");
+        }
+        this.workingLeader = poll(
+                        ELECTION_PATIENCE,
+                        () -> status(survivors.nodes())
+                                .filter(status -> status.era().equals(survivors.latestEra())))
+                .map(ClusterStatus::leader)
+                .orElse(null);
+    }
+
+    /** Finds out what survives, starting from the founders and {@code others}. It changes nothing. */
+    public static Recovery survey(ClusterConfig config, List<Address> others) throws IOException, InterruptedException {
+        Transport transport = Transport.client(config);
+        try {
+            return new Recovery(
+                    transport,
+                    Stream.concat(config.founders().stream(), others.stream()).toList());
+        } catch (IOException | InterruptedException | RuntimeException e) {
+            transport.close();
+            throw e;
+        }
+    }
+
+    public Survivors survivors() {
+        return survivors;
+    }
+
+    public boolean needsNewGroup() {
+        return workingLeader == null;
+    }
+
+    /** Recovers, given the highest number that the caller knows a run to have had, or 0. */
+    public Report carryOut(long lastKnownRun) throws IOException, InterruptedException {
+        Era era = needsNewGroup() ? survivors.latestEra().next() : survivors.latestEra();
+        List<Address> nodes = survivors.nodes();
+        awaitEach(
+                nodes, List.of(new Request.EnterEra(era)), where -> where.era().equals(era), "enter the new era");
+        Leader leader = workingLeader != null ? workingLeader : found(nodes, era);
+        // A node looks for its leader among the founders, of which none may be left.
+        List<Request> invitation = List.of(new Request.Announce(leader), new Request.EnterEra(era));
+        Predicate<Reply.Whereabouts> joined = where -> where.era().equals(era) && where.disk() >= 0;
+        awaitEach(nodes, invitation, joined, "join the control group");
+
+        Survivors found = Survivors.find(
+                calls,
+                Stream.concat(nodes.stream(), survivors.silent().stream()).toList(),
+                joined);
+        long lastRun = NUMBERS_SKIPPED
+                + found.runs().stream().mapToLong(run -> run.listing().number()).reduce(lastKnownRun, Math::max);
+        commit(nodes, new Request.SkipRuns(lastRun));
+        for (FoundRun run : found.runs()) {
+            restore(nodes, run.listing());
+        }
+        commit(nodes, new Request.EndRecovery());
+
+        ClusterStatus status = poll(PATIENCE, () -> status(nodes).filter(ClusterStatus::settled))
+                .or(() -> status(nodes))
+                .orElseThrow(() -> cutShort("the new control group stopped answering"));
+        return new Report(found, status);
+    }
+
+    @Override
+    public void close() {
+        transport.close();
+    }
+
+    private Leader found(List<Address> nodes, Era era) throws IOException, InterruptedException {
+        // At random, so that one bad disk does not spoil every attempt.
+        Address founder = nodes.get(ThreadLocalRandom.current().nextInt(nodes.size()));
+        return poll(
+                        PATIENCE,
+                        () -> ask(founder, new Request.FoundGroup(era))
+                                .flatMap(_ -> calls.findLeader(List.of(founder), TIMEOUT)
+                                        .join()))
+                .orElseThrow(() -> cutShort(founder + " did not found a control group"));
+    }
+
+    /** Repeats some requests to each node until its answer to the last shows that it is as {@code wanted}. */
+    private void awaitEach(
+            List<Address> nodes, List<Request> requests, Predicate<Reply.Whereabouts> wanted, String step)
+            throws IOException, InterruptedException {
+        Set<Address> behind = new LinkedHashSet<>(nodes);
+        var _ = poll(PATIENCE, () -> {
+            Map<Address, CompletableFuture<Reply>> replies = new HashMap<>();
+            behind.forEach(node -> requests.forEach(request -> replies.put(node, send(node, request))));
+            replies.forEach((node, reply) -> {
+                if (reply.join() instanceof Reply.Whereabouts where && wanted.test(where)) {
+                    behind.remove(node);
+                }
+            });
+            return Optional.of(nodes).filter(_ -> behind.isEmpty());
+        });
+        if (!behind.isEmpty()) {
+            throw cutShort(behind + " did not " + step + "; see their logs, and mend or stop them");
+        }
+    }
+
+    private void restore(List<Address> nodes, RunListing run) throws IOException, InterruptedException {
+        int results = run.results().size();
+        for (int first = 0; first == 0 || first < results; first += RESULTS_PER_ENTRY) {
+
+            commit(nodes, new Request.Restore(run.slice(first, RESULTS_PER_ENTRY)));
+        }
+    }
+
+    private void commit(List<Address> nodes, Request.ForLeader request) throws IOException, InterruptedException {
+        var _ = poll(PATIENCE, () -> askLeader(nodes, request).filter(Reply.Done.class::isInstance))
+                .orElseThrow(() -> cutShort("the control group stopped answering"));
+    }
+
+    private Optional<ClusterStatus> status(List<Address> nodes) {
+        return askLeader(nodes, new Request.Status())
+                .map(reply -> reply instanceof Reply.Status(ClusterStatus status) ? status : null);
+    }
+
+    private Optional<Reply> askLeader(List<Address> nodes, Request.ForLeader request) {
+        return calls.findLeader(nodes, TIMEOUT).join().flatMap(leader -> ask(leader.address(), request));
+    }
+
+    private Optional<Reply> ask(Address node, Request request) {
+        return Optional.of(send(node, request).join()).filter(reply -> !(reply instanceof Reply.NotYet));
+    }
+
+    private CompletableFuture<Reply> send(Address node, Request request) {
+        return calls.send(node, request, TIMEOUT).exceptionally(_ -> new Reply.NotYet("it is silent"));
+    }
+
+    private static <T> Optional<T> poll(Duration patience, Supplier<Optional<T>> attempt) throws InterruptedException {
+        long startNs = System.nanoTime();
+        Optional<T> outcome = attempt.get();
+        while (outcome.isEmpty() && System.nanoTime() - startNs < patience.toNanos()) {
+            Thread.sleep(POLL);
+            outcome = attempt.get();
+        }
+        return outcome;
+    }
+
+    private static IOException cutShort(String why) {
+        return new IOException("the recovery was cut short: " + why + "; nothing is lost, so recover again");
+    }
+}

@@ -1,0 +1,4 @@
+package idem.cluster.store;
+
+/** Says which result a blob is. It travels with the blob, so that a disk knows what it holds before any leader does. */
+public record ResultLabel(long run, String runIdentity, String name) {}

@@ -1,0 +1,83 @@
+package idem.cluster.index;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import idem.cluster.ledger.Entry;
+import idem.cluster.ledger.IndexUpdate;
+import idem.cluster.ledger.Ledger;
+import idem.cluster.ledger.Origin;
+import idem.cluster.ledger.RunListing;
+import idem.engine.ports.BlobRef;
+import idem.engine.run.Phase;
+import idem.engine.run.RunState;
+import idem.engine.run.SavedResult;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class ResultIndexTest {
+    @TempDir
+    Path folder;
+
+    @Test
+    void anyFlippedByteOrTornEndCostsOneRecordAndTheLeaderSendsThatAgain() throws IOException {
+        Path file = folder.resolve("index");
+        ResultIndex index = new ResultIndex(file);
+        for (int results = 1; results <= 3; results++) {
+            catchUp(index, ledgerWith(results));
+        }
+        byte[] whole = Files.readAllBytes(file);
+        for (int at = 0; at < whole.length; at++) {
+            byte[] flipped = whole.clone();
+            flipped[at] ^= 0x10;
+            Files.write(file, flipped);
+            assertThat(namesIn(file)).as("byte " + at).hasSize(2);
+            for (byte[] damaged : List.of(flipped, Arrays.copyOf(whole, at))) {
+                Files.write(file, damaged);
+                // Each mending syncs, so only some places are tried.
+                if (at % 16 == 0) {
+                    catchUp(new ResultIndex(file), ledgerWith(3));
+                    assertThat(namesIn(file)).containsExactlyInAnyOrder("r0", "r1", "r2");
+                }
+            }
+        }
+    }
+
+    @Test
+    void aLongRunComesInPartsAndOnlyOnce() throws IOException {
+        Path file = folder.resolve("index");
+        catchUp(new ResultIndex(file), ledgerWith(5000));
+
+        assertThat(ResultIndex.read(file).map(part -> part.confirmed().size())).containsExactly(2000, 2000, 1000);
+        assertThat(IndexUpdate.between(new ResultIndex(file).positions(), ledgerWith(5000)))
+                .isEmpty();
+    }
+
+    private static void catchUp(ResultIndex index, Ledger ledger) throws IOException {
+        List<IndexUpdate> updates;
+        do {
+            updates = IndexUpdate.between(index.positions(), ledger);
+            index.add(updates);
+        } while (!updates.isEmpty());
+    }
+
+    private static Ledger ledgerWith(int results) {
+        List<SavedResult> saved = IntStream.range(0, results)
+                .mapToObj(n -> new SavedResult("r" + n, new BlobRef("hash" + n, n, List.of())))
+                .toList();
+        RunState state = RunState.stopped(Phase.RUNNING, saved, null, "");
+        return Ledger.EMPTY.apply(new Entry.Submit("run", Origin.UNKNOWN, state));
+    }
+
+    private static List<String> namesIn(Path file) {
+        return RunListing.byRun(ResultIndex.read(file)).stream()
+                .flatMap(run -> run.confirmed().stream())
+                .map(SavedResult::name)
+                .toList();
+    }
+}
