@@ -10,7 +10,7 @@ describes the code as it was then. For how it is now, read [ARCHITECTURE.md](../
 
 ## The check
 - [the-graph-from-a-copy](the-graph-from-a-copy.md): finding who can call whom by copying each object.
-- [static-state](static-state.md): allowing static tables, while showing that nothing changes them.
+- [static-state](static-state.md): why each object has its own static state, and how frozen tables stay shared.
 - [stable-identity](stable-identity.md): hiding addresses from hashes and iteration orders.
 - [hostile-programs](hostile-programs.md): jars that lie, and wiring that never ends.
 - [attack-on-the-check](attack-on-the-check.md): what an independent review got past the check.

@@ -10,7 +10,7 @@ ordinary Java: it hides references in lists, maps and lambdas, and hands one tab
 - *Rebuild state through constructors and `add`.* That runs program code, loses live iterators and what lambdas captured,
   and can change a hash table's order.
 - *Copy field by field at `define`.* One iterative walk gives privacy and the edges together, and what it can't reach the
-  object can't reach. Whatever static fields lead to keeps its identity: a copied `HashSet` whose marker value had been
+  object can't reach. A shared constant keeps its identity: a copied `HashSet` whose marker value had been
   copied too would answer `false` to `remove`.
 
 Raw access comes from a trusted `Lookup`, made through the JDK's exported `ReflectionFactory`. It needs no JVM flag and

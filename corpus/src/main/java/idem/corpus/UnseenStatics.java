@@ -327,6 +327,42 @@ public final class UnseenStatics {
         }
     }
 
+    /** The map is only iterated over, but an entry is set. */
+    @Ends("result-5 = [0, 1, 2]")
+    public static final class SetThroughAnEntry extends Thrice {
+        static final Map<String, Integer> COUNTS = new HashMap<>(Map.of("only", 0));
+
+        @Override
+        Callable<Object> step() {
+            return () -> {
+                Map.Entry<String, Integer> only = COUNTS.entrySet().iterator().next();
+                return only.setValue(only.getValue() + 1);
+            };
+        }
+    }
+
+    /** Iterators over shared tables, and a row of one, are held across waits. */
+    @Ends("result-5 = a1b2 6")
+    public static final class SuspendedInSharedTables extends Ensemble {
+        static final Map<String, Integer> RANKS = new HashMap<>(Map.of("a", 1, "b", 2));
+        static final int[][] ROWS = {{1, 2}, {3}};
+
+        @Override
+        public Object compute(int member) {
+            StringBuilder text = new StringBuilder();
+            for (Map.Entry<String, Integer> rank : RANKS.entrySet()) {
+                text.append(rank.getKey()).append(pause(rank.getValue()));
+            }
+            int sum = 0;
+            for (int[] row : ROWS) {
+                for (int cell : row) {
+                    sum += pause(cell);
+                }
+            }
+            return text + " " + sum;
+        }
+    }
+
     /** The table goes through a method and a field before it is written. */
     @Ends("result-5 = [1, 2, 3]")
     public static final class WrittenByACallee extends Thrice {

@@ -3,7 +3,7 @@ package idem.verifier.flow;
 import java.util.List;
 
 /**
- * An object that all active objects in a process can reach.
+ * An object that, in plain Java, all active objects in a process could reach.
  *
  * @param origin the static or enum field that leads to it
  * @param type its declared type, as an internal name or an array's descriptor

@@ -18,12 +18,15 @@ import org.objectweb.asm.tree.MethodInsnNode;
 import org.objectweb.asm.tree.TypeInsnNode;
 
 /**
- * Refuses any change, after initialization, to what a static field or an enum constant leads to. It marks what is read
- * from those fields as {@link Shared}, and follows the mark to every store and every call of the JDK.
+ * Refuses the changes that it can see, after initialization, to what a static field or an enum constant leads to. It marks
+ * what is read from those fields as {@link Shared}, and follows the mark to every store and every call of the JDK.
+ *
+ * <p>No answer depends on this, since each active object has its own static state. A program that changes it was most
+ * likely written for one copy, and so would be deterministic but wrong.
  */
 final class StaticState {
     private static final String ADVICE = "keep what changes in a field of an active object, and copy a constant before"
-            + " changing it. Static state is shared by whichever objects run in one process, and is not checkpointed.";
+            + " changing it. Each active object has its own static state, so no other would see the change.";
     private static final List<String> ARRAY_STORES =
             List.of("[I", "[J", "[F", "[D", "[Ljava/lang/Object;", "[B", "[C", "[S");
 

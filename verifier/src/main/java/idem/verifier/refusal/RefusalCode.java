@@ -38,7 +38,7 @@ public enum RefusalCode {
     HOST_SETTING,
     /** The code uses a part of the JDK or of Idem that is not known to be deterministic. */
     NOT_ALLOWED,
-    /** Static state, which all active objects in a process share, can change after it is initialized. */
+    /** The code changes static state after initialization, which no other active object would see. */
     STATIC_STATE,
     /** The code waits in a frame that can't be suspended. */
     CANNOT_WAIT,

@@ -29,15 +29,29 @@ final class ReadOnlyFields {
                     + " ceilingKey lowerKey higherKey firstEntry lastEntry floorEntry ceilingEntry lowerEntry higherEntry stream"
                     + " forEach hasNext next");
 
-    private static final Set<String> VIEWS = words("keySet values iterator");
-
     /** Each reads the array that is its first operand, and gives out no more than the elements. */
     private static final Set<String> READ_AN_ARRAY = words(
             "java/lang/System.arraycopy java/util/Arrays.binarySearch"
                     + " java/util/Arrays.copyOf java/util/Arrays.copyOfRange java/util/Arrays.stream java/util/Arrays.toString");
 
-    /** A value at its origin in a method: an array with so many dimensions, or a collection if that is 0. */
-    private record Value(Method method, AbstractInsnNode origin, int dimensions) {}
+    private enum Kind {
+        ARRAY,
+        /** A collection, a view of it, or an iterator over either. */
+        COLLECTION,
+        /** A map's entry set, or an iterator over that. */
+        ENTRIES,
+        ENTRY
+    }
+
+    /** What a value is to the table in the field. Only an array has dimensions. */
+    private record Role(Kind kind, int dimensions) {}
+
+    /** A value at its origin in a method. */
+    private record Value(Method method, AbstractInsnNode origin, Role role) {
+        Value then(AbstractInsnNode next, Kind kind, int dimensions) {
+            return new Value(method, next, new Role(kind, dimensions));
+        }
+    }
 
     private final Hierarchy hierarchy;
     private final Map<FieldNode, List<Site>> reads;
@@ -51,9 +65,10 @@ final class ReadOnlyFields {
 
     boolean isReadOnly(Hierarchy.Field field) {
         String descriptor = field.node().desc;
+        int dimensions = descriptor.lastIndexOf('[') + 1;
+        Role role = new Role(dimensions > 0 ? Kind.ARRAY : Kind.COLLECTION, dimensions);
         Deque<Value> pending = new ArrayDeque<>();
-        if (!(descriptor.startsWith("[") || descriptor.startsWith("Ljava/util/"))
-                || !followField(field, descriptor.lastIndexOf('[') + 1, pending)) {
+        if ((dimensions == 0 && !descriptor.startsWith("Ljava/util/")) || !followField(field, role, pending)) {
             return false;
         }
         Set<Value> seen = new HashSet<>();
@@ -74,12 +89,13 @@ final class ReadOnlyFields {
     private boolean follow(Value value, Uses.Use use, Deque<Value> pending) {
         AbstractInsnNode instruction = use.instruction();
         int opcode = instruction.getOpcode();
-        if (opcode == Opcodes.AALOAD && value.dimensions > 1) {
-            pending.add(new Value(value.method, instruction, value.dimensions - 1));
-            return true;
+        if (opcode == Opcodes.AALOAD && value.role.dimensions > 1) {
+            return pending.add(value.then(instruction, Kind.ARRAY, value.role.dimensions - 1));
+        } else if (opcode == Opcodes.CHECKCAST && value.role.kind == Kind.ENTRY) {
+            return pending.add(value.then(instruction, Kind.ENTRY, 0));
         } else if (opcode == Opcodes.PUTFIELD) {
             Hierarchy.Field field = hierarchy.resolve((FieldInsnNode) instruction);
-            return use.operand() == 1 && field != null && followField(field, value.dimensions, pending);
+            return use.operand() == 1 && field != null && followField(field, value.role, pending);
         } else if (instruction instanceof MethodInsnNode call) {
             return followCall(value, call, use.operand(), pending);
         }
@@ -89,9 +105,9 @@ final class ReadOnlyFields {
                 || opcode == Opcodes.IFNONNULL;
     }
 
-    private boolean followField(Hierarchy.Field field, int dimensions, Deque<Value> pending) {
+    private boolean followField(Hierarchy.Field field, Role role, Deque<Value> pending) {
         reads.getOrDefault(field.node(), List.of())
-                .forEach(read -> pending.add(new Value(read.method(), read.instruction(), dimensions)));
+                .forEach(read -> pending.add(new Value(read.method(), read.instruction(), role)));
         // A record's equals shows each component to the equals of the other's, by no instruction that reads the field.
         boolean isShown = "java/lang/Record".equals(field.owner().superName)
                 && (field.node().access & Opcodes.ACC_STATIC) == 0
@@ -100,24 +116,35 @@ final class ReadOnlyFields {
     }
 
     private boolean followCall(Value value, MethodInsnNode call, int operand, Deque<Value> pending) {
-        boolean isReceiver = operand == 0 && call.getOpcode() != Opcodes.INVOKESTATIC;
-        if (isReceiver && value.dimensions > 0) {
-            return value.dimensions == 1 && call.name.equals("clone");
-        } else if (isReceiver) {
-            if (VIEWS.contains(call.name)) {
-                pending.add(new Value(value.method, call, 0));
-                return true;
-            }
-            return LOOKUPS.contains(call.name);
+        if (operand == 0 && call.getOpcode() != Opcodes.INVOKESTATIC) {
+            return followReceiver(value, call, pending);
         }
         Method callee = hierarchy.resolve(call);
         if (callee == null || !callee.isProgram()) {
-            return value.dimensions == 1 && operand == 0 && READ_AN_ARRAY.contains(call.owner + "." + call.name);
+            return value.role.dimensions == 1 && operand == 0 && READ_AN_ARRAY.contains(call.owner + "." + call.name);
         } else if (callee.isVirtual() || callee.is(Opcodes.ACC_NATIVE)) {
             return false;
         }
-        pending.add(new Value(callee, usesIn(callee).parameter(operand), value.dimensions));
-        return true;
+        return pending.add(new Value(callee, usesIn(callee).parameter(operand), value.role));
+    }
+
+    private static boolean followReceiver(Value value, MethodInsnNode call, Deque<Value> pending) {
+        return switch (value.role.kind) {
+            case ARRAY -> value.role.dimensions == 1 && call.name.equals("clone");
+            case COLLECTION ->
+                switch (call.name) {
+                    case "keySet", "values", "iterator" -> pending.add(value.then(call, Kind.COLLECTION, 0));
+                    case "entrySet" -> pending.add(value.then(call, Kind.ENTRIES, 0));
+                    default -> LOOKUPS.contains(call.name);
+                };
+            case ENTRIES ->
+                switch (call.name) {
+                    case "iterator" -> pending.add(value.then(call, Kind.ENTRIES, 0));
+                    case "next" -> pending.add(value.then(call, Kind.ENTRY, 0));
+                    default -> call.name.equals("hasNext");
+                };
+            case ENTRY -> call.name.equals("getKey") || call.name.equals("getValue");
+        };
     }
 
     private Uses usesIn(Method method) {

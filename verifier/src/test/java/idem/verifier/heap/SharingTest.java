@@ -65,6 +65,9 @@ class SharingTest {
             for (String key : SORTED.keySet()) {
                 result = HASHED.get(key);
             }
+            for (Map.Entry<String, Integer> entry : HASHED.entrySet()) {
+                result = entry.getKey() + entry.getValue();
+            }
         }
     }
 
