@@ -67,7 +67,7 @@ public final class ClusterClient implements AutoCloseable {
     private ClusterClient(ClusterConfig config, Duration patience) throws IOException {
         this.transport = Transport.client(config);
         this.calls = new Calls(transport);
-        this.line = new LeaderLine(config, calls, patience);
+        this.line = new LeaderLine(config, calls, transport.loop(), patience);
         this.blobs = new BlobClient(transport, line.directory());
         this.patience = patience;
     }

@@ -10,6 +10,7 @@ import idem.cluster.protocol.ClusterStatus;
 import idem.cluster.protocol.Leader;
 import idem.cluster.protocol.Reply;
 import idem.cluster.protocol.Request;
+import idem.cluster.time.Loop;
 import java.time.Duration;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
@@ -31,11 +32,11 @@ final class LeaderLine {
     private volatile @Nullable Leader leader;
     private Era era = Era.FIRST;
 
-    LeaderLine(ClusterConfig config, Calls calls, Duration patience) {
+    LeaderLine(ClusterConfig config, Calls calls, Loop loop, Duration patience) {
         this.config = config;
         this.calls = calls;
         this.patience = patience;
-        this.search = new LeaderSearch(config, calls, directory);
+        this.search = new LeaderSearch(config, calls, directory, loop);
     }
 
     Directory directory() {

@@ -6,6 +6,7 @@ import idem.cluster.protocol.Calls;
 import idem.cluster.protocol.Leader;
 import idem.cluster.protocol.Reply;
 import idem.cluster.protocol.Request;
+import idem.cluster.protocol.View;
 import java.io.IOException;
 import java.nio.channels.ClosedByInterruptException;
 import java.time.Duration;
@@ -42,9 +43,9 @@ public final class IndexFollower implements AutoCloseable {
     }
 
     /** Takes note of the leader's latest view. It never blocks. */
-    public void viewed(Reply.View view, int nodes) {
+    public void viewed(View view, int nodes) {
         if (view.lastRun() > 0 || !index.isEmpty()) {
-            latest = new News(view.leader(), view.version(), nodes);
+            latest = new News(view.leader(), view.stamp().version(), nodes);
         }
     }
 

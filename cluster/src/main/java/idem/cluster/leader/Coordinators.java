@@ -6,6 +6,7 @@ import idem.cluster.ledger.NodeRecord;
 import idem.cluster.ledger.RunRecord;
 import idem.cluster.net.Address;
 import idem.cluster.net.Build;
+import idem.cluster.time.Loop;
 import idem.engine.ports.Member;
 import idem.engine.run.Coordinator;
 import idem.engine.run.Progress;
@@ -18,18 +19,14 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.ExecutorService;
-import java.util.concurrent.LinkedBlockingQueue;
-import java.util.concurrent.ThreadPoolExecutor;
-import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicReference;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Keeps a coordinator for each running run, on a thread of their own. Placing thousands of shards can take a cold leader
- * seconds, during which it must go on answering heartbeats and the other voters.
+ * Keeps a coordinator for each running run, on a loop of their own. Placing thousands of shards can take a cold leader
+ * seconds, during which it must go on answering clients and the other voters.
  */
 final class Coordinators {
     /** An update looks at every node, so a large cluster gets fewer of those that bring no news. */
@@ -41,16 +38,9 @@ final class Coordinators {
 
     private final Term term;
     private final RunPorts ports;
-    private final ExecutorService thread = new ThreadPoolExecutor(
-            1,
-            1,
-            0,
-            TimeUnit.SECONDS,
-            new LinkedBlockingQueue<>(),
-            Thread.ofPlatform().name("coordinator").daemon().factory(),
-            new ThreadPoolExecutor.DiscardPolicy());
+    private final Loop loop;
 
-    /** What the thread has yet to look at. Only the latest matters. */
+    /** What the loop has yet to look at. Only the latest matters. */
     private final AtomicReference<@Nullable Facts> pending = new AtomicReference<>();
 
     private final Map<Long, Progress> progress = new ConcurrentHashMap<>();
@@ -58,8 +48,10 @@ final class Coordinators {
     private final Set<Long> stopping = new HashSet<>();
     private long updatedVersion;
     private long updatedAtMs;
+    private volatile boolean closed;
 
-    Coordinators(Term term, RunPorts ports) {
+    Coordinators(Term term, RunPorts ports, Loop loop) {
+        this.loop = loop;
         this.term = term;
         this.ports = ports;
     }
@@ -72,13 +64,13 @@ final class Coordinators {
         updatedVersion = ledger.version();
         updatedAtMs = nowMs;
         if (pending.getAndSet(new Facts(ledger, voters)) == null) {
-            thread.execute(() -> update(Objects.requireNonNull(pending.getAndSet(null))));
+            execute(() -> update(Objects.requireNonNull(pending.getAndSet(null))));
         }
     }
 
     /** May be called from any thread. */
     void receive(long run, int fromNode, byte[] packet) {
-        thread.execute(() -> {
+        execute(() -> {
             Coordinator coordinator = byRun.get(run);
             if (coordinator != null) {
                 guarded(run, () -> coordinator.receive(fromNode, packet));
@@ -91,7 +83,15 @@ final class Coordinators {
     }
 
     void close() {
-        thread.shutdownNow();
+        closed = true;
+    }
+
+    private void execute(Runnable task) {
+        loop.execute(() -> {
+            if (!closed) {
+                task.run();
+            }
+        });
     }
 
     private void update(Facts facts) {
@@ -152,12 +152,12 @@ final class Coordinators {
     private @Nullable Coordinator create(long run) {
         return ports.forRun(run)
                 .map(given -> new Coordinator(
-                        given.network(), given.blobs(), command -> advance(run, command), System::nanoTime))
+                        given.network(), given.blobs(), command -> advance(run, command), loop::nanoTime))
                 .orElse(null);
     }
 
     /** The tick for an entry comes before its commit completes, so a coordinator has seen the effect by then. */
     private CompletableFuture<?> advance(long run, RunCommand command) {
-        return term.commit(new Entry.Advance(run, command)).whenCompleteAsync((_, _) -> {}, thread);
+        return term.commit(new Entry.Advance(run, command)).whenCompleteAsync((_, _) -> {}, this::execute);
     }
 }

@@ -1,20 +1,21 @@
 package idem.cluster.leader;
 
 import idem.cluster.control.Voter;
+import idem.cluster.health.Health;
 import idem.cluster.ledger.Entry;
 import idem.cluster.ledger.Ledger;
 import idem.cluster.ledger.RunRecord;
-import idem.cluster.net.Address;
+import idem.cluster.membership.Membership;
 import idem.cluster.protocol.Calls;
 import idem.cluster.protocol.ClusterStatus;
 import idem.cluster.protocol.Leader;
 import idem.cluster.protocol.Reply;
 import idem.cluster.protocol.Request;
 import idem.cluster.store.Catalogue;
+import idem.cluster.time.Loop;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Executor;
 import java.util.stream.Collectors;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -24,20 +25,33 @@ public final class Leadership implements Catalogue {
     private static final Logger LOG = LoggerFactory.getLogger(Leadership.class);
 
     private final Term term;
-    private final AwakeClock clock = new AwakeClock(System.nanoTime());
+    private final Loop coordinating;
+    private final AwakeClock clock;
     private final SeatKeeper seats;
-    private final Membership membership;
+    private final Health health;
+    private final Registrar registrar;
     private final Coordinators coordinators;
     private final RunDesk runs;
     private final NodeDesk nodes;
     private final RecoveryDesk recovery;
 
-    public Leadership(Leader self, Voter voter, Calls calls, RunPorts ports, Executor thread) {
+    public Leadership(
+            Leader self,
+            Voter voter,
+            Calls calls,
+            RunPorts ports,
+            Membership membership,
+            Loop loop,
+            Loop coordinating) {
         LOG.info("{} leads in term {}", self.address(), self.term());
-        this.term = new Term(self, voter, new Reads(() -> voter.confirmLeadership(self.term())), thread);
+        this.coordinating = coordinating;
+        this.term = new Term(self, voter, new Reads(() -> voter.confirmLeadership(self.term())), loop);
+        this.clock = new AwakeClock(loop.nanoTime());
         this.seats = new SeatKeeper(term, calls, clock);
-        this.membership = new Membership(term, calls, clock, seats);
-        this.coordinators = new Coordinators(term, ports);
+        this.health = membership.health();
+        health.preside(term);
+        this.registrar = new Registrar(term, calls, seats, membership::publish);
+        this.coordinators = new Coordinators(term, ports, coordinating);
         this.runs = new RunDesk(term, clock, coordinators);
         this.nodes = new NodeDesk(term, seats);
         this.recovery = new RecoveryDesk(term, calls.era());
@@ -54,10 +68,10 @@ public final class Leadership implements Catalogue {
 
     /** Is called every few milliseconds, and whenever the ledger has changed. */
     public void tick() {
-        clock.advanceTo(System.nanoTime());
+        clock.advanceTo(term.loop().nanoTime());
         Ledger ledger = term.ledger();
-        membership.tick(ledger);
         seats.tick(ledger.roster());
+        registrar.tick(ledger);
         coordinators.tick(ledger, seats.addresses(), clock.millis());
         runs.tick(ledger);
     }
@@ -67,9 +81,8 @@ public final class Leadership implements Catalogue {
             return CompletableFuture.completedFuture(RecoveryDesk.UNFINISHED);
         }
         return switch (request) {
-            case Request.Join join -> membership.join(join);
-            case Request.Heartbeat heartbeat -> membership.heartbeat(heartbeat);
-            case Request.Swamped swamped -> membership.swamped(swamped);
+            case Request.Join join -> registrar.join(join);
+            case Request.Seated report -> CompletableFuture.completedFuture(seats.hear(report));
             case Request.Submit submit -> runs.submit(submit);
             case Request.Watch watch -> runs.watch(watch);
             case Request.Cancel cancel -> runs.cancel(cancel.run());
@@ -82,18 +95,9 @@ public final class Leadership implements Catalogue {
             case Request.EndRecovery _ -> recovery.end();
             case Request.Status _ -> term.read().thenApply(this::status);
             case Request.Locate locate ->
-                term.read().thenApplyAsync(ledger -> new Reply.Located(ledger.holdersOf(locate.sha256())));
+                term.read()
+                        .thenApplyAsync(ledger -> new Reply.Located(ledger.holdersOf(locate.sha256())), coordinating);
         };
-    }
-
-    /** Takes note of who led before, as far as this node knows. */
-    public void succeeds(Leader predecessor) {
-        membership.unseated(predecessor.address());
-    }
-
-    /** Takes note that no process listens at an address. */
-    public void refused(Address address) {
-        membership.refused(address);
     }
 
     /** Hands a packet to a run's coordinator. May be called from any thread. */
@@ -107,9 +111,11 @@ public final class Leadership implements Catalogue {
             return CompletableFuture.failedFuture(new IllegalStateException(RecoveryDesk.UNFINISHED.why()));
         }
         return term.read()
-                .thenApplyAsync(ledger -> new Wanted(
-                        ledger.lastingBlobs(),
-                        ledger.running().stream().map(RunRecord::id).collect(Collectors.toSet())));
+                .thenApplyAsync(
+                        ledger -> new Wanted(
+                                ledger.lastingBlobs(),
+                                ledger.running().stream().map(RunRecord::id).collect(Collectors.toSet())),
+                        coordinating);
     }
 
     @Override
@@ -124,7 +130,7 @@ public final class Leadership implements Catalogue {
 
     public void close() {
         LOG.info("{} no longer leads", term.leader().address());
-        membership.close();
+        health.adjourn();
         coordinators.close();
         runs.close();
     }

@@ -5,6 +5,7 @@ import idem.cluster.ledger.NodeRecord;
 import idem.cluster.ledger.Roster;
 import idem.cluster.net.Address;
 import idem.cluster.protocol.Calls;
+import idem.cluster.protocol.Reply;
 import idem.cluster.protocol.Request;
 import idem.cluster.protocol.Seat;
 import java.time.Duration;
@@ -16,8 +17,6 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ThreadLocalRandom;
-import java.util.concurrent.TimeUnit;
 import java.util.function.IntUnaryOperator;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -33,6 +32,9 @@ import org.slf4j.LoggerFactory;
  */
 final class SeatKeeper {
     private static final long RETRY_MS = 300;
+    /** How long a new leader waits for the node of a founding seat to join, before it counts that seat as lost. */
+    private static final long TIME_TO_JOIN_MS = 2_200;
+
     private static final Duration TAKE_TIMEOUT = Duration.ofSeconds(10);
 
     /** Longer than {@link #TAKE_TIMEOUT}, since an offer that gets no answer fails by itself. */
@@ -72,7 +74,12 @@ final class SeatKeeper {
         return seats.stream().map(Seat::address).distinct().toList();
     }
 
-    void heard(Address node, List<String> servingSeats) {
+    Reply hear(Request.Seated report) {
+        heard(report.node(), report.serving());
+        return new Reply.Retired(retired(report.held()));
+    }
+
+    private void heard(Address node, List<String> servingSeats) {
         if (offered != null
                 && servingSeats.contains(offered.id())
                 && clock.millis() - offeredAtMs < MOST_CATCH_UP_MS - ABANDON_AFTER_MS) {
@@ -101,10 +108,7 @@ final class SeatKeeper {
      * Picks out the seats that can never vote again. One made in a later term is unknown here, not retired: this leader
      * may have been deposed without knowing it.
      */
-    List<String> retired(List<String> held) {
-        if (held.isEmpty()) {
-            return List.of();
-        }
+    private List<String> retired(List<String> held) {
         return term.voter()
                 .committedSeating()
                 .map(seating -> held.stream()
@@ -133,7 +137,7 @@ final class SeatKeeper {
                 .findAny();
         if (isDraining(own, roster) && heir.isPresent()) {
             changing = true;
-            var _ = term.voter().handOver(heir.get()).whenCompleteAsync((_, _) -> pause(), term.thread());
+            var _ = term.voter().handOver(heir.get()).whenCompleteAsync((_, _) -> pause(), term.loop());
             return;
         }
         Seat out = Stream.concat(lost.stream(), others.stream().filter(seat -> isMisplaced(seat, serving, roster)))
@@ -148,7 +152,9 @@ final class SeatKeeper {
                     .filter(seat -> seat.address().equals(address))
                     .findAny()
                     .orElse(out);
-            change(replaced, Seat.create(term.leader().term(), address));
+            change(
+                    replaced,
+                    Seat.create(term.leader().term(), address, term.loop().random()));
         } else {
             seats.stream()
                     .filter(seat -> !seat.equals(own) && isLeaving(seat, roster))
@@ -165,8 +171,8 @@ final class SeatKeeper {
         if (offered != null && clock.millis() - offeredServedAtMs > ABANDON_AFTER_MS) {
             LOG.info("the new seat at {} does not serve, so this leader steps down", offered.address());
             offeredServedAtMs = clock.millis();
-            var _ = countForfeits(offered, roster, forfeits -> forfeits + 1)
-                    .orTimeout(FORFEIT_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS)
+            var _ = term.loop()
+                    .limit(countForfeits(offered, roster, forfeits -> forfeits + 1), FORFEIT_TIMEOUT)
                     .whenComplete((_, _) -> {
                         var _ = term.voter().handOver(null);
                     });
@@ -185,9 +191,7 @@ final class SeatKeeper {
     }
 
     private boolean isLost(Seat seat, Roster roster) {
-        boolean absent = roster.at(seat.address())
-                .map(node -> !node.isLive())
-                .orElse(clock.millis() > FailureDetector.SILENCE_MS);
+        boolean absent = roster.at(seat.address()).map(node -> !node.isLive()).orElse(clock.millis() > TIME_TO_JOIN_MS);
         return !seat.equals(term.voter().seat()) && (absent || !serves.getOrDefault(seat, true));
     }
 
@@ -211,7 +215,7 @@ final class SeatKeeper {
                 spares(serving, roster).filter(this::hasWaited).toList();
         return spares.isEmpty()
                 ? Optional.empty()
-                : Optional.of(spares.get(ThreadLocalRandom.current().nextInt(spares.size())));
+                : Optional.of(spares.get(term.loop().random().nextInt(spares.size())));
     }
 
     private static Stream<NodeRecord> spares(List<Seat> serving, Roster roster) {
@@ -247,8 +251,8 @@ final class SeatKeeper {
         offered = in;
         offeredAtMs = clock.millis();
         offeredServedAtMs = offeredAtMs;
-        var _ = taken.thenComposeAsync(_ -> term.voter().reseat(term.leader().term(), next), term.thread())
-                .whenCompleteAsync((_, failure) -> changed(next, failure), term.thread());
+        var _ = taken.thenComposeAsync(_ -> term.voter().reseat(term.leader().term(), next), term.loop())
+                .whenCompleteAsync((_, failure) -> changed(next, failure), term.loop());
     }
 
     private void changed(List<Seat> next, @Nullable Throwable failure) {

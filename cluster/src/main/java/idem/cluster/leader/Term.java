@@ -1,24 +1,32 @@
 package idem.cluster.leader;
 
 import idem.cluster.control.Voter;
+import idem.cluster.health.Health;
 import idem.cluster.ledger.Entry;
 import idem.cluster.ledger.Ledger;
+import idem.cluster.ledger.Roster;
 import idem.cluster.protocol.Leader;
+import idem.cluster.time.Loop;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Executor;
 
 /**
  * One leadership's hold on the ledger.
  *
- * @param thread the node's control thread
+ * @param loop the node's control thread
  */
-record Term(Leader leader, Voter voter, Reads reads, Executor thread) {
+record Term(Leader leader, Voter voter, Reads reads, Loop loop) implements Health.Court {
     Ledger ledger() {
         return voter.ledger();
     }
 
+    @Override
+    public Roster roster() {
+        return ledger().roster();
+    }
+
     /** Completes on the control thread, once the entry has been applied. */
-    CompletableFuture<Ledger> commit(Entry entry) {
+    @Override
+    public CompletableFuture<Ledger> commit(Entry entry) {
         return onThread(voter.propose(leader.term(), entry));
     }
 
@@ -28,6 +36,6 @@ record Term(Leader leader, Voter voter, Reads reads, Executor thread) {
     }
 
     private CompletableFuture<Ledger> onThread(CompletableFuture<?> step) {
-        return step.whenCompleteAsync((_, _) -> {}, thread).thenApply(_ -> ledger());
+        return step.whenCompleteAsync((_, _) -> {}, loop).thenApply(_ -> ledger());
     }
 }

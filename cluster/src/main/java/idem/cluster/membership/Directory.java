@@ -10,8 +10,11 @@ import idem.cluster.store.Disk;
 import idem.cluster.store.DiskDirectory;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.util.Collection;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
@@ -76,6 +79,15 @@ public final class Directory implements DiskDirectory {
                 live,
                 voters,
                 config.isLarge(now.known().size()));
+    }
+
+    /** Lists every disk that has been heard of, by its number. */
+    public Collection<NodeRecord> records() {
+        return Collections.unmodifiableCollection(index.byDisk().values());
+    }
+
+    NodeRecord recordOf(int disk) {
+        return Objects.requireNonNull(index.byDisk().get(disk));
     }
 
     public List<Integer> nodesAt(Address address) {

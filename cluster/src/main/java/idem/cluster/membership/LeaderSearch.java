@@ -6,13 +6,13 @@ import idem.cluster.protocol.Calls;
 import idem.cluster.protocol.Leader;
 import idem.cluster.protocol.Seat;
 import idem.cluster.store.Disk;
+import idem.cluster.time.Loop;
 import java.time.Duration;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -32,10 +32,12 @@ public final class LeaderSearch {
     private final Calls calls;
     private final ClusterConfig config;
     private final Directory directory;
+    private final Loop loop;
     private final AtomicInteger turn = new AtomicInteger();
     private volatile List<Address> voters;
 
-    public LeaderSearch(ClusterConfig config, Calls calls, Directory directory) {
+    public LeaderSearch(ClusterConfig config, Calls calls, Directory directory, Loop loop) {
+        this.loop = loop;
         this.calls = calls;
         this.config = config;
         this.directory = directory;
@@ -68,7 +70,7 @@ public final class LeaderSearch {
                 .toList();
         if (config.isLarge(all.size())) {
             return search % SEARCHES_PER_OTHER == SEARCHES_PER_OTHER - 1
-                    ? List.of(all.get(ThreadLocalRandom.current().nextInt(all.size())))
+                    ? List.of(all.get(loop.random().nextInt(all.size())))
                     : List.of();
         }
         return IntStream.range(OTHERS_ASKED * search, OTHERS_ASKED * (search + 1))

@@ -1,2 +1,5 @@
-/** A node's side of membership: finding the leader, joining, heartbeats, and the directory that they bring back. */
+/**
+ * A node's side of membership: finding the leader, joining, and the views that it learns from its neighbours and passes on
+ * to them. {@link idem.cluster.membership.Membership} is the way in.
+ */
 package idem.cluster.membership;

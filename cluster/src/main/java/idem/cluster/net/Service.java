@@ -7,12 +7,13 @@ public enum Service {
     BULK_RAFT(Lane.BULK),
     MEMBERSHIP(Lane.CONTROL),
     CLIENT(Lane.CONTROL),
-    COORDINATOR(Lane.CONTROL),
-    /** From a coordinator to a host. */
-    DIRECTIONS(Lane.CONTROL),
+    HEALTH(Lane.CONTROL),
     FAULTS(Lane.CONTROL),
-    CONTROL_GREETING(Lane.CONTROL),
-    BULK_GREETING(Lane.BULK),
+    /** Between neighbours, on the connections that it thereby keeps warm. */
+    GOSSIP(Lane.BULK),
+    /** What any node may ask the leader. */
+    LOOKUPS(Lane.BULK),
+    COORDINATOR(Lane.BULK),
     HOST(Lane.BULK),
     /** As {@link #HOST}, and in order with it, but each hop may hold a frame back for others to share a write with. */
     UNHURRIED_HOST(Lane.BULK),
@@ -24,9 +25,9 @@ public enum Service {
         this.lane = lane;
     }
 
-    /** Says whether any node may need any other for this, so that its frames follow the {@link Grid}. */
+    /** Says whether any node may need any other for this, so that its frames follow the grid. */
     boolean isRouted() {
-        return this == HOST || this == UNHURRIED_HOST || this == BLOBS;
+        return this == LOOKUPS || this == COORDINATOR || this == HOST || this == UNHURRIED_HOST || this == BLOBS;
     }
 
     Lane lane() {

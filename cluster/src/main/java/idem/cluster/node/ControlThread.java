@@ -4,22 +4,21 @@ import idem.cluster.control.Seats;
 import idem.cluster.control.Voter;
 import idem.cluster.leader.Leadership;
 import idem.cluster.leader.RunPorts;
+import idem.cluster.membership.Membership;
 import idem.cluster.net.Address;
 import idem.cluster.protocol.Calls;
 import idem.cluster.protocol.Leader;
 import idem.cluster.protocol.Reply;
 import idem.cluster.protocol.Request;
 import idem.cluster.store.Repairer;
+import idem.cluster.time.ThreadLoop;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Executors;
-import java.util.concurrent.RejectedExecutionException;
-import java.util.concurrent.ScheduledExecutorService;
-import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -29,21 +28,22 @@ import org.slf4j.LoggerFactory;
  * Repairer} for as long as one of them leads.
  */
 final class ControlThread implements AutoCloseable {
-    private static final long TICK_MS = 20;
+    private static final Duration TICK = Duration.ofMillis(20);
     private static final Logger LOG = LoggerFactory.getLogger(ControlThread.class);
 
-    private final ScheduledExecutorService thread = Executors.newSingleThreadScheduledExecutor(
-            Thread.ofPlatform().name("control").daemon().factory());
+    private final ThreadLoop loop = ThreadLoop.named("control");
+    private final ThreadLoop coordinating = ThreadLoop.named("coordinator");
     private final AtomicBoolean woken = new AtomicBoolean();
     private final Address address;
     private final Calls calls;
     private final Seats seats;
     private final Function<Leadership, Repairer> startRepair;
     private final RunPorts ports;
-    private final Consumer<Leadership> onLeading;
+    private final Supplier<Membership> membership;
     private volatile @Nullable Leadership leadership;
     private @Nullable Repairer repairer;
     private boolean ticking;
+    private volatile boolean closed;
 
     ControlThread(
             NodeSettings settings,
@@ -51,13 +51,13 @@ final class ControlThread implements AutoCloseable {
             Calls calls,
             RunPorts ports,
             Function<Leadership, Repairer> startRepair,
-            Consumer<Leadership> onLeading)
+            Supplier<Membership> membership)
             throws IOException {
         this.address = settings.address();
         this.calls = calls;
         this.ports = ports;
         this.startRepair = startRepair;
-        this.onLeading = onLeading;
+        this.membership = membership;
         this.seats = new Seats(seatsFolder, settings.config(), address, calls, this::wake);
     }
 
@@ -84,53 +84,38 @@ final class ControlThread implements AutoCloseable {
                         _ -> by.equals(leadership)
                                 ? by.answer(request)
                                 : CompletableFuture.completedFuture(new Reply.Redirect(null)),
-                        this::execute)
+                        loop)
                 .exceptionally(_ -> new Reply.Redirect(null));
-    }
-
-    void refused(Address peer) {
-        seats.died(peer);
-        Leadership now = leadership;
-        if (now != null) {
-            execute(() -> now.refused(peer));
-            wake();
-        }
     }
 
     @Override
     public void close() {
-        execute(this::resign);
-        thread.close();
+        closed = true;
+        loop.execute(this::resign);
+        loop.close();
+        coordinating.close();
         seats.close();
     }
 
     /** Ratis calls this before it completes a proposal, so the tick comes before whatever awaits the proposal. */
     private void wake() {
         if (woken.compareAndSet(false, true)) {
-            execute(this::tick);
-        }
-    }
-
-    private void execute(Runnable task) {
-        try {
-            thread.execute(task);
-        } catch (RejectedExecutionException stopping) {
-            LOG.debug("{} is stopping, and drops a task", address);
+            loop.execute(this::tick);
         }
     }
 
     private void tick() {
         woken.set(false);
         // Most nodes never have a seat, and are spared the thread and its ticks.
-        if (!ticking && !thread.isShutdown()) {
+        if (!ticking) {
             ticking = true;
-            var _ = thread.scheduleWithFixedDelay(this::tick, TICK_MS, TICK_MS, TimeUnit.MILLISECONDS);
+            loop.every(() -> TICK, this::tick);
         }
         try {
             if (leadership != null && leadership.isOver()) {
                 resign();
             }
-            if (leadership == null && !thread.isShutdown()) {
+            if (leadership == null && !closed) {
                 seats.leading().ifPresent(this::lead);
             }
             Leadership now = leadership;
@@ -147,10 +132,10 @@ final class ControlThread implements AutoCloseable {
     private void lead(Voter voter) {
         long term = voter.leadingTerm();
         if (term >= 0) {
-            Leadership begun = new Leadership(new Leader(term, address), voter, calls, ports, this::execute);
+            Leadership begun = new Leadership(
+                    new Leader(term, address), voter, calls, ports, membership.get(), loop, coordinating);
             leadership = begun;
             repairer = startRepair.apply(begun);
-            onLeading.accept(begun);
         }
     }
 

@@ -2,13 +2,12 @@ package idem.cluster.node;
 
 import idem.cluster.leader.RunPorts;
 import idem.cluster.ledger.NodeRecord;
-import idem.cluster.membership.Attendance;
+import idem.cluster.membership.Membership;
 import idem.cluster.net.Address;
 import idem.cluster.net.Label;
-import idem.cluster.net.Service;
 import idem.cluster.net.Transport;
 import idem.cluster.protocol.Leader;
-import idem.cluster.protocol.Reply;
+import idem.cluster.protocol.View;
 import idem.cluster.store.BlobStore;
 import idem.engine.host.HostSettings;
 import idem.engine.host.RunHost;
@@ -34,7 +33,7 @@ final class Hosts implements AutoCloseable {
 
     private final int node;
     private final Transport transport;
-    private final Attendance attendance;
+    private final Membership membership;
     private final BlobStore store;
     private final Workers workers;
     private final Map<Long, Hosted> byRun = new ConcurrentHashMap<>();
@@ -43,10 +42,10 @@ final class Hosts implements AutoCloseable {
     private long lastRun;
     private @Nullable Leader leader;
 
-    Hosts(int node, Transport transport, Attendance attendance, BlobStore store, Workers workers) {
+    Hosts(int node, Transport transport, Membership membership, BlobStore store, Workers workers) {
         this.node = node;
         this.transport = transport;
-        this.attendance = attendance;
+        this.membership = membership;
         this.store = store;
         this.workers = workers;
     }
@@ -55,12 +54,12 @@ final class Hosts implements AutoCloseable {
         return node;
     }
 
-    RunPorts.Ports ports(long run, Service toHosts) {
-        return new RunPorts.Ports(new RunNetwork(run, node, toHosts, transport, attendance), store.forRun(run));
+    RunPorts.Ports ports(long run) {
+        return new RunPorts.Ports(new RunNetwork(run, node, transport, membership), store.forRun(run));
     }
 
     /** Starts and stops hosts to match the leader's view. */
-    synchronized void follow(Reply.View view) {
+    synchronized void follow(View view) {
         for (long run : List.copyOf(byRun.keySet())) {
             if (!view.plans().containsKey(run)) {
                 stop(run);
@@ -95,7 +94,7 @@ final class Hosts implements AutoCloseable {
 
     void connectionReset(Address peer) {
         if (!byRun.isEmpty()) {
-            attendance.directory().nodesAt(peer).forEach(this::connectionReset);
+            membership.directory().nodesAt(peer).forEach(this::connectionReset);
         }
     }
 
@@ -138,7 +137,7 @@ final class Hosts implements AutoCloseable {
 
     private Hosted start(long run, BlobRef plan) {
         store.spread(plan);
-        RunPorts.Ports ports = ports(run, Service.HOST);
+        RunPorts.Ports ports = ports(run);
         RunWorkers share = workers.share();
         HostSettings settings =
                 HostSettings.of(workers.cores(), Runtime.getRuntime().maxMemory());

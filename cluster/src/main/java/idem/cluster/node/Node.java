@@ -7,8 +7,7 @@ import idem.cluster.leader.Leadership;
 import idem.cluster.leader.RunPorts;
 import idem.cluster.ledger.Applicant;
 import idem.cluster.ledger.NodeRecord;
-import idem.cluster.membership.Acquaintance;
-import idem.cluster.membership.Attendance;
+import idem.cluster.membership.Membership;
 import idem.cluster.net.Address;
 import idem.cluster.net.ClusterConfig;
 import idem.cluster.net.Era;
@@ -20,10 +19,12 @@ import idem.cluster.protocol.Calls;
 import idem.cluster.protocol.DiskContents;
 import idem.cluster.protocol.Reply;
 import idem.cluster.protocol.Request;
+import idem.cluster.protocol.View;
 import idem.cluster.protocol.Vitals;
 import idem.cluster.store.BlobStore;
 import idem.cluster.store.Disk;
 import idem.cluster.store.Repairer;
+import idem.cluster.time.ThreadLoop;
 import idem.verifier.JvmSettings;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -48,8 +49,8 @@ public final class Node implements AutoCloseable {
     private final Transport transport;
     private final Applicant who;
     private final ControlThread control;
-    private final Attendance attendance;
-    private final Acquaintance acquaintance;
+    private final ThreadLoop loop = ThreadLoop.named("membership");
+    private final Membership membership;
     private final Workers workers;
     private final Watchdog watchdog;
     private final CompletableFuture<String> refusal = new CompletableFuture<>();
@@ -99,26 +100,29 @@ public final class Node implements AutoCloseable {
         Events events = new Events();
         this.index = new ResultIndex(DataFolder.indexIn(settings.data()));
         this.indexFollower = new IndexFollower(index, calls);
-        this.control = new ControlThread(settings, data.control(), calls, events, this::repairFor, this::beginLeading);
+        this.control = new ControlThread(settings, data.control(), calls, events, this::repairFor, this::membership);
         DataFolder.Identity identity = data.identity();
         this.who = new Applicant(
                 transport.self().life(), identity.folder(), settings.address(), settings.machine(), settings.cores());
-        this.attendance = new Attendance(settings.config(), who, identity.history(), calls, control.seats(), events);
-        this.acquaintance = new Acquaintance(transport, settings.address());
-        // A thousand nodes on one machine could not hold all those connections.
-        if (!Crowding.isCrowded()) {
-            acquaintance.start();
-        }
+        this.membership = new Membership(
+                settings.config(),
+                who,
+                identity.history(),
+                transport,
+                control.seats(),
+                loop,
+                Crowding.isCrowded(),
+                events);
         this.workers = new Workers(settings.cores(), System::nanoTime);
         this.watchdog = new Watchdog(settings, data.probe(), transport, this::breakdown, System::nanoTime);
         calls.serve(this::answer);
         transport.onMessage(Service.HOST, (_, label, packet) -> toHost(label, packet));
         transport.onMessage(Service.UNHURRIED_HOST, (_, label, packet) -> toHost(label, packet));
-        transport.onMessage(Service.DIRECTIONS, (_, label, packet) -> toHost(label, packet));
+
         transport.onMessage(Service.COORDINATOR, (_, label, packet) -> toCoordinator(label, packet));
         transport.addListener(events);
         control.start();
-        attendance.start();
+        membership.start();
         watchdog.start();
         indexFollower.start();
     }
@@ -136,9 +140,8 @@ public final class Node implements AutoCloseable {
     @Override
     public void close() throws IOException {
         watchdog.close();
-        acquaintance.close();
         transport.close();
-        attendance.close();
+        loop.close();
         indexFollower.close();
         control.close();
         stopHosting();
@@ -154,13 +157,14 @@ public final class Node implements AutoCloseable {
         return switch (request) {
             case Request.ForLeader asked when leadership != null -> control.answer(leadership, asked);
             case Request.ForLeader _, Request.WhoLeads _ ->
-                now(new Reply.Redirect(leadership != null ? leadership.leader() : attendance.currentLeader()));
+                now(new Reply.Redirect(leadership != null ? leadership.leader() : membership.currentLeader()));
             case Request.Identify _ -> now(new Reply.Identified(who));
             case Request.Raft call -> control.seats().deliver(call);
             case Request.Survey survey -> control.seats().survey(survey.seat());
             case Request.TakeSeat take -> control.seats().take(take.seat());
+
             case Request.Announce announce -> {
-                attendance.announce(announce.leader());
+                membership.announce(announce.leader());
                 yield now(new Reply.Done());
             }
             case Request.Inventory _ -> CompletableFuture.supplyAsync(this::inventory, Thread::startVirtualThread);
@@ -191,7 +195,7 @@ public final class Node implements AutoCloseable {
             DiskContents onDisk = new DiskReader(settings.data()).contents();
             List<Address> members = Stream.concat(
                             onDisk.nodes().stream(),
-                            attendance.directory().known().stream().map(Disk::address))
+                            membership.directory().known().stream().map(Disk::address))
                     .toList();
             return new Reply.Inventory(
                     new Reply.Whereabouts(transport.era(), disk),
@@ -231,12 +235,11 @@ public final class Node implements AutoCloseable {
     }
 
     private Repairer repairFor(Leadership leadership) {
-        return new Repairer(transport, attendance.directory(), leadership);
+        return new Repairer(transport, membership.directory(), leadership);
     }
 
-    private void beginLeading(Leadership leadership) {
-        Optional.ofNullable(attendance.lastLeader()).ifPresent(leadership::succeeds);
-        attendance.announce(leadership.leader());
+    private Membership membership() {
+        return membership;
     }
 
     private Optional<String> breakdown() {
@@ -256,30 +259,26 @@ public final class Node implements AutoCloseable {
     }
 
     /** Connects the parts, which know each other only by these interfaces. */
-    private final class Events implements Attendance.Listener, LinkListener, RunPorts {
+    private final class Events implements Membership.Listener, LinkListener, RunPorts {
         @Override
         public void joined(NodeRecord self, long history) throws IOException {
             data.joined(history);
             if (store == null) {
-                store = BlobStore.open(data.blobs(), index, self.disk(), transport, attendance.directory());
+                store = BlobStore.open(data.blobs(), index, self.disk(), transport, membership.directory());
             }
             disk = self.disk();
             Hosts old = hosts;
             if (old == null || old.node() != self.node()) {
                 stopHosting();
-                hosts = new Hosts(self.node(), transport, attendance, store, workers);
+                hosts = new Hosts(self.node(), transport, membership, store, workers);
                 LOG.info("joined as {}", self);
             }
         }
 
         @Override
-        public void viewed(Reply.View view) {
-            if (!view.changed().isEmpty()
-                    || !view.voters().equals(transport.grid().voters())) {
-                transport.follow(attendance.directory().grid(settings.config(), view.voters()));
-            }
+        public void viewed(View view) {
             Objects.requireNonNull(hosts).follow(view);
-            indexFollower.viewed(view, attendance.directory().live().size());
+            indexFollower.viewed(view, membership.directory().live().size());
         }
 
         @Override
@@ -299,7 +298,12 @@ public final class Node implements AutoCloseable {
 
         @Override
         public void refused(Address peer) {
-            control.refused(peer);
+            control.seats().died(peer);
+        }
+
+        @Override
+        public void leaderFailed(Address leader) {
+            control.seats().died(leader);
         }
 
         @Override
@@ -309,7 +313,7 @@ public final class Node implements AutoCloseable {
 
         @Override
         public Optional<Ports> forRun(long run) {
-            return Optional.ofNullable(hosts).map(joined -> joined.ports(run, Service.DIRECTIONS));
+            return Optional.ofNullable(hosts).map(joined -> joined.ports(run));
         }
     }
 }

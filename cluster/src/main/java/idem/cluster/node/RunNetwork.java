@@ -1,6 +1,6 @@
 package idem.cluster.node;
 
-import idem.cluster.membership.Attendance;
+import idem.cluster.membership.Membership;
 import idem.cluster.net.Address;
 import idem.cluster.net.Label;
 import idem.cluster.net.Service;
@@ -12,22 +12,21 @@ import idem.engine.ports.Network;
 final class RunNetwork implements Network {
     private final long run;
     private final int self;
-    private final Service toHosts;
-    private final Transport transport;
-    private final Attendance attendance;
 
-    /** Takes the service for packets to hosts: a host's follow the grid, and a coordinator's go directly. */
-    RunNetwork(long run, int self, Service toHosts, Transport transport, Attendance attendance) {
+    private final Transport transport;
+    private final Membership membership;
+
+    RunNetwork(long run, int self, Transport transport, Membership membership) {
         this.run = run;
         this.self = self;
-        this.toHosts = toHosts;
+
         this.transport = transport;
-        this.attendance = attendance;
+        this.membership = membership;
     }
 
     @Override
     public void toHost(int node, byte[] packet) {
-        send(node, toHosts, packet);
+        send(node, Service.HOST, packet);
     }
 
     @Override
@@ -42,14 +41,14 @@ final class RunNetwork implements Network {
 
     @Override
     public void toCoordinator(byte[] packet) {
-        Leader leader = attendance.lastLeader();
+        Leader leader = membership.lastLeader();
         if (leader != null) {
             transport.send(leader.address(), Service.COORDINATOR, new Label(run, self, 0), packet);
         }
     }
 
     private void send(int node, Service service, byte[] packet) {
-        Address address = attendance.directory().addressOf(node);
+        Address address = membership.directory().addressOf(node);
         if (address != null) {
             transport.send(address, service, new Label(run, self, node), packet);
         }

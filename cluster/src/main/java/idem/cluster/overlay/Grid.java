@@ -6,6 +6,7 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -66,10 +67,44 @@ public final class Grid {
 
     /** Lists a node's live neighbours: its row and then its column, each as a ring that starts after the node. */
     public List<Address> neighboursOf(Address node) {
-        int place = placeOf(node);
-        return place < 0
-                ? List.of()
-                : IntStream.of(neighbours(place)).mapToObj(places::get).toList();
+        return lines(placeOf(node)).stream()
+                .flatMapToInt(IntStream::of)
+                .filter(this::isLiveAt)
+                .mapToObj(places::get)
+                .toList();
+    }
+
+    /** Lists a node's neighbours, whether or not they are live. */
+    public List<Address> surroundingsOf(Address node) {
+        return lines(placeOf(node)).stream()
+                .flatMapToInt(IntStream::of)
+                .mapToObj(places::get)
+                .toList();
+    }
+
+    /**
+     * Lists the neighbours that watch a node: two in its row and two in its column, or four of a small cluster. They are a
+     * third of the way round on either side, since nodes that joined one after another may share a rack. Where one is not
+     * live, the next stands in, so a failure changes few nodes' judges.
+     */
+    public List<Address> judgesOf(Address node) {
+        Set<Address> judges = new LinkedHashSet<>();
+        for (int[] line : lines(placeOf(node))) {
+            for (int away : large ? new int[] {line.length / 3} : new int[] {0, Math.max(1, line.length / 3)}) {
+                firstLive(line, away, 1).ifPresent(judges::add);
+                firstLive(line, line.length - 1 - away, -1).ifPresent(judges::add);
+            }
+        }
+        return List.copyOf(judges);
+    }
+
+    /** Says whether a node is a neighbour of {@code origin}, or of one of its live neighbours. */
+    public boolean isWithinTwoHops(Address origin, Address node) {
+        return !endings(placeOf(origin), node).isEmpty();
+    }
+
+    public boolean areNeighbours(Address one, Address other) {
+        return areNeighbours(placeOf(one), placeOf(other));
     }
 
     List<Address> places() {
@@ -171,14 +206,29 @@ public final class Grid {
         return !large || one < 0 || other < 0 || row(one) == row(other) || column(one) == column(other);
     }
 
-    private int[] neighbours(int place) {
+    /** Returns the other places of a row and of a column, or of a small cluster, each as a ring that starts after one. */
+    private List<int[]> lines(int place) {
+        if (place < 0) {
+            return List.of();
+        }
         int side = shell(places.size() - 1) + 1;
-        IntStream others = large
-                ? IntStream.concat(
+        Stream<IntStream> lines = large
+                ? Stream.of(
                         IntStream.range(1, side).map(step -> at(row(place), (column(place) + step) % side)),
                         IntStream.range(1, side).map(step -> at((row(place) + step) % side, column(place))))
-                : IntStream.range(1, places.size()).map(step -> (place + step) % places.size());
-        return others.filter(this::isLiveAt).toArray();
+                : Stream.of(IntStream.range(1, places.size()).map(step -> (place + step) % places.size()));
+        return lines.map(line -> line.filter(other -> other < places.size()).toArray())
+                .toList();
+    }
+
+    private Optional<Address> firstLive(int[] line, int start, int step) {
+        for (int i = 0; i < line.length; i++) {
+            int place = line[Math.floorMod(start + i * step, line.length)];
+            if (isLiveAt(place)) {
+                return Optional.of(places.get(place));
+            }
+        }
+        return Optional.empty();
     }
 
     private boolean isLiveAt(int place) {

@@ -34,14 +34,10 @@ public final class Calls {
         return transport.era();
     }
 
-    /** Says whether replies may be waiting behind all else that this process is being sent. */
-    public boolean isSwamped() {
-        return transport.isSwamped();
-    }
-
     /** Answers all requests with {@code handler}, which runs on a network thread and must not block. */
     public void serve(Function<Request, CompletableFuture<Reply>> handler) {
-        for (Service service : List.of(Service.RAFT, Service.BULK_RAFT, Service.MEMBERSHIP, Service.CLIENT)) {
+        for (Service service :
+                List.of(Service.RAFT, Service.BULK_RAFT, Service.MEMBERSHIP, Service.LOOKUPS, Service.CLIENT)) {
             transport.onRequest(
                     service, (_, body) -> handler.apply(REQUESTS.decode(body)).thenApply(REPLIES::encode));
         }
@@ -68,12 +64,9 @@ public final class Calls {
         return switch (request) {
             case Request.Raft raft -> raft.kind() == Request.Raft.Kind.SNAPSHOT ? Service.BULK_RAFT : Service.RAFT;
             case Request.Survey _, Request.TakeSeat _ -> Service.RAFT;
-            case Request.Join _,
-                    Request.Heartbeat _,
-                    Request.Swamped _,
-                    Request.Announce _,
-                    Request.WhoLeads _,
-                    Request.Identify _ -> Service.MEMBERSHIP;
+            case Request.Join _, Request.Seated _, Request.Announce _, Request.WhoLeads _, Request.Identify _ ->
+                Service.MEMBERSHIP;
+            case Request.Locate _, Request.UpdateIndex _ -> Service.LOOKUPS;
             case Request.ForLeader _,
                     Request.Counters _,
                     Request.Inspect _,

@@ -3,10 +3,8 @@ package idem.cluster.protocol;
 import idem.cluster.ledger.Applicant;
 import idem.cluster.ledger.IndexUpdate;
 import idem.cluster.ledger.NodeRecord;
-import idem.cluster.net.Address;
 import idem.cluster.net.Era;
 import idem.engine.insight.HostView;
-import idem.engine.ports.BlobRef;
 import idem.engine.run.SavedResult;
 import java.util.List;
 import java.util.Map;
@@ -37,30 +35,11 @@ public sealed interface Reply {
 
     record Identified(Applicant who) implements Reply {}
 
-    record Joined(NodeRecord self, long history) implements Reply {}
+    /** The view is the leader's latest, and whole. It may be from just before the node joined. */
+    record Joined(NodeRecord self, View view) implements Reply {}
 
-    /** The sender of a heartbeat is not the process that the ledger has for its disk, and must join again. */
-    record Stranger() implements Reply {}
-
-    /**
-     * What every node must know.
-     *
-     * @param changed the records that are newer than the node's version
-     * @param plans the plan of each running run
-     * @param identities of those runs
-     * @param lastRun the highest number that a run has had
-     * @param retiredSeats those of the node's seats that have left the group for good
-     */
-    record View(
-            Leader leader,
-            long version,
-            List<NodeRecord> changed,
-            List<Address> voters,
-            Map<Long, BlobRef> plans,
-            Map<Long, String> identities,
-            long lastRun,
-            List<String> retiredSeats)
-            implements Reply {}
+    /** Names those of the node's seats that have left the group for good. */
+    record Retired(List<String> seats) implements Reply {}
 
     record Submitted(long run) implements Reply {}
 

@@ -30,7 +30,7 @@ public sealed interface Request {
 
     record WhoLeads() implements Request {}
 
-    /** A leader makes itself known, and learns whether anyone is there. */
+    /** Names the leader to a node that may know of nobody who could. */
     record Announce(Leader leader) implements Request {}
 
     /** Asks whichever node listens at an address who it is. */
@@ -58,19 +58,12 @@ public sealed interface Request {
     record Join(Applicant who, long history) implements ForLeader {}
 
     /**
-     * Says that a node is alive, and waits for news.
+     * Is sent regularly by each node that has a seat, or is said to.
      *
-     * @param version of the last view that the node has
-     * @param answered whether its last heartbeat was answered. A node that can't hear is as good as dead.
-     * @param heldSeats the seats on its disk
-     * @param servingSeats those of them that accept this leader
+     * @param held the seats on its disk
+     * @param serving those of them that accept this leader
      */
-    record Heartbeat(
-            int disk, long life, long version, boolean answered, List<String> heldSeats, List<String> servingSeats)
-            implements ForLeader {}
-
-    /** Says that a node's next heartbeat is late because the answer to its last is probably queued behind other data. */
-    record Swamped(int disk, long life) implements ForLeader {}
+    record Seated(Address node, List<String> held, List<String> serving) implements ForLeader {}
 
     record Submit(String identity, Origin origin, RunState state) implements ForLeader {}
 

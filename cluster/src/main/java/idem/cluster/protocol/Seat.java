@@ -6,7 +6,7 @@ import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
-import java.util.concurrent.ThreadLocalRandom;
+import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
 
 /**
@@ -24,9 +24,8 @@ public record Seat(String id, Address address) {
         }
     }
 
-    public static Seat create(long term, Address address) {
-        return new Seat(
-                term + "-" + Long.toHexString(ThreadLocalRandom.current().nextLong()), address);
+    public static Seat create(long term, Address address, RandomGenerator random) {
+        return new Seat(term + "-" + Long.toHexString(random.nextLong()), address);
     }
 
     /** Returns the seat that a recovered cluster begins with, which is none of the {@link #founding} ones. */

@@ -17,6 +17,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BooleanSupplier;
@@ -67,7 +68,7 @@ class NeglectedSeatTest {
         }
         assertThat(holdsSoon(() -> leader().isPresent())).isTrue();
         Voter leader = leader().orElseThrow();
-        Seat seat = Seat.create(leader.leadingTerm(), addresses.getLast());
+        Seat seat = Seat.create(leader.leadingTerm(), addresses.getLast(), new Random());
         nodes.getLast().take(seat).join();
         List<Seat> seats = new ArrayList<>(leader.seating().seats());
         seats.add(seat);

@@ -8,8 +8,6 @@ import idem.cluster.client.ClusterException;
 import idem.cluster.ledger.NodeRecord;
 import idem.cluster.net.Address;
 import idem.cluster.net.Faults;
-import idem.cluster.net.Label;
-import idem.cluster.net.Service;
 import idem.cluster.net.Transport;
 import idem.cluster.protocol.Calls;
 import idem.cluster.protocol.ClusterStatus;
@@ -76,26 +74,19 @@ class MembershipTest {
     }
 
     @Test
-    void aSwampedNodeThatMissesTheLeadersAnswersIsGivenLongerButNotForEver() throws IOException {
-        try (var cluster = new InProcessCluster(root, 3);
-                Transport transport = Transport.client(cluster.config);
-                ScheduledExecutorService timer = Executors.newSingleThreadScheduledExecutor()) {
-            Address leader = cluster.client.status().leader().address();
-            Address swamped = cluster.addresses().stream()
-                    .filter(node -> !node.equals(leader))
-                    .findFirst()
-                    .orElseThrow();
-            byte[] flood = new byte[500_000];
-            var _ = timer.scheduleWithFixedDelay(
-                    () -> transport.send(swamped, Service.BULK_GREETING, new Label(0, 0, 0), flood),
-                    0,
-                    25,
-                    TimeUnit.MILLISECONDS);
-            cluster.setFaults(swamped, Faults.NONE.withCuts(Set.of(), Set.of(leader)));
+    void aNodeThatHearsAllButTheLeaderStaysLiveUntilItHearsNobody() throws IOException, InterruptedException {
+        try (var cluster = new InProcessCluster(root, 6)) {
+            ClusterStatus before = cluster.awaitSettled(6);
+            Address spare = sparesOf(cluster, before).getFirst();
+            cluster.setFaults(
+                    spare, Faults.NONE.withCuts(Set.of(), Set.of(before.leader().address())));
 
-            long cutNs = System.nanoTime();
-            cluster.awaitStatus(status -> !at(status, swamped).isLive());
-            assertThat(Duration.ofNanos(System.nanoTime() - cutNs)).isGreaterThan(Duration.ofSeconds(5));
+            Thread.sleep(10_000);
+
+            assertThat(at(cluster.client.status(), spare)).isEqualTo(at(before, spare));
+            Set<Address> all = Set.copyOf(cluster.addresses());
+            cluster.setFaults(spare, Faults.NONE.withCuts(Set.of(), all));
+            cluster.awaitStatus(status -> !at(status, spare).isLive());
         }
     }
 

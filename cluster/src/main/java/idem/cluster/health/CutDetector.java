@@ -1,0 +1,238 @@
+package idem.cluster.health;
+
+import idem.cluster.ledger.Entry;
+import idem.cluster.ledger.NodeRecord;
+import idem.cluster.net.Service;
+import idem.cluster.net.Transport;
+import idem.cluster.time.AdaptiveTimeout;
+import idem.cluster.time.Loop;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.function.Predicate;
+
+/**
+ * Turns accusations into verdicts, for one term of a leader. A node is suspected if it leaves a challenge unanswered, for a
+ * time that is the shorter the more judges accuse it, as in Lifeguard. A verdict waits a moment for other cases that are
+ * open, so that a rack is recovered from once, as in Rapid.
+ */
+final class CutDetector {
+    private static final long TICK_MS = 25;
+    private static final long LEAST_WINDOW_MS = 250;
+    /** The extra time that a node has to answer, by how many accuse it. One judge may just have a broken link. */
+    private static final long[] GRACE_MS = {8_000, 2_000, 0};
+    /** One node in this many may fail at once and be found as quickly as one alone. More than that tell of overload. */
+    private static final int NODES_PER_CASUALTY = 8;
+
+    private static final long MS_PER_FURTHER_ACCUSED = 25;
+    private static final long ACCUSATION_LASTS_MS = 3_000;
+    private static final int ENOUGH_JUDGES = GRACE_MS.length - 1;
+
+    private static final class Case {
+        final NodeRecord node;
+        final Set<Integer> accusers = new HashSet<>();
+        final Set<Integer> refusals = new HashSet<>();
+        long sinceMs;
+        long sinceNs;
+        long nextChallengeMs;
+
+        Case(NodeRecord node) {
+            this.node = node;
+        }
+
+        /** A node that says that it is deaf needs no second witness. */
+        int weight() {
+            return accusers.contains(node.node()) ? ENOUGH_JUDGES : Math.min(accusers.size(), ENOUGH_JUDGES);
+        }
+    }
+
+    private final Transport transport;
+    private final Loop loop;
+    private final Health.Court court;
+    private final Map<Integer, Case> cases = new LinkedHashMap<>();
+    private final Map<Integer, Long> lastAccusedMs = new HashMap<>();
+    /** For each node that has been late with an answer, so that one slow machine does not delay every verdict. */
+    private final Map<Integer, AdaptiveTimeout> windows = new HashMap<>();
+
+    private final AdaptiveTimeout ownWindow;
+    private final Set<Integer> answered = new LinkedHashSet<>();
+    private final Map<Integer, NodeRecord> members = new HashMap<>();
+    private List<NodeRecord> records = List.of();
+    private List<NodeRecord> live = List.of();
+    private long nowMs;
+    private long tickedNs;
+    private int called;
+    private boolean committing;
+    private boolean closed;
+
+    CutDetector(Transport transport, Health.Court court) {
+        this.transport = transport;
+        this.court = court;
+        loop = transport.loop();
+        ownWindow = new AdaptiveTimeout(LEAST_WINDOW_MS, loop);
+        tickedNs = loop.nanoTime();
+        tick();
+    }
+
+    void hear(Signal.Accusation accusation) {
+        refresh();
+        if (!isLive(accusation.judge())) {
+            return;
+        }
+        for (int node : accusation.silent()) {
+            if (isLive(node)) {
+                Case open = cases.get(node);
+                open = open != null && !open.accusers.isEmpty()
+                        ? open
+                        : open(Objects.requireNonNull(members.get(node)));
+                open.accusers.add(accusation.judge());
+                if (accusation.refused().contains(node)) {
+                    open.refusals.add(accusation.judge());
+                }
+                lastAccusedMs.put(node, nowMs);
+            }
+        }
+    }
+
+    void hear(Signal.Appeal appeal) {
+        NodeRecord node = members.get(appeal.node());
+        if (node != null && !node.isLive()) {
+            challenge(node, loop.nanoTime());
+        }
+    }
+
+    void hear(Signal.Answer answer) {
+        cases.remove(answer.node());
+        answered.add(answer.node());
+        long delayMs = Duration.ofNanos(loop.nanoTime() - answer.sinceNs()).toMillis();
+        windows.computeIfAbsent(answer.node(), _ -> new AdaptiveTimeout(LEAST_WINDOW_MS, loop))
+                .observe(delayMs);
+    }
+
+    void close() {
+        closed = true;
+    }
+
+    private void tick() {
+        if (closed) {
+            return;
+        }
+        loop.after(Duration.ofMillis(TICK_MS), this::tick);
+        long nowNs = loop.nanoTime();
+        ownWindow.observe(Duration.ofNanos(nowNs - tickedNs).toMillis());
+        tickedNs = nowNs;
+        nowMs += TICK_MS;
+        refresh();
+        lastAccusedMs.values().removeIf(atMs -> nowMs - atMs > ACCUSATION_LASTS_MS);
+        // Nodes that fail along with all their judges have no accuser, so everybody is also called in turn.
+        if (nowMs % LEAST_WINDOW_MS == 0 && !live.isEmpty()) {
+            callOn(live.get(called++ % live.size()));
+        }
+        for (Case open : cases.values()) {
+            if (nowMs >= open.nextChallengeMs) {
+                open.nextChallengeMs = 2 * nowMs - open.sinceMs;
+                challenge(open.node, open.sinceNs);
+            }
+        }
+        if (!committing) {
+            decide();
+        }
+    }
+
+    private void decide() {
+        List<Case> failed = failed();
+        List<Integer> returned = answered.stream()
+                .filter(node -> members.containsKey(node) && !isLive(node))
+                .toList();
+        if (!failed.isEmpty()) {
+            commit(new Entry.Suspect(
+                    failed.stream().map(open -> open.node.node()).toList()));
+            if (failed.stream().anyMatch(open -> open.weight() == 0)) {
+                live.forEach(this::callOn);
+            }
+            return;
+        }
+        answered.clear();
+        if (!returned.isEmpty()) {
+            commit(new Entry.Revive(returned));
+        }
+    }
+
+    private List<Case> failed() {
+        List<Case> dead = casesThatAre(open -> open.refusals.size() >= ENOUGH_JUDGES);
+        long mostOverdueMs = cases.values().stream()
+                .mapToLong(open -> overdueMs(open) - GRACE_MS[open.weight()])
+                .max()
+                .orElse(-1);
+        boolean othersMayFollow = cases.values().stream().anyMatch(open -> open.weight() > 0 && overdueMs(open) < 0);
+        if (mostOverdueMs < (othersMayFollow ? LEAST_WINDOW_MS : 0)) {
+            return dead;
+        }
+        return casesThatAre(open -> dead.contains(open) || overdueMs(open) >= (open.weight() > 0 ? 0 : GRACE_MS[0]));
+    }
+
+    private long overdueMs(Case open) {
+        AdaptiveTimeout window = windows.get(open.node.node());
+        long furtherAccused = Math.max(0, lastAccusedMs.size() - 1 - live.size() / NODES_PER_CASUALTY);
+        return nowMs
+                - open.sinceMs
+                - Math.max(ownWindow.millis(), window == null ? 0 : window.millis())
+                - MS_PER_FURTHER_ACCUSED * furtherAccused;
+    }
+
+    private void callOn(NodeRecord node) {
+        if (!cases.containsKey(node.node())) {
+            open(node);
+        }
+    }
+
+    private Case open(NodeRecord node) {
+        Case open = new Case(node);
+        open.sinceMs = nowMs;
+        open.sinceNs = loop.nanoTime();
+        open.nextChallengeMs = nowMs + 2 * TICK_MS;
+        cases.put(node.node(), open);
+        answered.remove(node.node());
+        challenge(node, open.sinceNs);
+        return open;
+    }
+
+    private void challenge(NodeRecord node, long sinceNs) {
+        transport.sendEveryWay(node.address(), Service.HEALTH, new Signal.Challenge(node.node(), sinceNs).encode());
+    }
+
+    private void commit(Entry verdict) {
+        committing = true;
+        var _ = court.commit(verdict).whenCompleteAsync((_, _) -> committing = false, loop);
+    }
+
+    private void refresh() {
+        List<NodeRecord> latest = court.roster().disks();
+        if (!latest.equals(records)) {
+            records = latest;
+            live = latest.stream().filter(NodeRecord::isLive).toList();
+            members.clear();
+            latest.stream()
+                    .filter(node -> !node.standing().isRetired())
+                    .forEach(node -> members.put(node.node(), node));
+            cases.keySet().removeIf(node -> !isLive(node));
+            lastAccusedMs.keySet().removeIf(node -> !isLive(node));
+            windows.keySet().retainAll(members.keySet());
+        }
+    }
+
+    private boolean isLive(int node) {
+        NodeRecord member = members.get(node);
+        return member != null && member.isLive();
+    }
+
+    private List<Case> casesThatAre(Predicate<Case> which) {
+        return cases.values().stream().filter(which).toList();
+    }
+}

@@ -1,0 +1,214 @@
+package idem.cluster.health;
+
+import idem.cluster.ledger.NodeRecord;
+import idem.cluster.net.Address;
+import idem.cluster.net.Label;
+import idem.cluster.net.Peer;
+import idem.cluster.net.Service;
+import idem.cluster.net.Transport;
+import idem.cluster.time.AdaptiveTimeout;
+import idem.cluster.time.Loop;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Predicate;
+
+/**
+ * Watches a few neighbours, and accuses those that are silent. Any byte from a node counts as a sign of life, so one that
+ * sends or passes on data is never probed.
+ */
+final class FailureDetector {
+    private static final long TICK_MS = 100;
+    /** Ticks last this many times as long while the duties are calm. */
+    private static final int CALM_FACTOR = 3;
+    /** The gap between probes, and between repeats of whatever is unanswered. */
+    private static final long REPEAT_MS = 200;
+
+    private static final long LEAST_TIMEOUT_MS = 600;
+    /** A complaint that the leader ignores for this long has probably gone to one that has fallen. */
+    private static final long UNHEEDED_MS = 3_000;
+
+    private static final class Watch {
+        final NodeRecord node;
+        long bytes;
+        long quietMs;
+        boolean refused;
+        boolean accused;
+
+        Watch(NodeRecord node) {
+            this.node = node;
+        }
+    }
+
+    private final Transport transport;
+    private final Loop loop;
+    private final Health.Listener listener;
+    private final AdaptiveTimeout timeout;
+    /** When each other voter last said that it misses the leader. */
+    private final Map<Address, Long> secondedMs = new HashMap<>();
+
+    private Map<Address, Watch> watches = Map.of();
+    private Duties duties;
+    private long nowMs;
+    private long tickedNs;
+    private long bytesFromAll;
+    private long heardAnyoneMs;
+    private long contentMs;
+
+    FailureDetector(Transport transport, Duties first, Health.Listener listener) {
+        this.transport = transport;
+        this.listener = listener;
+        duties = first;
+        loop = transport.loop();
+        timeout = new AdaptiveTimeout(LEAST_TIMEOUT_MS, loop);
+        tickedNs = loop.nanoTime();
+        follow(first);
+        loop.every(this::tickLength, this::tick);
+    }
+
+    void follow(Duties next) {
+        boolean newLeader = !next.leader().equals(duties.leader());
+        Map<Address, Watch> kept = new LinkedHashMap<>();
+        for (NodeRecord node : next.subjects()) {
+            Watch old = watches.get(node.address());
+            kept.put(node.address(), old != null && old.node.node() == node.node() ? old : new Watch(node));
+        }
+        watches = kept;
+        duties = next;
+        if (newLeader) {
+            secondedMs.clear();
+            complain();
+        }
+    }
+
+    /** If the peer was killed, this probe's connection is refused, long before its silence would tell. */
+    void connectionBroke(Address peer) {
+        Watch watch = watches.get(peer);
+        if (watch != null && watch.quietMs < REPEAT_MS && !watch.refused) {
+            probe(peer);
+        }
+    }
+
+    void refused(Address peer) {
+        Watch watch = watches.get(peer);
+        if (watch != null && !watch.refused) {
+            watch.bytes = bytesFrom(watch.node);
+            watch.refused = true;
+            watch.accused = true;
+            complain();
+        }
+    }
+
+    void seconded(Address voter, long term) {
+        if (term == duties.leader().term()) {
+            secondedMs.put(voter, nowMs);
+            succeedIfAgreed();
+        }
+    }
+
+    private Duration tickLength() {
+        return Duration.ofMillis(duties.calm() ? CALM_FACTOR * TICK_MS : TICK_MS);
+    }
+
+    private void tick() {
+        long nowNs = loop.nanoTime();
+        timeout.observe(Duration.ofNanos(nowNs - tickedNs).minus(tickLength()).toMillis());
+        tickedNs = nowNs;
+        nowMs += TICK_MS;
+        boolean news = false;
+        for (Watch watch : watches.values()) {
+            news |= review(watch);
+        }
+        if (duties.self().isLive() && watches.values().stream().noneMatch(watch -> watch.accused)) {
+            contentMs = nowMs;
+        } else if (news || nowMs % REPEAT_MS == 0) {
+            complain();
+        }
+        if (nowMs - contentMs >= UNHEEDED_MS) {
+            contentMs = nowMs;
+            listener.unheeded();
+        }
+    }
+
+    /** Says whether the node has just become overdue. */
+    private boolean review(Watch watch) {
+        long bytes = bytesFrom(watch.node);
+        if (bytes != watch.bytes) {
+            timeout.observe(watch.quietMs - REPEAT_MS);
+            watch.bytes = bytes;
+            watch.quietMs = 0;
+            watch.refused = false;
+            watch.accused = false;
+            heardAnyoneMs = nowMs;
+            return false;
+        }
+        watch.quietMs += TICK_MS;
+        if (watch.quietMs % REPEAT_MS == 0) {
+            probe(watch.node.address());
+        }
+        boolean due = !watch.accused && watch.quietMs - REPEAT_MS >= timeout.millis();
+        watch.accused |= due;
+        return due;
+    }
+
+    private void complain() {
+        int self = duties.self().node();
+        Address leader = duties.leader().address();
+        List<Integer> silent = nodesThatAre(watch -> watch.accused);
+        if (!duties.self().isLive()) {
+            transport.sendEveryWay(leader, Service.HEALTH, new Signal.Appeal(self).encode());
+        } else if (!silent.isEmpty()) {
+            List<Integer> refused = nodesThatAre(watch -> watch.refused);
+            var accusation =
+                    new Signal.Accusation(self, refused.isEmpty() && isDeaf() ? List.of(self) : silent, refused);
+            transport.sendEveryWay(leader, Service.HEALTH, accusation.encode());
+        }
+        if (missesLeader()) {
+            byte[] motion = new Signal.LeaderSilent(duties.leader().term()).encode();
+            duties.voters().stream()
+                    .filter(voter -> !voter.equals(leader))
+                    .forEach(voter -> transport.send(voter, Service.HEALTH, Label.NONE, motion));
+        }
+    }
+
+    /** A voter that stood for election on its own word would unseat a healthy leader when it came back from a cut. */
+    private void succeedIfAgreed() {
+        long agreed = secondedMs.values().stream()
+                .filter(atMs -> nowMs - atMs <= REPEAT_MS)
+                .count();
+        if (missesLeader() && agreed > duties.voters().size() / 2) {
+            secondedMs.clear();
+            listener.leaderFailed(duties.leader().address());
+        }
+    }
+
+    private boolean missesLeader() {
+        Watch leader = watches.get(duties.leader().address());
+        return leader != null
+                && leader.accused
+                && duties.voters().contains(duties.self().address());
+    }
+
+    private boolean isDeaf() {
+        long before = bytesFromAll;
+        bytesFromAll = transport.bytesFromNodes();
+        return bytesFromAll == before && nowMs - heardAnyoneMs >= LEAST_TIMEOUT_MS;
+    }
+
+    private List<Integer> nodesThatAre(Predicate<Watch> which) {
+        return watches.values().stream()
+                .filter(which)
+                .map(watch -> watch.node.node())
+                .toList();
+    }
+
+    private long bytesFrom(NodeRecord node) {
+        return transport.bytesFrom(new Peer(node.address(), node.who().life()));
+    }
+
+    private void probe(Address peer) {
+        transport.send(peer, Service.HEALTH, Label.NONE, new Signal.Probe().encode());
+    }
+}

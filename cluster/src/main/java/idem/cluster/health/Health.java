@@ -1,0 +1,110 @@
+package idem.cluster.health;
+
+import idem.cluster.ledger.Entry;
+import idem.cluster.ledger.Roster;
+import idem.cluster.net.Address;
+import idem.cluster.net.Label;
+import idem.cluster.net.LinkListener;
+import idem.cluster.net.Service;
+import idem.cluster.net.Transport;
+import idem.cluster.time.Loop;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** One node's part in finding failures. Any thread may call it. */
+public final class Health implements LinkListener {
+    /** Is called on the network's loop. */
+    public interface Listener {
+        /** Most voters miss the leader, this one included. */
+        void leaderFailed(Address leader);
+
+        /** The leader does nothing about this node's complaints, so its view may be out of date. */
+        void unheeded();
+    }
+
+    /** The control group, as a leader has it. Any thread may call it. */
+    public interface Court {
+        Roster roster();
+
+        /** Completes once the roster shows the verdict, or it has been given up on. */
+        CompletableFuture<?> commit(Entry verdict);
+    }
+
+    private final Transport transport;
+    private final Loop loop;
+    private final Listener listener;
+    private @Nullable FailureDetector detector;
+    private @Nullable CutDetector verdicts;
+    private int self = -1;
+
+    public Health(Transport transport, Listener listener) {
+        this.transport = transport;
+        this.listener = listener;
+        loop = transport.loop();
+        transport.addListener(this);
+        transport.onMessage(Service.HEALTH, (from, _, body) -> {
+            Signal signal = Signal.CODEC.decode(body);
+            loop.execute(() -> hear(Objects.requireNonNull(from.address()), signal));
+        });
+    }
+
+    public void follow(Duties duties) {
+        loop.execute(() -> {
+            self = duties.self().node();
+            if (detector == null) {
+                detector = new FailureDetector(transport, duties, listener);
+            } else {
+                detector.follow(duties);
+            }
+        });
+    }
+
+    /** Begins to give verdicts, as a new leader does. */
+    public void preside(Court court) {
+        loop.execute(() -> verdicts = new CutDetector(transport, court));
+    }
+
+    public void adjourn() {
+        loop.execute(() -> {
+            asLeader(CutDetector::close);
+            verdicts = null;
+        });
+    }
+
+    @Override
+    public void reset(Address peer) {
+        loop.execute(() -> asJudge(judge -> judge.connectionBroke(peer)));
+    }
+
+    @Override
+    public void refused(Address peer) {
+        loop.execute(() -> asJudge(judge -> judge.refused(peer)));
+    }
+
+    private void hear(Address from, Signal signal) {
+        switch (signal) {
+            case Signal.Probe _ -> transport.send(from, Service.HEALTH, Label.NONE, new Signal.Echo().encode());
+            case Signal.Echo _ -> {}
+            case Signal.LeaderSilent(long term) -> asJudge(judge -> judge.seconded(from, term));
+            case Signal.Challenge(int node, long sinceNs) -> {
+                if (node == self) {
+                    transport.sendEveryWay(from, Service.HEALTH, new Signal.Answer(node, sinceNs).encode());
+                }
+            }
+            case Signal.Accusation accusation -> asLeader(leader -> leader.hear(accusation));
+            case Signal.Answer answer -> asLeader(leader -> leader.hear(answer));
+            case Signal.Appeal appeal -> asLeader(leader -> leader.hear(appeal));
+        }
+    }
+
+    private void asJudge(Consumer<FailureDetector> step) {
+        Optional.ofNullable(detector).ifPresent(step);
+    }
+
+    private void asLeader(Consumer<CutDetector> step) {
+        Optional.ofNullable(verdicts).ifPresent(step);
+    }
+}

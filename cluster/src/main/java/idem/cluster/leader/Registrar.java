@@ -1,0 +1,144 @@
+package idem.cluster.leader;
+
+import idem.cluster.ledger.Applicant;
+import idem.cluster.ledger.Entry;
+import idem.cluster.ledger.Ledger;
+import idem.cluster.ledger.NodeRecord;
+import idem.cluster.ledger.Roster;
+import idem.cluster.ledger.Standing;
+import idem.cluster.protocol.Calls;
+import idem.cluster.protocol.Reply;
+import idem.cluster.protocol.Request;
+import idem.cluster.protocol.View;
+import idem.engine.ports.BlobRef;
+import java.time.Duration;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Admits nodes, and issues a view whenever the nodes, the voters or the runs have changed. */
+final class Registrar {
+    /** A view goes to every node, so a large cluster gets its news in batches. News of runs never waits. */
+    private static final int NODES_PER_MS = 5;
+    /** While hundreds of nodes arrive and no run needs them, each can wait this many times as long to be known. */
+    private static final int ARRIVALS_FACTOR = 8;
+
+    /** A view that shows only that the ledger has moved on tells the disks to bring their indexes up to date. */
+    private static final long PROGRESS_GAP_MS = 1_000;
+
+    private static final Duration CALL_TIMEOUT = Duration.ofSeconds(2);
+    private static final Logger LOG = LoggerFactory.getLogger(Registrar.class);
+
+    private final Term term;
+    private final Calls calls;
+    private final SeatKeeper seats;
+    private final Consumer<View> publish;
+    private View issued;
+    private long reviewedVersion;
+    private Map<Long, BlobRef> plans;
+    private boolean arrivals;
+    private boolean changes;
+
+    Registrar(Term term, Calls calls, SeatKeeper seats, Consumer<View> publish) {
+        this.calls = calls;
+        this.term = term;
+        this.seats = seats;
+        this.publish = publish;
+        Ledger ledger = term.ledger();
+        reviewedVersion = ledger.version();
+        plans = plansOf(ledger);
+        issued = issue(ledger);
+    }
+
+    void tick(Ledger ledger) {
+        if (ledger.version() != reviewedVersion) {
+            review(ledger);
+        }
+        long sinceMs = Duration.ofNanos(term.loop().nanoTime() - issued.stamp().issuedNs())
+                .toMillis();
+        long gapMs = ledger.roster().disks().size() / NODES_PER_MS;
+        if (!plans.keySet().equals(issued.plans().keySet())
+                || ledger.roster().history() != issued.stamp().history()
+                || (sinceMs >= gapMs && (changes || !seats.addresses().equals(issued.voters())))
+                || (sinceMs >= ARRIVALS_FACTOR * gapMs
+                        && (arrivals
+                                || (sinceMs >= PROGRESS_GAP_MS
+                                        && ledger.version() != issued.stamp().version())))) {
+            issued = issue(ledger);
+        }
+    }
+
+    CompletableFuture<Reply> join(Request.Join join) {
+        Roster roster = term.ledger().roster();
+        if (join.history() != 0 && join.history() != roster.history()) {
+            return term.read()
+                    .thenApply(
+                            _ -> new Reply.Refused(
+                                    "its data folder is from before this cluster was founded again;"
+                                            + " to keep its runs, stop the new voters and use `idem cluster recover`, or else empty it"));
+        }
+        Optional<NodeRecord> twin = roster.withFolder(join.who().folder())
+                .filter(node ->
+                        node.isLive() && !node.address().equals(join.who().address()));
+        if (twin.isPresent()) {
+            return copiedOrMoved(twin.get());
+        }
+        boolean member = roster.at(join.who().address())
+                .filter(node -> node.who().equals(join.who()))
+                .isPresent();
+        return (member ? term.read() : term.commit(new Entry.Join(join.who()))).thenApply(ledger -> {
+            NodeRecord node = ledger.roster().withFolder(join.who().folder()).orElseThrow();
+            if (node.standing() == Standing.REMOVED) {
+                return new Reply.Refused("it was removed from the cluster; give it an empty data folder to join again");
+            }
+            tick(ledger);
+            return new Reply.Joined(node, issued);
+        });
+    }
+
+    /** Two nodes on one folder's identity would evict each other for ever. A folder that moved waits for the verdict. */
+    private CompletableFuture<Reply> copiedOrMoved(NodeRecord twin) {
+        return calls.send(twin.address(), new Request.Identify(), CALL_TIMEOUT)
+                .handle((reply, _) -> reply instanceof Reply.Identified(Applicant there)
+                                && there.folder().equals(twin.who().folder())
+                        ? new Reply.Refused("its data folder and that of the live node at " + twin.address()
+                                + " are copies of one; give this node an empty folder, or stop that one first")
+                        : new Reply.NotYet("its data folder was at " + twin.address() + " a moment ago"));
+    }
+
+    private void review(Ledger ledger) {
+        plans = plansOf(ledger);
+        for (NodeRecord node : ledger.roster().changedSince(reviewedVersion)) {
+            String standing = node.standing().name().toLowerCase(Locale.ROOT);
+            LOG.info("{} is {}{}", node, standing, node.draining() ? ", and draining" : "");
+            arrivals = true;
+            changes |= node.disk() < issued.changed().size() || !plans.isEmpty();
+        }
+        changes |= !plans.equals(issued.plans());
+        reviewedVersion = ledger.version();
+    }
+
+    private View issue(Ledger ledger) {
+        var stamp = new View.Stamp(
+                ledger.roster().history(), term.leader(), term.loop().nanoTime(), ledger.version());
+        Map<Long, String> identities = new TreeMap<>();
+        ledger.running().forEach(run -> identities.put(run.id(), run.identity()));
+        var view = new View(stamp, 0, ledger.roster().disks(), seats.addresses(), plans, identities, ledger.lastRun());
+        arrivals = false;
+        changes = false;
+        publish.accept(view);
+        return view;
+    }
+
+    private static Map<Long, BlobRef> plansOf(Ledger ledger) {
+        Map<Long, BlobRef> plans = new TreeMap<>();
+        ledger.running()
+                .forEach(run -> plans.put(run.id(), ledger.locate(run.state().plan())));
+        return plans;
+    }
+}

@@ -1,0 +1,98 @@
+package idem.cluster.membership;
+
+import idem.cluster.protocol.Calls;
+import idem.cluster.protocol.Leader;
+import idem.cluster.protocol.Reply;
+import idem.cluster.protocol.Request;
+import idem.cluster.time.Loop;
+import java.time.Duration;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/** Looks for the leader and asks to join, until it has an answer. A node that has joined already just gets the latest view. */
+final class Joiner {
+    private static final Duration TIMEOUT = Duration.ofSeconds(2);
+    private static final long FIRST_PAUSE_MS = 25;
+    private static final long LONGEST_PAUSE_MS = 500;
+    /** The voters have an election to hold, so a whole cluster asks them who leads about this often, at most. */
+    private static final int SEARCHES_PER_SECOND = 400;
+
+    /** The node that joins. It is called on the loop. */
+    interface Candidate {
+        Request.Join application();
+
+        /** Says whether the reply ends the search. */
+        boolean accepts(Reply reply);
+
+        /** Counts the nodes that may be searching too, and that this one should take turns with. */
+        int crowd();
+    }
+
+    private final Calls calls;
+    private final LeaderSearch search;
+    private final Loop loop;
+    private final Candidate applicant;
+    private volatile boolean seeking;
+    private long pauseMs;
+    /** Numbers the attempts, so that one that has been overtaken by a hint leads to no other. */
+    private int attempts;
+
+    private long hintedTerm = -1;
+
+    Joiner(Calls calls, LeaderSearch search, Loop loop, Candidate applicant) {
+        this.calls = calls;
+        this.search = search;
+        this.loop = loop;
+        this.applicant = applicant;
+    }
+
+    /** May be called from any thread. */
+    boolean isSeeking() {
+        return seeking;
+    }
+
+    void seek() {
+        if (!seeking) {
+            seeking = true;
+            pauseMs = FIRST_PAUSE_MS;
+            attempt(search.find());
+        }
+    }
+
+    /** Tries a leader that the search might never have asked. */
+    void hint(Leader leader) {
+        if (seeking && leader.term() > hintedTerm) {
+            hintedTerm = leader.term();
+            attempt(CompletableFuture.completedFuture(Optional.of(leader)));
+        }
+    }
+
+    private void attempt(CompletableFuture<Optional<Leader>> found) {
+        int attempt = ++attempts;
+        var _ = found.thenComposeAsync(
+                        leader -> calls.send(leader.orElseThrow().address(), applicant.application(), TIMEOUT), loop)
+                .whenCompleteAsync((reply, _) -> conclude(attempt, reply), loop);
+    }
+
+    private void conclude(int attempt, @Nullable Reply reply) {
+        if (attempt != attempts) {
+            return;
+        }
+        // It is set beforehand, in case acting on the reply throws.
+        long turnMs = 1000L * applicant.crowd() / SEARCHES_PER_SECOND;
+        Loop.Timer retry = loop.after(
+                Duration.ofMillis(pauseMs + turnMs / 2 + loop.random().nextLong(turnMs + 1)), () -> {
+                    if (attempt == attempts) {
+                        hintedTerm = -1;
+                        attempt(search.find());
+                    }
+                });
+        pauseMs = Math.min(pauseMs * 3 / 2, LONGEST_PAUSE_MS);
+        if (reply != null && applicant.accepts(reply)) {
+            retry.cancel();
+            seeking = false;
+            search.succeeded();
+        }
+    }
+}

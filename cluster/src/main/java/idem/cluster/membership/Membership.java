@@ -1,0 +1,268 @@
+package idem.cluster.membership;
+
+import idem.cluster.control.Seats;
+import idem.cluster.health.Duties;
+import idem.cluster.health.Health;
+import idem.cluster.ledger.Applicant;
+import idem.cluster.ledger.NodeRecord;
+import idem.cluster.net.Address;
+import idem.cluster.net.ClusterConfig;
+import idem.cluster.net.Transport;
+import idem.cluster.protocol.Calls;
+import idem.cluster.protocol.Leader;
+import idem.cluster.protocol.Reply;
+import idem.cluster.protocol.Request;
+import idem.cluster.protocol.View;
+import idem.cluster.time.Loop;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** A node's place in the cluster: who it is there, and the latest view that it has. Any thread may call it. */
+public final class Membership {
+    /** What the node does about the news. It is called on the loop. */
+    public interface Listener {
+        /** The node may have a new number, and then whatever it did under an old one is void. */
+        void joined(NodeRecord self, long history) throws IOException;
+
+        /** The view names the records that have changed since the last call. */
+        void viewed(View view);
+
+        /** The cluster will not have this node. No call follows. */
+        void refused(String why);
+
+        /** Most voters miss the leader. This one call is made on the network's thread. */
+        void leaderFailed(Address leader);
+    }
+
+    /** A voter that hears nothing from the leader for a second takes it for lost. */
+    private static final Duration SEAT_REPORT_GAP = Duration.ofMillis(300);
+
+    private static final Duration TIMEOUT = Duration.ofSeconds(4);
+    private static final Logger LOG = LoggerFactory.getLogger(Membership.class);
+
+    private final ClusterConfig config;
+    private final Applicant who;
+    private final Transport transport;
+    private final Calls calls;
+    private final Seats seats;
+    private final Loop loop;
+    private final boolean crowded;
+    private final Listener listener;
+    private final Directory directory = new Directory(this::askLeader);
+    private final LeaderSearch search;
+    private final Joiner joiner;
+    private final Gossip gossip;
+    private final Health health;
+
+    private volatile @Nullable View view;
+    /** Whether the leader of the view has failed to answer this node's latest report of its seats. */
+    private volatile boolean leaderDoubted;
+
+    private long history;
+    private int disk;
+    private boolean refused;
+
+    /**
+     * @param history see {@link idem.cluster.ledger.Roster#history}; 0 if the disk has never joined
+     * @param crowded whether hundreds of nodes share this machine, and must spare its sockets and cores
+     */
+    public Membership(
+            ClusterConfig config,
+            Applicant who,
+            long history,
+            Transport transport,
+            Seats seats,
+            Loop loop,
+            boolean crowded,
+            Listener listener) {
+        this.config = config;
+        this.who = who;
+        this.history = history;
+        this.transport = transport;
+        this.seats = seats;
+        this.loop = loop;
+        this.crowded = crowded;
+        this.listener = listener;
+        Events events = new Events();
+        calls = new Calls(transport);
+        search = new LeaderSearch(config, calls, directory, loop);
+        joiner = new Joiner(calls, search, loop, events);
+        gossip = new Gossip(transport, directory, events, loop, crowded);
+        health = new Health(transport, events);
+    }
+
+    public void start() {
+        loop.execute(joiner::seek);
+        loop.every(() -> SEAT_REPORT_GAP, this::reportSeats);
+    }
+
+    public Directory directory() {
+        return directory;
+    }
+
+    public Health health() {
+        return health;
+    }
+
+    /** Returns the node that was last believed to lead. */
+    public @Nullable Leader lastLeader() {
+        View now = view;
+        return now == null ? null : now.leader();
+    }
+
+    /** Returns the leader unless there is cause to doubt it, so that nodes don't keep a dead one's name alive. */
+    public @Nullable Leader currentLeader() {
+        return leaderDoubted || joiner.isSeeking() ? null : lastLeader();
+    }
+
+    /** Has the node try a leader, if it is looking for one. */
+    public void announce(Leader leader) {
+        loop.execute(() -> joiner.hint(leader));
+    }
+
+    /** Spreads a whole view that this node has issued as the leader. */
+    public void publish(View whole) {
+        loop.execute(() -> gossip.publish(whole));
+    }
+
+    private void join(NodeRecord self, View whole) throws IOException {
+        View held = view;
+        View latest = held != null && held.stamp().isAfter(whole.stamp()) ? held : whole;
+        directory.update(whole.changed());
+        directory.update(List.of(self));
+        disk = self.disk();
+        listener.joined(self, whole.stamp().history());
+        history = whole.stamp().history();
+        follow(latest.after(held == null ? 0 : held.stamp().version(), directory.records()));
+        reportSeats();
+    }
+
+    /** If acting on a view fails, the last one is put back, so that a neighbour sends it again. */
+    private void follow(View news) {
+        directory.update(news.changed());
+        search.votersAre(news.voters());
+        if (view == null
+                || !news.changed().isEmpty()
+                || !news.voters().equals(transport.grid().voters())) {
+            transport.follow(directory.grid(config, news.voters()));
+        }
+        NodeRecord self = directory.recordOf(disk);
+        if (self.who().equals(who) && !self.standing().isRetired()) {
+            List<NodeRecord> live =
+                    directory.records().stream().filter(NodeRecord::isLive).toList();
+            health.follow(Duties.of(
+                    self,
+                    live,
+                    transport.grid(),
+                    news.leader(),
+                    crowded || news.plans().isEmpty()));
+        } else {
+            loop.execute(joiner::seek);
+        }
+        if (!news.leader().equals(lastLeader())) {
+            leaderDoubted = false;
+        }
+        // The hosts report to whoever is named here as soon as they hear of the change.
+        View before = view;
+        view = news;
+        try {
+            listener.viewed(news);
+        } catch (RuntimeException | OutOfMemoryError e) {
+            view = before;
+            throw e;
+        }
+    }
+
+    /** A node that the leader takes for a voter reports too if it has no seat, since that is how a wiped one is found. */
+    private void reportSeats() {
+        Leader leader = lastLeader();
+        List<String> held = seats.held();
+        boolean seated = !held.isEmpty() || transport.grid().voters().contains(who.address());
+        if (leader == null || !seated || refused) {
+            leaderDoubted = false;
+            return;
+        }
+        var report = new Request.Seated(who.address(), held, seats.serving(leader.term()));
+        var _ = calls.send(leader.address(), report, SEAT_REPORT_GAP.multipliedBy(3))
+                .whenComplete((reply, _) -> {
+                    if (reply instanceof Reply.Retired(List<String> retired)) {
+                        seats.heardFromLeader(retired);
+                    }
+                    if (leader.equals(lastLeader())) {
+                        leaderDoubted = !(reply instanceof Reply.Retired);
+                    }
+                });
+    }
+
+    private CompletableFuture<Reply> askLeader(Request.ForLeader request) {
+        Leader known = lastLeader();
+        return known == null
+                ? CompletableFuture.failedFuture(new IOException("this node has not found the leader yet"))
+                : calls.send(known.address(), request, TIMEOUT);
+    }
+
+    /** Connects the parts, which know this class only by these interfaces. */
+    private final class Events implements Joiner.Candidate, Gossip.Holder, Health.Listener {
+        @Override
+        public Request.Join application() {
+            return new Request.Join(who, history);
+        }
+
+        @Override
+        public boolean accepts(Reply reply) {
+            if (reply instanceof Reply.Refused(String why) && !refused) {
+                refused = true;
+                listener.refused(why);
+            } else if (reply instanceof Reply.Joined(NodeRecord self, View whole) && !refused) {
+                try {
+                    join(self, whole);
+                    return true;
+                } catch (IOException | RuntimeException e) {
+                    LOG.warn("{}: could not act on having joined, and will ask again", who.address(), e);
+                }
+            }
+            return refused;
+        }
+
+        @Override
+        public int crowd() {
+            return seats.held().isEmpty()
+                    ? Math.max(config.founders().size(), directory.live().size())
+                    : 0;
+        }
+
+        @Override
+        public @Nullable View view() {
+            return refused ? null : view;
+        }
+
+        @Override
+        public void adopt(View later) {
+            View held = Objects.requireNonNull(view);
+            if (later.stamp().isAfter(held.stamp())) {
+                follow(later.after(held.stamp().version(), later.changed()));
+            }
+        }
+
+        @Override
+        public void hint(Leader leader) {
+            joiner.hint(leader);
+        }
+
+        @Override
+        public void leaderFailed(Address leader) {
+            listener.leaderFailed(leader);
+        }
+
+        @Override
+        public void unheeded() {
+            loop.execute(joiner::seek);
+        }
+    }
+}

@@ -1,0 +1,54 @@
+package idem.cluster.protocol;
+
+import idem.cluster.ledger.NodeRecord;
+import idem.cluster.net.Address;
+import idem.engine.ports.BlobRef;
+import java.util.Collection;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * What every node must know, or the part of it that some node lacks.
+ *
+ * @param since the ledger's version that {@code changed} builds on, which is 0 in a whole view
+ * @param changed the records that are newer than that
+ * @param plans the plan of each running run
+ * @param identities of those runs
+ * @param lastRun the highest number that a run has had
+ */
+public record View(
+        Stamp stamp,
+        long since,
+        List<NodeRecord> changed,
+        List<Address> voters,
+        Map<Long, BlobRef> plans,
+        Map<Long, String> identities,
+        long lastRun) {
+    /**
+     * Names a view.
+     *
+     * @param history see {@link idem.cluster.ledger.Roster#history}
+     * @param issuedNs by the leader's clock, which orders the views of one term
+     * @param version of the ledger that it shows
+     */
+    public record Stamp(long history, Leader leader, long issuedNs, long version) {
+        /** Views of different histories have no order. */
+        public boolean isAfter(Stamp other) {
+            long terms = leader.term() - other.leader.term();
+            return history == other.history
+                    && version >= other.version
+                    && (terms != 0 ? terms > 0 : issuedNs - other.issuedNs > 0);
+        }
+    }
+
+    public Leader leader() {
+        return stamp.leader();
+    }
+
+    /** Returns this view for a node that is at {@code version}, given records that include all that it lacks. */
+    public View after(long version, Collection<NodeRecord> records) {
+        List<NodeRecord> news =
+                records.stream().filter(node -> node.changedAt() > version).toList();
+        return new View(stamp, version, news, voters, plans, identities, lastRun);
+    }
+}
