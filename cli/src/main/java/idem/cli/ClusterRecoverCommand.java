@@ -60,7 +60,7 @@ final class ClusterRecoverCommand extends Subcommand {
     private List<Address> nodesToAsk(ClusterConfig config) throws IOException, InterruptedException {
         List<Address> nodes =
                 new ArrayList<>(others.stream().map(Address::parse).toList());
-        if (LocalRoll.isLocal(config)) {
+        if (LocalCluster.hasBeenUp(cluster.folder())) {
             nodes.addAll(LocalRoll.members(cluster.folder()));
             if (!dryRun) {
                 var options = new LocalOptions();
@@ -100,7 +100,9 @@ final class ClusterRecoverCommand extends Subcommand {
                 + " (voters: " + status.voters().size() + ", runs: "
                 + status.runs().size() + "); the next run is number "
                 + (status.lastRun() + 1));
-        if (Collections.disjoint(config.founders(), done.found().nodes())) {
+        // A local cluster finds each node's folder by its place among the founders.
+        if (!LocalCluster.hasBeenUp(cluster.folder())
+                && Collections.disjoint(config.founders(), done.found().nodes())) {
             ClusterConfig.addFounders(cluster.folder(), status.voters());
             deeds.add("none of the first nodes is left, so " + cluster.folder() + " now names the new voters too;"
                     + " copy it to every client and node");

@@ -43,6 +43,9 @@ public final class LocalCluster implements AutoCloseable {
     private static final Duration POLL = Duration.ofMillis(10);
     private static final String FOUNDED = "founded";
 
+    /** A thousand JVMs that start at once are all too slow to answer each other. */
+    private static final int STARTS_AT_ONCE = Math.max(Runtime.getRuntime().availableProcessors(), 5);
+
     private final Path folder;
     private final boolean temporary;
     private final ClusterConfig config;
@@ -107,27 +110,41 @@ public final class LocalCluster implements AutoCloseable {
     }
 
     /**
-     * Starts those nodes of a cluster that are not running, for good, without waiting for a leader. It does nothing unless
-     * the cluster has been up from this folder. Returns why each node that did not start failed to.
+     * Starts those nodes of a cluster that are not running, for good, without waiting for a leader. Returns why each node that did not start failed to.
      */
     public static List<String> startSurvivors(Path folder, NodeOptions options)
             throws IOException, InterruptedException {
         List<String> failures = new ArrayList<>();
-        if (Files.exists(folder.resolve(FOUNDED))) {
-            try (var cluster = new LocalCluster(folder, false, options, Lifetime.DETACHED)) {
-                for (LocalNode node : cluster.nodes) {
+        try (var cluster = new LocalCluster(folder, false, options, Lifetime.DETACHED)) {
+            List<LocalNode> down = cluster.nodes.stream()
+                    .filter(node -> node.process().isEmpty())
+                    .toList();
+            for (int first = 0; first < down.size(); first += STARTS_AT_ONCE) {
+                List<LocalNode> launched = new ArrayList<>();
+                for (LocalNode node : down.subList(first, Math.min(first + STARTS_AT_ONCE, down.size()))) {
                     try {
-                        if (node.process().isEmpty()) {
-                            cluster.restart(node);
-                        }
+                        cluster.launch(node);
+                        launched.add(node);
+                    } catch (IOException e) {
+                        failures.add("the node at " + node.address() + " can't be started: " + e);
+                    }
+                }
+                for (LocalNode node : launched) {
+                    try {
+                        cluster.awaitListening(node);
                     } catch (IOException e) {
                         failures.add(String.valueOf(e.getMessage()));
                     }
                 }
-                cluster.leaveRunning();
             }
+            cluster.leaveRunning();
         }
         return failures;
+    }
+
+    /** Says whether a folder has started nodes of its own, rather than only describing some that were started by hand. */
+    public static boolean hasBeenUp(Path folder) {
+        return Files.exists(folder.resolve(FOUNDED));
     }
 
     /** Kills the nodes that were started from a folder, by any process, and returns how many there were. */
@@ -218,11 +235,10 @@ public final class LocalCluster implements AutoCloseable {
     }
 
     private void launchAll(List<LocalNode> down) throws IOException, InterruptedException {
-        // A thousand JVMs that start at once are all too slow to answer each other.
-        int atOnce = Math.max(Runtime.getRuntime().availableProcessors(), 5);
-        for (int i = 0; i < down.size() + atOnce; i++) {
-            if (i >= atOnce) {
-                awaitListening(down.get(i - atOnce));
+
+        for (int i = 0; i < down.size() + STARTS_AT_ONCE; i++) {
+            if (i >= STARTS_AT_ONCE) {
+                awaitListening(down.get(i - STARTS_AT_ONCE));
             }
             if (i < down.size()) {
                 launch(down.get(i));

@@ -56,7 +56,8 @@ public final class LocalNode {
 
     /** Returns its process, if it has one that is running or paused. */
     public synchronized Optional<ProcessHandle> process() {
-        return Optional.ofNullable(process).filter(LocalNode::isRunning);
+        // A child has no command for a moment while setsid or nice makes way for the JVM.
+        return Optional.ofNullable(process).filter(known -> child != null ? child.isAlive() : isRunning(known));
     }
 
     /** Kills it without warning, and waits until it is dead. */

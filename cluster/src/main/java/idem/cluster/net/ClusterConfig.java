@@ -71,9 +71,9 @@ public record ClusterConfig(
         return config;
     }
 
-    /** Adds addresses through which a recovered cluster is found. Of two lines with one key, the later counts. */
+    /** Puts first some addresses through which a recovered cluster is found. Of two lines with one key, the later counts. */
     public static void addFounders(Path folder, List<Address> more) throws IOException {
-        List<Address> all = Stream.concat(load(folder).founders.stream(), more.stream())
+        List<Address> all = Stream.concat(more.stream(), load(folder).founders.stream())
                 .distinct()
                 .toList();
         Files.writeString(

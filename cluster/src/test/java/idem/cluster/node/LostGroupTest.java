@@ -126,6 +126,13 @@ class LostGroupTest {
             InProcessCluster.await(() -> cluster.addresses().stream()
                     .allMatch(node -> ResultIndex.read(cluster.data(node).resolve("index"))
                             .anyMatch(run -> run.stop() != null)));
+            assertThat(ResultIndex.read(
+                                    cluster.data(cluster.addresses().getLast()).resolve("index"))
+                            .filter(run -> run.identity().equals(vouched.identity()))
+                            .flatMap(run -> run.unconfirmed().stream())
+                            .map(SavedResult::name))
+                    .as("the names that came with the bytes")
+                    .containsAll(SQUARES.keySet());
             cluster.kill(cluster.addresses());
             for (Address node : cluster.addresses()) {
                 Folders.delete(cluster.data(node).resolve("control"));
