@@ -42,6 +42,7 @@ public final class Corpus {
         return within(
                 Program.class,
                 BrokenKeys.class,
+                LivelyCollections.class,
                 TravellingKeys.class,
                 HiddenWaits.class,
                 Overflows.class,

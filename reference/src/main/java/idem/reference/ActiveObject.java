@@ -19,6 +19,7 @@ import idem.verifier.runtime.Exceptions;
 import idem.verifier.runtime.MachineFailures;
 import java.lang.reflect.InvocationTargetException;
 import java.lang.reflect.Method;
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -48,6 +49,10 @@ final class ActiveObject extends WiredActivity {
     private final Chronicle chronicle;
     private final Jitter jitter;
     private final Semaphore wakeUps = new Semaphore(0);
+
+    /** Encoding a collection can run the program's code, which may call any object but those that it is meant for. */
+    private final List<ActiveObject> encodingFor = new ArrayList<>(0);
+
     private @Nullable Object state;
     private @Nullable Object @Nullable [] statics;
     private @Nullable Sleep sleep;
@@ -173,7 +178,11 @@ final class ActiveObject extends WiredActivity {
         step();
         ActiveObject receiver = receiverId == address.id() ? this : run.object(receiverId);
         Lane lane = receiver == this ? null : Objects.requireNonNull(receiver.mailbox.laneFrom(address.id()));
-        if (method.getDeclaringClass() == Merged.class) {
+        boolean isMarkOrClose = method.getDeclaringClass() == Merged.class;
+        if (encodingFor.contains(receiver) && (lane != null || !isMarkOrClose)) {
+            throw Misuse.notAValue();
+        }
+        if (isMarkOrClose) {
             if (lane != null && arguments.length == 0) {
                 lane.close(receiver.name());
             } else if (lane != null) {
@@ -183,17 +192,18 @@ final class ActiveObject extends WiredActivity {
         }
 
         RequestType requestType = receiver.requestType(method);
+        Words words;
+        encodingFor.add(receiver);
+        try {
+            words = Encoder.arguments(requestType, arguments);
+        } finally {
+            encodingFor.removeLast();
+        }
         boolean keyed = receiver.mailbox.isMerged();
         Promise<?> promise = requestType.hasFuture()
                 ? new Promise<>(address.id(), futuresAsked, receiver.name(), requestType)
                 : null;
-        Request request = new Request(
-                address.id(),
-                name(),
-                requestType,
-                keyed ? keyIn(arguments) : 0,
-                Encoder.arguments(requestType, arguments),
-                promise);
+        Request request = new Request(address.id(), name(), requestType, keyed ? keyIn(arguments) : 0, words, promise);
         if (lane == null) {
             mailbox.addFromSelf(request);
         } else if (lane.add(request, keyed, receiver.name(), this::wake)) {

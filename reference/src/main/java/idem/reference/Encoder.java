@@ -16,6 +16,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** Turns values into {@link Words}. */
@@ -101,13 +102,11 @@ final class Encoder {
                 word(Tags.ARRAY).type(array.getClass().getComponentType()).elements(Arrays.asList(array), depth);
             case List<?> list -> word(Tags.LIST).elements(list, depth);
             case Set<?> set -> word(Tags.SET).elements(set, depth);
-            case Map<?, ?> map -> {
-                word(Tags.MAP).word(map.size());
-                for (Map.Entry<?, ?> entry : map.entrySet()) {
+            case Map<?, ?> map ->
+                word(Tags.MAP).counted(map.size(), map.entrySet(), entry -> {
                     tagged(entry.getKey(), depth + 1);
                     tagged(entry.getValue(), depth + 1);
-                }
-            }
+                });
             case Optional<?> optional -> word(Tags.OPTIONAL).tagged(optional.orElse(null), depth + 1);
             default -> boxOrPrimitiveArray(value);
         }
@@ -134,9 +133,21 @@ final class Encoder {
     }
 
     private void elements(Collection<?> elements, int depth) {
-        word(elements.size());
-        for (Object element : elements) {
-            tagged(element, depth + 1);
+        counted(elements.size(), elements, element -> tagged(element, depth + 1));
+    }
+
+    /** A view of a tree can disagree with its own size, if the comparator is inconsistent. */
+    private <T> void counted(int size, Iterable<T> parts, Consumer<T> encode) {
+        word(size);
+        int met = 0;
+        for (T part : parts) {
+            if (++met > size) {
+                break;
+            }
+            encode.accept(part);
+        }
+        if (met != size) {
+            throw Misuse.miscounted();
         }
     }
 

@@ -41,6 +41,12 @@ public final class Misuse {
         return new IllegalArgumentException("only values can travel between active objects");
     }
 
+    /** {@return the exception for a collection that is sent, and yields more or fewer elements than it claims} */
+    public static RuntimeException miscounted() {
+        return new IllegalArgumentException(
+                "a collection's size() differs from the number of its elements; check its comparator");
+    }
+
     /** {@return the exception for a value that is cyclic or too deep} */
     public static RuntimeException nestedTooDeep() {
         return new IllegalArgumentException("a value is cyclic, or nested more than " + MAX_VALUE_DEPTH + " deep");

@@ -77,7 +77,7 @@ public final class Values {
     /**
      * Writes a top-level value. If it throws, some words may have been put already.
      *
-     * @throws IllegalArgumentException as {@link Misuse} words it, if it holds a non-value or is too deep
+     * @throws IllegalArgumentException as {@link Misuse} words it, if it holds a non-value, is too deep or miscounts
      */
     public void write(@Nullable Object value, WordWriter out) {
         write(value, out, 0);
@@ -208,11 +208,14 @@ public final class Values {
             case Set<?> set -> writeElements(SET, set, out, depth);
             case Map<?, ?> map -> {
                 out.putInt(MAP);
-                out.putInt(map.size());
+                int left = map.size();
+                out.putInt(left);
                 for (Map.Entry<?, ?> entry : map.entrySet()) {
+                    requireCounted(left-- > 0);
                     write(entry.getKey(), out, depth);
                     write(entry.getValue(), out, depth);
                 }
+                requireCounted(left == 0);
             }
             case Optional<?> optional -> {
                 out.putInt(OPTIONAL);
@@ -233,9 +236,18 @@ public final class Values {
 
     private void writeElements(int tag, Collection<?> elements, WordWriter out, int depth) {
         out.putInt(tag);
-        out.putInt(elements.size());
+        int left = elements.size();
+        out.putInt(left);
         for (Object element : elements) {
+            requireCounted(left-- > 0);
             write(element, out, depth);
+        }
+        requireCounted(left == 0);
+    }
+
+    private static void requireCounted(boolean asItsSizeSaid) {
+        if (!asItsSizeSaid) {
+            throw Misuse.miscounted();
         }
     }
 

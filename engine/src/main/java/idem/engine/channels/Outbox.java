@@ -95,7 +95,9 @@ public final class Outbox extends Outlet {
 
     @Override
     public void checkKey(long key) {
-        entryKey = key;
+        if (entryStart == NO_ENTRY) {
+            entryKey = key;
+        }
     }
 
     @Override
@@ -136,8 +138,8 @@ public final class Outbox extends Outlet {
     @Override
     public void mark(long key) {
         if (keyed) {
-            entryKey = key;
             begin(Entry.MARK);
+            entryKey = key;
             putLong(key);
             send();
         }
@@ -146,8 +148,8 @@ public final class Outbox extends Outlet {
     @Override
     public void close() {
         if (keyed) {
-            entryKey = lastKey;
             begin(Entry.CLOSE);
+            entryKey = lastKey;
             send();
             closed = true;
         }

@@ -78,7 +78,8 @@ public record Layout(Slot[] primitives, Slot[] references) {
 
     /** A table's index of addresses holds for one JVM and one set of objects. A copy makes its own. */
     private static boolean isDerived(Field field) {
-        return field.getDeclaringClass() == StableMap.class && Modifier.isTransient(field.getModifiers());
+        return field.getDeclaringClass() == StableMap.class.getSuperclass()
+                && Modifier.isTransient(field.getModifiers());
     }
 
     private static int widthBytes(Class<?> type) {

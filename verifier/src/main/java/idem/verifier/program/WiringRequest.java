@@ -6,7 +6,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * A request that the wiring sent.
  *
- * @param arguments exact private copies, known to be values, which an executor delivers as it would any sender's
+ * @param arguments private copies that are known to be values and have no code behind them, which an executor delivers as it would any sender's
  * @param future null if the request is one-way
  */
 public record WiringRequest(

@@ -7,6 +7,8 @@ import idem.api.spi.Ready;
 import java.nio.charset.Charset;
 import java.util.Arrays;
 import java.util.Collection;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
@@ -60,8 +62,10 @@ public final class Identities {
             return type;
         } else if (object instanceof Future) {
             return Future.class;
-        } else if (object instanceof StableMap || object instanceof StableSet) {
-            return type.getSuperclass();
+        } else if (object instanceof StableMap) {
+            return LinkedHashMap.class;
+        } else if (object instanceof StableSet) {
+            return LinkedHashSet.class;
         }
         return isOfTheJdk(type) && !type.isHidden() ? type : Object.class;
     }

@@ -4,12 +4,8 @@ import idem.verifier.heap.RawFields;
 import java.lang.invoke.MethodHandle;
 import java.lang.invoke.MethodType;
 import java.util.AbstractMap;
-import java.util.Arrays;
 import java.util.Collection;
-import java.util.ConcurrentModificationException;
 import java.util.HashMap;
-import java.util.IdentityHashMap;
-import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Objects;
 import java.util.SequencedCollection;
@@ -30,41 +26,16 @@ import org.jspecify.annotations.Nullable;
  * Which keys it finds, and which of their methods it calls and how often, is therefore the same in every run, however the
  * keys behave, and a copy of its fields works in any JVM as it is. Reading it writes nothing, unless it is in access order.
  *
- * <p>As in the JDK, no method calls another that a subclass can override, except {@code removeEldestEntry}.
+ * <p>As in the JDK, {@code putAll} and the like don't go through {@code put}, which a subclass may override.
  */
 @SuppressWarnings({"NullAway", "serial"}) // A key or a value may be null, whatever its type. Nothing is serialized.
-public class StableMap<K, V> extends LinkedHashMap<K, V> {
+public class StableMap<K, V> extends LinkedTable<K, V> {
     private static final int FIRST_LENGTH = 16;
     private static final float LOAD_FACTOR = 0.75f;
     private static final MethodHandle SHALLOW_COPY = shallowCopy();
 
-    private final boolean inAccessOrder;
-    private int firstLength;
-    private @Nullable Node<K, V> @Nullable [] buckets;
-
-    /** How many keys, such as arrays, are equal only to themselves and have no hash but their address. */
-    private int opaqueKeys;
-
-    /**
-     * Finds those keys, which would otherwise all collide. They have no code to run and are in no bucket, so their
-     * addresses can't show. Copies and snapshots leave this out, and it is made again when needed.
-     */
-    private transient @Nullable IdentityHashMap<Object, Node<K, V>> byAddress;
-
-    @Nullable
-    Node<K, V> eldest;
-
-    @Nullable
-    Node<K, V> youngest;
-
-    int count;
-
-    /** Counts the changes that invalidate an iterator. */
-    int changes;
-
     public StableMap() {
-        inAccessOrder = false;
-        firstLength = FIRST_LENGTH;
+        this(FIRST_LENGTH, LOAD_FACTOR, false);
     }
 
     public StableMap(int capacity) {
@@ -75,11 +46,8 @@ public class StableMap<K, V> extends LinkedHashMap<K, V> {
         this(capacity, loadFactor, false);
     }
 
-    /** The load factor is checked, and then ignored. */
     public StableMap(int capacity, float loadFactor, boolean inAccessOrder) {
-        super(capacity, loadFactor);
-        this.inAccessOrder = inAccessOrder;
-        firstLength = Integer.highestOneBit(Math.clamp(capacity - 1L, 1, Buckets.MAX_LENGTH - 1)) * 2;
+        super(capacity, loadFactor, inAccessOrder);
     }
 
     @SuppressWarnings("this-escape") // Filling evicts nothing, so it calls no subclass.
@@ -276,10 +244,7 @@ public class StableMap<K, V> extends LinkedHashMap<K, V> {
 
     @Override
     public void clear() {
-        if (buckets != null && count > 0) {
-            Arrays.fill(buckets, null);
-        }
-        forgetNodes();
+        deleteAll();
     }
 
     @Override
@@ -293,8 +258,7 @@ public class StableMap<K, V> extends LinkedHashMap<K, V> {
         } catch (Throwable e) {
             throw new IllegalStateException("a cloneable map could not be cloned", e);
         }
-        copy.buckets = null;
-        copy.forgetNodes();
+        copy.startAfresh();
         copy.fill(this);
         return copy;
     }
@@ -334,60 +298,8 @@ public class StableMap<K, V> extends LinkedHashMap<K, V> {
         return new ReversedMap<>(this);
     }
 
-    final @Nullable Node<K, V> nodeOf(@Nullable Object key) {
-        return count == 0 ? null : nodeOf(hash(key), key);
-    }
-
-    /** Takes a node out, without asking its key anything, and says whether there was one. */
-    final boolean delete(@Nullable Node<K, V> node) {
-        if (node == null) {
-            return false;
-        } else if (Hashes.isOpaque(node.hash, node.key)) {
-            byAddress().remove(node.key);
-            opaqueKeys--;
-        } else {
-            Buckets.remove(buckets, node);
-        }
-        unlink(node);
-        count--;
-        changes++;
-        return true;
-    }
-
-    final void requireUnchanged(int seenChanges) {
-        if (changes != seenChanges) {
-            throw new ConcurrentModificationException();
-        }
-    }
-
-    /** Folds the high bits in as the JDK does, which keeps consecutive numbers in neighbouring buckets. */
-    private static int hash(@Nullable Object key) {
-        int hash = Hashes.of(key);
-        return hash ^ (hash >>> 16);
-    }
-
-    private @Nullable Node<K, V> nodeOf(int hash, @Nullable Object key) {
-        if (Hashes.isOpaque(hash, key)) {
-            return opaqueKeys == 0 ? null : byAddress().get(key);
-        }
-        return buckets == null ? null : Buckets.find(buckets, hash, key);
-    }
-
-    private IdentityHashMap<Object, Node<K, V>> byAddress() {
-        if (byAddress == null) {
-            IdentityHashMap<Object, Node<K, V>> index = new IdentityHashMap<>(opaqueKeys);
-            for (Node<K, V> node = eldest; node != null && index.size() < opaqueKeys; node = node.after) {
-                if (Hashes.isOpaque(node.hash, node.key)) {
-                    index.put(node.key, node);
-                }
-            }
-            byAddress = index;
-        }
-        return byAddress;
-    }
-
     private void fill(Map<? extends K, ? extends V> entries) {
-        firstLength = Buckets.lengthFor(entries.size());
+        expect(entries.size());
         for (Map.Entry<? extends K, ? extends V> entry : entries.entrySet()) {
             store(entry.getKey(), entry.getValue(), false);
         }
@@ -431,84 +343,12 @@ public class StableMap<K, V> extends LinkedHashMap<K, V> {
         return value;
     }
 
-    private void insert(Node<K, V> node, boolean first) {
-        if (Hashes.isOpaque(node.hash, node.key)) {
-            byAddress().put(node.key, node);
-            opaqueKeys++;
-        } else {
-            if (buckets == null) {
-                buckets = Buckets.ofLength(firstLength);
-            } else if (count >= Buckets.capacity(buckets.length) && buckets.length < Buckets.MAX_LENGTH) {
-                buckets = Buckets.doubled(buckets);
-            }
-            Buckets.add(buckets, node);
-        }
-        link(node, first);
-        count++;
-        changes++;
-    }
-
     private void offerEldest() {
         Node<K, V> offered = eldest;
         if (removeEldestEntry(offered)) {
             // The subclass may have removed it already.
             delete(nodeOf(offered.key));
         }
-    }
-
-    private Node<K, V> touch(Node<K, V> node) {
-        if (inAccessOrder) {
-            move(node, false);
-        }
-        return node;
-    }
-
-    @SuppressWarnings("ReferenceEquality")
-    private void move(Node<K, V> node, boolean first) {
-        if (node != (first ? eldest : youngest)) {
-            unlink(node);
-            link(node, first);
-            changes++;
-        }
-    }
-
-    private void link(Node<K, V> node, boolean first) {
-        if (eldest == null || youngest == null) {
-            eldest = node;
-            youngest = node;
-        } else if (first) {
-            node.after = eldest;
-            eldest.before = node;
-            eldest = node;
-        } else {
-            node.before = youngest;
-            youngest.after = node;
-            youngest = node;
-        }
-    }
-
-    private void unlink(Node<K, V> node) {
-        if (node.before == null) {
-            eldest = node.after;
-        } else {
-            node.before.after = node.after;
-        }
-        if (node.after == null) {
-            youngest = node.before;
-        } else {
-            node.after.before = node.before;
-        }
-        node.before = null;
-        node.after = null;
-    }
-
-    private void forgetNodes() {
-        eldest = null;
-        youngest = null;
-        byAddress = null;
-        opaqueKeys = 0;
-        count = 0;
-        changes++;
     }
 
     /** Goes past {@code HashMap.clone}, which would fill the inherited fields with a table that hashes by address. */

@@ -54,10 +54,12 @@ final class WiringActivity extends WiredActivity {
         if (method.getDeclaringClass() == Merged.class) {
             return null;
         }
-        StateCopy copy = new StateCopy(arguments, statics);
-        refuseNonValues(method, arguments, copy);
+        ValueCopy copy = new ValueCopy(arguments);
+        if (copy.stranger() != null) {
+            refuseNonValue(method, copy.stranger());
+        }
         WiringFuture<?> future = method.getReturnType() == void.class ? null : new WiringFuture<>(futures++);
-        requests.add(new WiringRequest((int) receiver, method, (Object[]) copy.result(), future));
+        requests.add(new WiringRequest((int) receiver, method, copy.arguments(), future));
         return future;
     }
 
@@ -114,16 +116,14 @@ final class WiringActivity extends WiredActivity {
         return new IllegalStateException(problem);
     }
 
-    private void refuseNonValues(Method method, @Nullable Object[] arguments, StateCopy copy) {
+    private void refuseNonValue(Method method, Object stranger) {
+        StateCopy copy = new StateCopy(stranger, statics);
         if (!copy.references().isEmpty() || !copy.publishers().isEmpty() || copy.uncopyable() != null) {
             findings.refuseHere(
                     RefusalCode.LEAKED_REFERENCE,
                     "the wiring sends a reference, a publisher or itself in a call of " + method.getName(),
                     "hand references and publishers to the object's constructor, where the check sees them");
-            return;
-        }
-        Object stranger = Values.firstNonValue(arguments);
-        if (stranger != null) {
+        } else {
             findings.refuseHere(
                     RefusalCode.NOT_A_VALUE,
                     "the wiring sends a " + stranger.getClass().getTypeName() + " in a call of " + method.getName(),
