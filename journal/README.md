@@ -28,6 +28,7 @@ describes the code as it was then. For how it is now, read [ARCHITECTURE.md](../
 
 ## Checkpoints
 - [independent-checkpoints-or-epochs](independent-checkpoints-or-epochs.md): two designs, both built and measured.
+- [tables-without-addresses](tables-without-addresses.md): one answer from a hash table, whatever its keys do.
 - [exact-snapshots](exact-snapshots.md): restoring an object as if it had never moved.
 - [incremental-images](incremental-images.md): storing only what has changed.
 - [what-checkpoints-cost](what-checkpoints-cost.md): their disk and time, and the remedies.

@@ -29,6 +29,6 @@ The map also fits a 256 MiB heap, at 1.2 to 2.3 s. The guess was that linked ord
 profile puts most of what remains in the first touch of each node reached through a bucket, and in the identity table:
 cache misses, presumably. Rebuilding the buckets on reading would avoid many of them, and is untried.
 
-**Known limits.** A key that both holds an enum and was changed after insertion is found again after a restore. Reading
-runs a program's `hashCode` where a JDK collection used as a key holds both an enum and the program's objects. Boxes
+**Known limits.** The repair found a changed key again, and could run a program's `hashCode`. Programs now have
+[tables that need none](tables-without-addresses.md), and it is kept only for those inside the JDK's own objects. Boxes
 lose their identity, which the check hides. One checkpoint holds at most 2 GiB of new bytes.

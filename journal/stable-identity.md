@@ -10,6 +10,8 @@ formatters, where no rewrite reaches, and `Enum.hashCode` is final.
 - *Let tables hash by address, but iterate in insertion order, and recompute a hash or a text structurally wherever the
   program asks for one.* The places where it can ask are few, and the allow-list bounds them.
 
+The tables have since stopped hashing by address: see [tables without addresses](tables-without-addresses.md).
+
 A constant hash for each class would need no state, but `Objects.hash(from, to)` over graph nodes would then put every
 edge in one bucket. So a program's object gets a field, filled at its first use from its active object's counter. Static
 constants are shared between threads, and are numbered at birth instead.

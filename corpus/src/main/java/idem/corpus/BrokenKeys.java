@@ -244,6 +244,20 @@ final class BrokenKeys {
         }
     }
 
+    @Ends("result-5 = 2 true null")
+    public static final class ArraysAsKeysOfAConstant extends Ensemble {
+        private static final List<int[]> ROWS = List.of(new int[1], new int[1], new int[1]);
+        private static final Map<int[], Integer> PLACES = Map.of(ROWS.get(0), 0, ROWS.get(1), 1, ROWS.get(2), 2);
+
+        @Override
+        public Object compute(int member) {
+            int[] row = ROWS.get(member % 3);
+            Integer place = PLACES.get(row);
+            pause(0);
+            return place + " " + PLACES.containsKey(row) + " " + PLACES.get(row.clone());
+        }
+    }
+
     @Ends("size ")
     public static final class EqualsChangesTheTable extends Scenario {
         record Meddler(int number, Collection<Object> table) {

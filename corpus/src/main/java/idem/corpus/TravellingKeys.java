@@ -15,8 +15,10 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /** Broken keys in tables that are copied: out of the wiring, into requests and children, and back in replies. */
 @SuppressWarnings({"ArrayRecordComponent", "CollectionUndefinedEquality"})
@@ -176,6 +178,29 @@ final class TravellingKeys {
             } catch (RuntimeException e) {
                 return e.getMessage() + " " + afterwards;
             }
+        }
+    }
+
+    @Ends("log = [class java.util.LinkedHashSet, class java.util.LinkedHashMap, class java.util.ArrayList] true")
+    public static final class ClassesOnArrival extends Voyage {
+        private final Set<Object> routes = new HashSet<>();
+
+        @Override
+        void prepare(Port port) {
+            routes.add(List.of(port, Cover.HAIL));
+        }
+
+        @Override
+        Object make(Port port) {
+            Cargo sent = new Cargo(Set.of(), new TreeMap<>(), Set.of(), Set.of(List.of()));
+            Cargo back = port.turnAround(sent).get();
+            return Stream.of(
+                                    back.spies(),
+                                    back.grades(),
+                                    back.merged().iterator().next())
+                            .map(Object::getClass)
+                            .toList()
+                    + " " + routes.contains(List.of(port, Cover.HAIL)) + " " + routes.hashCode();
         }
     }
 

@@ -7,6 +7,7 @@ import idem.api.spi.Ready;
 import java.lang.reflect.Proxy;
 import java.math.MathContext;
 import java.nio.ByteBuffer;
+import java.time.LocalDate;
 import java.time.Period;
 import java.time.chrono.ChronoPeriod;
 import java.time.chrono.Chronology;
@@ -42,7 +43,13 @@ public final class Hashes {
 
     /** Replaces {@code hashCode}. */
     public static int hashOf(Object object) {
-        if (object instanceof String || object instanceof Integer || object instanceof Long) {
+        // Every lookup in a table comes here, so the commonest keys go first.
+        if (object instanceof String
+                || object instanceof Integer
+                || object instanceof Long
+                || object instanceof Double
+                || object instanceof Character
+                || object instanceof LocalDate) {
             return object.hashCode();
         } else if (object instanceof Enum<?> constant) {
             return constant.name().hashCode();
