@@ -33,6 +33,15 @@ final class FaultyDisk implements AutoCloseable {
         return root;
     }
 
+    /** Names a file in a way that is the same on every node, and in every trial. */
+    String kindOf(Path file) {
+        return ("/" + root.relativize(file))
+                .replaceAll("[0-9a-f]{8}-[0-9a-f-]{27}", "ID")
+                .replaceAll("[0-9a-f]{64}", "HASH")
+                .replaceAll("control/\\d+-[0-9a-f]+", "control/SEAT")
+                .replaceAll("(?<!md)\\d+([-_]\\d+)*", "N");
+    }
+
     /** Fills it to its last block. What a node then deletes is free again. */
     void fill() {
         capacityBytes = usedBytes();

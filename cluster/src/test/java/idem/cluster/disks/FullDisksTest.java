@@ -45,16 +45,16 @@ public class FullDisksTest {
             return 0;
         })) {
             site.found();
-            long run = Squares.run(site.client);
+            Squares.run(site);
             switch (Case.valueOf(arguments[0])) {
                 case ALL_STAY_FULL_THROUGH_AN_ELECTION -> electWhileFull(site, 3);
                 case TWO_STAY_FULL_THROUGH_AN_ELECTION -> electWhileFull(site, 2);
-                case RESULTS_ARE_SERVED_FROM_FULL_DISKS -> serveWhileFull(site, run);
+                case RESULTS_ARE_SERVED_FROM_FULL_DISKS -> serveWhileFull(site);
                 case A_RUN_WAITS_FOR_SPACE -> runWhileFull(site, fillAtCheckpoint);
             }
             site.awaitSettled();
-            Squares.assertSaved(site.client, run);
-            Squares.assertSaved(site.client, Squares.run(site.client));
+            Squares.run(site);
+            Squares.assertAllSaved(site);
         }
     }
 
@@ -69,29 +69,27 @@ public class FullDisksTest {
         site.disks.forEach(FaultyDisk::free);
     }
 
-    private static void serveWhileFull(Site site, long run) throws IOException, InterruptedException {
+    private static void serveWhileFull(Site site) throws IOException, InterruptedException {
         site.disks.forEach(FaultyDisk::fill);
-        assertThatThrownBy(() -> Squares.submit(site.client))
+        assertThatThrownBy(() -> Squares.submit(site))
                 .isInstanceOf(ClusterException.class)
                 .hasMessageContainingAll("is full", "free some space");
         int leader = site.leader();
         site.stop(leader);
         site.start(leader);
-        Squares.assertSaved(site.client, run);
+        Squares.assertAllSaved(site);
         site.cutPower();
         site.restorePower(true, () -> site.disks.forEach(FaultyDisk::fill));
-        Squares.assertSaved(site.client, run);
+        Squares.assertAllSaved(site);
         site.disks.forEach(FaultyDisk::free);
     }
 
     private static void runWhileFull(Site site, AtomicBoolean fillAtCheckpoint) throws InterruptedException {
         fillAtCheckpoint.set(true);
-        long run = Squares.submit(site.client);
+        long run = Squares.submit(site);
         Thread.sleep(A_WHILE);
         assertThat(site.client.watch(run, 0, Duration.ZERO).status().phase()).isEqualTo(Phase.RUNNING);
         fillAtCheckpoint.set(false);
         site.disks.forEach(FaultyDisk::free);
-        Squares.awaitEnd(site.client, run);
-        Squares.assertSaved(site.client, run);
     }
 }

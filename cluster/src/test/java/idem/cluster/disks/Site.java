@@ -1,6 +1,9 @@
 package idem.cluster.disks;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import idem.cluster.client.ClusterClient;
+import idem.cluster.ledger.NodeRecord;
 import idem.cluster.local.Folders;
 import idem.cluster.net.Address;
 import idem.cluster.net.ClusterConfig;
@@ -8,6 +11,8 @@ import idem.cluster.net.FreePorts;
 import idem.cluster.node.Node;
 import idem.cluster.node.NodeSettings;
 import idem.cluster.protocol.ClusterStatus;
+import idem.cluster.protocol.RunStatus;
+import idem.engine.run.Phase;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -24,6 +29,7 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Predicate;
 import java.util.function.ToIntBiFunction;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /** Real nodes on faulty disks. Like a service manager, it keeps starting a node that should be up and is not. */
 final class Site implements AutoCloseable {
@@ -41,6 +47,7 @@ final class Site implements AutoCloseable {
     private final Set<Integer> wanted = new HashSet<>();
     private final Map<Integer, Node> running = new HashMap<>();
     private final Thread manager;
+    private @Nullable ClusterStatus seen;
     private volatile boolean founding = true;
     private volatile boolean closed;
 
@@ -66,8 +73,28 @@ final class Site implements AutoCloseable {
         return disks.get(node).root().resolve("data");
     }
 
+    /** Asks the leader, and requires that it has forgotten nothing that an earlier answer showed. */
+    ClusterStatus status() {
+        ClusterStatus now = client.status();
+        if (seen != null) {
+            assertThat(now.nodes()).hasSizeGreaterThanOrEqualTo(seen.nodes().size());
+            assertThat(now.runs()).hasSizeGreaterThanOrEqualTo(seen.runs().size());
+            for (NodeRecord node : seen.nodes()) {
+                assertThat(now.nodes().get(node.disk()).changedAt()).isGreaterThanOrEqualTo(node.changedAt());
+            }
+            for (int i = 0; i < seen.runs().size(); i++) {
+                RunStatus run = seen.runs().get(i);
+                assertThat(now.runs().get(i).results()).isGreaterThanOrEqualTo(run.results());
+                assertThat(now.runs().get(i).phase())
+                        .matches(phase -> run.phase() == Phase.RUNNING || phase == run.phase());
+            }
+        }
+        seen = now;
+        return now;
+    }
+
     int leader() {
-        return addresses.indexOf(client.status().leader().address());
+        return addresses.indexOf(status().leader().address());
     }
 
     synchronized void start(int node) {
@@ -106,7 +133,7 @@ final class Site implements AutoCloseable {
 
     void await(Predicate<ClusterStatus> condition) throws InterruptedException {
         long startNs = System.nanoTime();
-        for (ClusterStatus status = client.status(); !condition.test(status); status = client.status()) {
+        for (ClusterStatus status = status(); !condition.test(status); status = status()) {
             if (System.nanoTime() - startNs > PATIENCE.toNanos()) {
                 throw new AssertionError("the cluster stayed at " + status);
             }
@@ -153,7 +180,7 @@ final class Site implements AutoCloseable {
 
     private synchronized boolean startMissing() {
         for (int node : wanted) {
-            if (!closed && !running.containsKey(node)) {
+            if (!closed && powered.get() && !running.containsKey(node)) {
                 launch(node);
             }
         }

@@ -6,6 +6,7 @@ import idem.api.Program;
 import idem.api.Publisher;
 import idem.api.Wiring;
 import idem.cluster.client.ClusterClient;
+import idem.cluster.client.ClusterException;
 import idem.cluster.protocol.RunStatus;
 import idem.engine.run.Phase;
 import idem.engine.run.SavedResult;
@@ -13,16 +14,15 @@ import idem.verifier.MemoryInput;
 import idem.verifier.ProgramSource;
 import idem.verifier.Verifier;
 import idem.verifier.program.CheckedProgram;
-import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.IntStream;
 
-/** A short run, and the check of what it saved. */
+/** A short run, and the check of what it saved. Each run's results are its own, so that none makes up for another's. */
 final class Squares {
     private static final int RESULTS = 3;
-    private static final CheckedProgram CHECKED =
-            Verifier.check(ProgramSource.ofClass(Publishing.class), MemoryInput.EMPTY);
+    private static final Map<Integer, CheckedProgram> BY_RUN = new ConcurrentHashMap<>();
 
     public interface Task {
         void start();
@@ -31,10 +31,11 @@ final class Squares {
     public static final class Publishing implements Program {
         @Override
         public void wire(Wiring wiring) {
+            int run = wiring.input().bytes("run")[0];
             Publisher results = wiring.publisher("square-*");
             wiring.create("publisher", Task.class, () -> {
                         for (int i = 0; i < RESULTS; i++) {
-                            results.publish("square-" + i, Integer.toString(i * i));
+                            results.publish("square-" + i, run + ": " + i * i);
                         }
                     })
                     .start();
@@ -43,35 +44,51 @@ final class Squares {
 
     private Squares() {}
 
-    static long submit(ClusterClient client) {
-        return client.submit("squares", CHECKED, new byte[] {1, 2, 3}, Map.of());
+    static long submit(Site site) {
+        CheckedProgram program = BY_RUN.computeIfAbsent(
+                site.status().runs().size() + 1,
+                run -> Verifier.check(
+                        ProgramSource.ofClass(Publishing.class),
+                        new MemoryInput(Map.of("run", new byte[] {run.byteValue()}))));
+        return site.client.submit("squares", program, new byte[] {1, 2, 3}, Map.of());
     }
 
-    static void awaitEnd(ClusterClient client, long run) {
-        long startNs = System.nanoTime();
-        RunStatus end = client.await(
-                run,
-                _ -> {},
-                status -> assertThat(Duration.ofNanos(System.nanoTime() - startNs))
-                        .as("the time taken by %s", status)
-                        .isLessThan(Site.PATIENCE));
-        assertThat(end.phase()).as(end.error()).isEqualTo(Phase.FINISHED);
+    /** Submits it again for as long as it is refused for lack of space. */
+    static void run(Site site) throws InterruptedException {
+        site.await(_ -> isAccepted(site));
+        awaitAll(site);
     }
 
-    static void assertSaved(ClusterClient client, long run) {
+    static void assertAllSaved(Site site) throws InterruptedException {
+        awaitAll(site);
+        for (RunStatus run : site.status().runs()) {
+            assertThat(run.phase()).as(run.error()).isEqualTo(Phase.FINISHED);
+            assertSaved(site.client, run.id());
+        }
+    }
+
+    private static void assertSaved(ClusterClient client, long run) {
         List<SavedResult> results = client.results(run);
         assertThat(results)
                 .map(SavedResult::name)
                 .containsExactlyElementsOf(
                         IntStream.range(0, RESULTS).mapToObj(i -> "square-" + i).toList());
         for (int i = 0; i < RESULTS; i++) {
-            assertThat(client.fetch(results.get(i).blob())).asString().isEqualTo(Integer.toString(i * i));
+            assertThat(client.fetch(results.get(i).blob())).asString().isEqualTo(run + ": " + i * i);
         }
     }
 
-    static long run(ClusterClient client) {
-        long run = submit(client);
-        awaitEnd(client, run);
-        return run;
+    private static void awaitAll(Site site) throws InterruptedException {
+        site.await(status -> status.runs().stream().noneMatch(run -> run.phase() == Phase.RUNNING));
+    }
+
+    private static boolean isAccepted(Site site) {
+        try {
+            submit(site);
+            return true;
+        } catch (ClusterException refused) {
+            assertThat(refused).hasMessageContaining("free some space");
+            return false;
+        }
     }
 }

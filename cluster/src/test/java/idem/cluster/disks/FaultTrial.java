@@ -1,0 +1,154 @@
+package idem.cluster.disks;
+
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/** Takes a new cluster through its stages, and makes one step fail. */
+final class FaultTrial {
+    /** The other nodes would hide most mistakes of one, so all but the first of these strike them all. */
+    enum Fault {
+        /** The step fails on the first node to come to it. */
+        IO_ERROR_ON_ONE,
+        /** The step fails on each node that comes to it. */
+        IO_ERROR,
+        /** Every disk is full from that step on, for a while, and the reserves are no help. */
+        NO_SPACE,
+        /** Every disk loses all that was not synced. */
+        POWER_CUT,
+        /** Every disk keeps its names, and a part of what was not synced. */
+        TORN_POWER_CUT
+    }
+
+    private static final Duration QUIET = Duration.ofMillis(400);
+    private static final Duration FULL_FOR = Duration.ofSeconds(2);
+
+    private record Series(FaultyDisk disk, Step first) {}
+
+    private final @Nullable Step target;
+    private final Fault fault;
+    private final Site site = new Site(Stage.FOUNDERS, this::errorFor);
+    private final Map<Series, Integer> counts = new HashMap<>();
+    private final Set<Step> steps = new LinkedHashSet<>();
+
+    private @Nullable Stage stage;
+    private @Nullable CompletableFuture<Void> mended;
+
+    private FaultTrial(@Nullable Step target, Fault fault) throws IOException {
+        this.target = target;
+        this.fault = fault;
+    }
+
+    /** Lists the steps that any node takes when nothing fails. */
+    static List<Step> steps() throws Exception {
+        FaultTrial trial = new FaultTrial(null, Fault.IO_ERROR);
+        trial.playUpTo(Stage.CATCHING_UP);
+        return List.copyOf(trial.steps);
+    }
+
+    /** Says whether any node came to the step, and throws if the cluster did not get over it. */
+    static boolean run(Step step, Fault fault) throws Exception {
+        return new FaultTrial(step, fault).playUpTo(step.stage());
+    }
+
+    private boolean playUpTo(Stage last) throws IOException, InterruptedException, ExecutionException {
+        try (site) {
+            try {
+                for (Stage next : List.of(Stage.values()).subList(0, last.ordinal() + 1)) {
+                    enter(next);
+                    next.play(site);
+                    awaitQuiet();
+                }
+                CompletableFuture<Void> struck = enter(null);
+                if (struck != null) {
+                    struck.get();
+                    assertUnharmed();
+                }
+                return struck != null;
+            } catch (AssertionError | RuntimeException e) {
+                throw new AssertionError("at " + site.addresses + ": " + e, e);
+            }
+        }
+    }
+
+    /** What a stage has set going, such as deleting a seat, belongs to that stage. */
+    private void awaitQuiet() throws InterruptedException {
+        int before;
+        do {
+            before = stepsBeforeFault();
+            Thread.sleep(QUIET);
+        } while (stepsBeforeFault() != before);
+    }
+
+    private synchronized int stepsBeforeFault() {
+        return mended == null ? counts.values().stream().mapToInt(Integer::intValue).sum() : 0;
+    }
+
+    /** Some harm shows only when the files are next read, so it ends with a power cut. */
+    private void assertUnharmed() throws IOException, InterruptedException {
+        for (int node = 0; node < Stage.FOUNDERS; node++) {
+            site.start(node);
+        }
+        site.awaitSettled();
+        Squares.run(site);
+        site.cutPower();
+        site.restorePower(false, () -> {});
+        Squares.assertAllSaved(site);
+    }
+
+    private synchronized @Nullable CompletableFuture<Void> enter(@Nullable Stage next) {
+        stage = next;
+        return mended;
+    }
+
+    private synchronized int errorFor(FaultyDisk disk, Call call) {
+        if (stage == null) {
+            return 0;
+        }
+        String file = disk.kindOf(call.path());
+        int nth = counts.merge(new Series(disk, new Step(stage, call.kind(), file, 1)), 1, Integer::sum);
+        Step step = new Step(stage, call.kind(), file, nth);
+        steps.add(step);
+        if (!step.equals(target) || (mended != null && fault != Fault.IO_ERROR)) {
+            return 0;
+        }
+        mended = strike();
+        return fault == Fault.NO_SPACE ? Shim.ENOSPC : Shim.EIO;
+    }
+
+    private CompletableFuture<Void> strike() {
+        return switch (fault) {
+            case IO_ERROR_ON_ONE, IO_ERROR -> CompletableFuture.completedFuture(null);
+            case NO_SPACE -> {
+                site.disks.forEach(FaultyDisk::keepFull);
+                yield later(FULL_FOR, () -> site.disks.forEach(FaultyDisk::free));
+            }
+            case POWER_CUT, TORN_POWER_CUT -> {
+                site.cutPower();
+                yield later(Duration.ZERO, () -> site.restorePower(fault == Fault.TORN_POWER_CUT, () -> {}));
+            }
+        };
+    }
+
+    private static CompletableFuture<Void> later(Duration delay, FaultyDisk.Change change) {
+        return CompletableFuture.runAsync(
+                () -> {
+                    try {
+                        change.make();
+                    } catch (IOException e) {
+                        throw new UncheckedIOException(e);
+                    }
+                },
+                CompletableFuture.delayedExecutor(
+                        delay.toMillis(), TimeUnit.MILLISECONDS, task -> new Thread(task).start()));
+    }
+}

@@ -1,0 +1,70 @@
+package idem.cluster.disks;
+
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.Callable;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+
+/** The life of a cluster of three, in which its nodes come to write every kind of file. */
+enum Stage {
+    FOUNDING,
+    RUN,
+    ELECTION,
+    CHANGE_OF_VOTERS,
+    SNAPSHOT,
+    CATCHING_UP;
+
+    static final int FOUNDERS = 3;
+
+    /** Enough for a snapshot, after which the log is trimmed. */
+    private static final int PADDING_ENTRIES = 1100;
+
+    void play(Site site) throws IOException, InterruptedException, ExecutionException {
+        switch (this) {
+            case FOUNDING -> site.found();
+            case RUN -> Squares.run(site);
+            case ELECTION -> {
+                site.stop(site.leader());
+                site.await(status -> status.live().size() == FOUNDERS - 1);
+            }
+            case CHANGE_OF_VOTERS -> {
+                for (int node = 0; node <= FOUNDERS; node++) {
+                    site.start(node);
+                }
+                site.awaitSettled();
+            }
+            case SNAPSHOT -> padUntilSnapshot(site);
+            case CATCHING_UP -> {
+                int follower = (site.leader() + 1) % site.addresses.size();
+                site.stop(follower);
+                site.await(status -> status.live().size() == FOUNDERS);
+                site.start(follower);
+                site.awaitSettled();
+            }
+        }
+    }
+
+    /** Cancelling a run that has stopped logs an entry, and changes nothing. */
+    private static void padUntilSnapshot(Site site) throws InterruptedException, ExecutionException {
+        List<Callable<Void>> entries = new ArrayList<>();
+        while (entries.size() < PADDING_ENTRIES) {
+            entries.add(() -> {
+                site.client.cancel(1);
+                return null;
+            });
+        }
+        try (ExecutorService clients = Executors.newFixedThreadPool(64)) {
+            for (Future<Void> entry : clients.invokeAll(entries)) {
+                entry.get();
+            }
+        }
+        site.await(_ -> site.disks.stream()
+                .flatMap(disk -> Platter.walk(disk.root()).stream())
+                .anyMatch(file -> file.toString().endsWith(".md5")));
+        site.awaitSettled();
+    }
+}

@@ -1,0 +1,111 @@
+package idem.cluster.disks;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.TreeMap;
+import java.util.concurrent.Callable;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.TimeUnit;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.condition.EnabledOnOs;
+import org.junit.jupiter.api.condition.OS;
+import org.junit.jupiter.api.io.TempDir;
+
+/**
+ * Fails each call that a node makes to its disk in turn, damages each kind of file in turn, and then fetches every saved
+ * result. It tries a sample, unless {@code -Didem.sweep} gives a pattern for the trials' names: {@code .} is all of them.
+ */
+@EnabledOnOs(OS.LINUX)
+public class SweepTest {
+    private static final int SAMPLE = 8;
+
+    /** A step that depends on a race may not come in every trial. One that came and did harm is never tried again. */
+    private static final int MOST_TRIES_TO_REACH = 3;
+
+    /** Of a thousand entries that only pad the log, these many are failed. */
+    private static final int PADDING_STEPS = 3;
+
+    /** The body says whether it came to inflict its fault. */
+    private record Trial(String kind, String where, Callable<Boolean> body) {
+        String name() {
+            return kind + " " + where;
+        }
+    }
+
+    private enum Outcome {
+        SURVIVED,
+        NOT_REACHED,
+        FAILED
+    }
+
+    @Test
+    @Timeout(value = 3, unit = TimeUnit.HOURS)
+    void everySavedResultOutlastsAnyOneFault(@TempDir Path folder) throws Exception {
+        System.out.print(Shim.run(folder, SweepTest.class, System.getProperty("idem.sweep", "")));
+    }
+
+    public static void main(String[] arguments) throws Exception {
+        List<Trial> trials = choose(allTrials(), arguments[0]);
+        System.out.println(trials.size() + " trials");
+        Map<String, Map<Outcome, Integer>> counts = new TreeMap<>();
+        // A trial mostly waits for timeouts.
+        int atOnce = Math.min(2 * Runtime.getRuntime().availableProcessors(), 24);
+        try (ExecutorService threads = Executors.newFixedThreadPool(atOnce)) {
+            trials.forEach(trial -> threads.execute(() -> {
+                Outcome outcome = run(trial);
+                synchronized (counts) {
+                    counts.computeIfAbsent(trial.kind(), _ -> new TreeMap<>()).merge(outcome, 1, Integer::sum);
+                }
+            }));
+        }
+        counts.forEach((kind, outcomes) -> System.out.println(kind + ": " + outcomes));
+        assertThat(counts.values())
+                .noneMatch(outcomes -> outcomes.containsKey(Outcome.FAILED))
+                .anyMatch(outcomes -> outcomes.containsKey(Outcome.SURVIVED));
+    }
+
+    private static List<Trial> allTrials() throws Exception {
+        List<Trial> trials = new ArrayList<>();
+        for (Step step : FaultTrial.steps()) {
+            if (step.stage() != Stage.SNAPSHOT || !step.file().contains("log_") || step.nth() <= PADDING_STEPS) {
+                for (FaultTrial.Fault fault : FaultTrial.Fault.values()) {
+                    trials.add(new Trial(fault.name(), step.toString(), () -> FaultTrial.run(step, fault)));
+                }
+            }
+        }
+        return trials;
+    }
+
+    private static List<Trial> choose(List<Trial> trials, String pattern) {
+        Collections.shuffle(trials, new Random());
+        return pattern.isEmpty()
+                ? trials.subList(0, SAMPLE)
+                : trials.stream()
+                        .filter(trial -> trial.name().matches(".*(" + pattern + ").*"))
+                        .toList();
+    }
+
+    private static Outcome run(Trial trial) {
+        Outcome outcome = Outcome.NOT_REACHED;
+        String why = "";
+        try {
+            for (int tries = 0; tries < MOST_TRIES_TO_REACH && outcome == Outcome.NOT_REACHED; tries++) {
+                outcome = trial.body().call() ? Outcome.SURVIVED : Outcome.NOT_REACHED;
+            }
+        } catch (Exception | AssertionError e) {
+            outcome = Outcome.FAILED;
+            why = "; give that name as -Didem.sweep to try it again: " + e;
+            e.printStackTrace();
+        }
+        System.out.println(outcome + " '" + trial.name() + "'" + why);
+        return outcome;
+    }
+}
