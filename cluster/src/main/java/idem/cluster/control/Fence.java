@@ -47,6 +47,14 @@ final class Fence {
                 : new Floor(Math.min(old.term(), surveyed.term()), LogPosition.min(old.log(), surveyed.log()));
     }
 
+    /** Takes over from the seat's last server in this process. The disk must still hold all that that one promised. */
+    void inherit(Fence earlier) {
+        Floor old = earlier.floor;
+        if (old != null) {
+            lowerTo(old);
+        }
+    }
+
     /** A pre-vote promises nothing and carries the term before the election's, so only its log is judged. */
     boolean admitsCandidate(long term, LogPosition log, boolean preVote) {
         Floor now = floor;

@@ -40,6 +40,7 @@ final class SeatFolder {
     private volatile boolean lockedOut;
     private volatile boolean retired;
     private @Nullable Reopening reopening;
+    private @Nullable Promises promised;
     private long failedAtNs;
     private boolean closed;
 
@@ -102,7 +103,7 @@ final class SeatFolder {
         }
     }
 
-    /** A server that has stopped may have lost writes, so it is treated like one that was restarted. */
+    /** A server that has stopped may have more in memory than on its disk, so it is loaded again before it is of use. */
     synchronized void closeIfStopped() {
         if (voter().filter(open -> !open.isAlive()).isPresent()) {
             voter().flatMap(Voter::diskFailure)
@@ -129,6 +130,9 @@ final class SeatFolder {
                 if (loaded.seating().all().equals(List.of(seat))) {
                     // A group of one has no peer to ask, and Ratis does not wait to elect it.
                     loaded.fence().lowerTo(Fence.NONE);
+                }
+                if (promised != null && promised.areKeptBy(loaded.report())) {
+                    loaded.fence().inherit(promised.fence());
                 }
                 reopening = new Reopening(loaded, calls);
                 unreadable = false;
@@ -172,8 +176,10 @@ final class SeatFolder {
         voter = null;
         reopening = null;
         if (open != null) {
+            promised = null;
             try {
                 open.close();
+                promised = open.promises();
             } catch (IOException e) {
                 LOG.warn("{}: seat {} did not close cleanly", seat.address(), id(), e);
             }

@@ -56,6 +56,9 @@ final class SeatStorage {
         for (Path snapshot : snapshots()) {
             restoreDigest(snapshot);
         }
+        for (Path open : list(log, "log_inprogress_.*")) {
+            TornTail.dropFrom(open);
+        }
         // The last process may have written entries and not synced them, and Ratis takes all that it reads to be safe.
         for (Path segment : segments()) {
             SealedFile.sync(segment);
@@ -67,6 +70,10 @@ final class SeatStorage {
 
     void attachTo(RaftStorage storage) {
         vote.installIn(storage);
+    }
+
+    long term() {
+        return vote.getMetadata().getTerm();
     }
 
     /** Takes note of a write that failed. Ratis carries on after most of them, with more in memory than on the disk. */

@@ -157,7 +157,7 @@ public final class Seats implements AutoCloseable {
 
     @Override
     public void close() {
-        closed = true;
+        unlessClosed(() -> closed = true);
         held.values().forEach(SeatFolder::close);
         threads.shutdown();
     }
@@ -189,7 +189,7 @@ public final class Seats implements AutoCloseable {
                 if ((founding && !everLed) || System.nanoTime() - ledAtNs > LEADERLESS.toNanos()) {
                     seat.reopen();
                 }
-                reserve.replenish();
+                unlessClosed(reserve::replenish);
             } catch (InterruptedException e) {
                 return;
             } catch (RuntimeException | OutOfMemoryError e) {
@@ -197,12 +197,21 @@ public final class Seats implements AutoCloseable {
             }
         }
         seat.close();
-        if (seat.isRetired()) {
-            seat.delete();
-            held.remove(seat.id());
-            if (held.isEmpty()) {
-                reserve.giveUp();
-            }
+        unlessClosed(() -> forget(seat));
+    }
+
+    private void forget(SeatFolder retired) {
+        retired.delete();
+        held.remove(retired.id());
+        if (held.isEmpty()) {
+            reserve.giveUp();
+        }
+    }
+
+    /** Once the node has closed, its folder may be another's. */
+    private synchronized void unlessClosed(Runnable change) {
+        if (!closed) {
+            change.run();
         }
     }
 

@@ -255,6 +255,11 @@ public final class Voter implements AutoCloseable {
         return new SeatReport(division.getInfo().getCurrentTerm(), log, seating(), fence.isCurrent(log));
     }
 
+    /** It may be called once the server has stopped. */
+    Promises promises() {
+        return new Promises(fence, files.term(), division.getRaftLog().getFlushIndex());
+    }
+
     /** Returns the leader that this seat follows, if any. */
     Optional<Leader> followed() {
         long term = division.getInfo().getCurrentTerm();

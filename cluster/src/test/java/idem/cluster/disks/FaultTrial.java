@@ -26,7 +26,18 @@ final class FaultTrial {
         /** Every disk loses all that was not synced. */
         POWER_CUT,
         /** Every disk keeps its names, and a part of what was not synced. */
-        TORN_POWER_CUT
+        TORN_POWER_CUT;
+
+        /** What a power cut leaves changes only at a sync, unless names are kept. */
+        boolean appliesTo(Call.Kind kind) {
+            return switch (this) {
+                case IO_ERROR -> true;
+                case NO_SPACE -> kind != Call.Kind.DELETE;
+                case POWER_CUT -> kind == Call.Kind.SYNC;
+                case IO_ERROR_ON_ONE, TORN_POWER_CUT ->
+                    kind == Call.Kind.WRITE || kind == Call.Kind.SYNC || kind == Call.Kind.RENAME;
+            };
+        }
     }
 
     private static final Duration QUIET = Duration.ofMillis(400);
@@ -90,7 +101,7 @@ final class FaultTrial {
     }
 
     private synchronized int stepsBeforeFault() {
-        return mended == null ? counts.values().stream().mapToInt(Integer::intValue).sum() : 0;
+        return mended == null ? steps.size() : 0;
     }
 
     /** Some harm shows only when the files are next read, so it ends with a power cut. */

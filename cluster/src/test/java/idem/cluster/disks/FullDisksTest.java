@@ -26,6 +26,7 @@ public class FullDisksTest {
     enum Case {
         ALL_STAY_FULL_THROUGH_AN_ELECTION,
         TWO_STAY_FULL_THROUGH_AN_ELECTION,
+        TWO_STAY_FULL_AND_THE_LEADER_IS_GONE,
         RESULTS_ARE_SERVED_FROM_FULL_DISKS,
         A_RUN_WAITS_FOR_SPACE
     }
@@ -49,6 +50,7 @@ public class FullDisksTest {
             switch (Case.valueOf(arguments[0])) {
                 case ALL_STAY_FULL_THROUGH_AN_ELECTION -> electWhileFull(site, 3);
                 case TWO_STAY_FULL_THROUGH_AN_ELECTION -> electWhileFull(site, 2);
+                case TWO_STAY_FULL_AND_THE_LEADER_IS_GONE -> loseLeaderWhileFull(site);
                 case RESULTS_ARE_SERVED_FROM_FULL_DISKS -> serveWhileFull(site);
                 case A_RUN_WAITS_FOR_SPACE -> runWhileFull(site, fillAtCheckpoint);
             }
@@ -67,6 +69,16 @@ public class FullDisksTest {
         site.start(leader);
         Thread.sleep(A_WHILE);
         site.disks.forEach(FaultyDisk::free);
+    }
+
+    private static void loseLeaderWhileFull(Site site) throws IOException, InterruptedException {
+        int leader = site.leader();
+        site.disks.forEach(FaultyDisk::keepFull);
+        site.stop(leader);
+        Thread.sleep(A_WHILE);
+        site.disks.forEach(FaultyDisk::free);
+        Squares.assertAllSaved(site);
+        site.start(leader);
     }
 
     private static void serveWhileFull(Site site) throws IOException, InterruptedException {

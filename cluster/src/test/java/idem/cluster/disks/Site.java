@@ -44,6 +44,7 @@ final class Site implements AutoCloseable {
 
     private final Path root = Files.createTempDirectory(Shim.folder(), "site");
     private final AtomicBoolean powered = new AtomicBoolean(true);
+    private final Set<Integer> installed = new HashSet<>();
     private final Set<Integer> wanted = new HashSet<>();
     private final Map<Integer, Node> running = new HashMap<>();
     private final Thread manager;
@@ -97,8 +98,18 @@ final class Site implements AutoCloseable {
         return addresses.indexOf(status().leader().address());
     }
 
+    /** Returns the number of a node's latest process to have joined. */
+    int lifeOf(int node, ClusterStatus status) {
+        return status.nodes().stream()
+                .filter(disk -> disk.address().equals(addresses.get(node)))
+                .mapToInt(NodeRecord::node)
+                .max()
+                .orElse(-1);
+    }
+
     synchronized void start(int node) {
         wanted.add(node);
+        installed.add(node);
     }
 
     synchronized void stop(int node) throws IOException {
@@ -114,13 +125,14 @@ final class Site implements AutoCloseable {
         powered.set(false);
     }
 
-    /** Ends the nodes, whose disks have taken nothing since the cut, and starts them on what is left. */
+    /** Ends the nodes, whose disks have taken nothing since the cut, and starts every one on what is left. */
     synchronized void restorePower(boolean torn, FaultyDisk.Change meanwhile) throws IOException {
         closeNodes();
         for (FaultyDisk disk : disks) {
             disk.settleAfterPowerCut(torn);
         }
         powered.set(true);
+        wanted.addAll(installed);
         meanwhile.make();
     }
 

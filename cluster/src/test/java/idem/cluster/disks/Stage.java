@@ -1,5 +1,6 @@
 package idem.cluster.disks;
 
+import idem.cluster.protocol.Leader;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -28,8 +29,10 @@ enum Stage {
             case FOUNDING -> site.found();
             case RUN -> Squares.run(site);
             case ELECTION -> {
-                site.stop(site.leader());
-                site.await(status -> status.live().size() == FOUNDERS - 1);
+                site.awaitSettled();
+                Leader old = site.status().leader();
+                site.stop(site.addresses.indexOf(old.address()));
+                site.await(status -> status.leader().term() > old.term());
             }
             case CHANGE_OF_VOTERS -> {
                 for (int node = 0; node <= FOUNDERS; node++) {
@@ -39,10 +42,12 @@ enum Stage {
             }
             case SNAPSHOT -> padUntilSnapshot(site);
             case CATCHING_UP -> {
+                site.awaitSettled();
                 int follower = (site.leader() + 1) % site.addresses.size();
+                int life = site.lifeOf(follower, site.status());
                 site.stop(follower);
-                site.await(status -> status.live().size() == FOUNDERS);
                 site.start(follower);
+                site.await(status -> site.lifeOf(follower, status) > life);
                 site.awaitSettled();
             }
         }

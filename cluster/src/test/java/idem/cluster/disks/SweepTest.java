@@ -30,8 +30,8 @@ public class SweepTest {
     /** A step that depends on a race may not come in every trial. One that came and did harm is never tried again. */
     private static final int MOST_TRIES_TO_REACH = 3;
 
-    /** Of a thousand entries that only pad the log, these many are failed. */
-    private static final int PADDING_STEPS = 3;
+    /** Of calls that only repeat each other, such as the thousand that pad the log, this many are failed. */
+    private static final int REPEATS = 2;
 
     /** The body says whether it came to inflict its fault. */
     private record Trial(String kind, String where, Callable<Boolean> body) {
@@ -75,13 +75,18 @@ public class SweepTest {
     private static List<Trial> allTrials() throws Exception {
         List<Trial> trials = new ArrayList<>();
         for (Step step : FaultTrial.steps()) {
-            if (step.stage() != Stage.SNAPSHOT || !step.file().contains("log_") || step.nth() <= PADDING_STEPS) {
-                for (FaultTrial.Fault fault : FaultTrial.Fault.values()) {
+            for (FaultTrial.Fault fault : FaultTrial.Fault.values()) {
+                if (!isRepeat(step) && fault.appliesTo(step.kind())) {
                     trials.add(new Trial(fault.name(), step.toString(), () -> FaultTrial.run(step, fault)));
                 }
             }
         }
         return trials;
+    }
+
+    private static boolean isRepeat(Step step) {
+        boolean pads = step.stage() == Stage.SNAPSHOT && step.file().contains("log_");
+        return step.nth() > REPEATS && (pads || step.file().matches(".*/(reserve|probe)"));
     }
 
     private static List<Trial> choose(List<Trial> trials, String pattern) {

@@ -126,6 +126,23 @@ class UntrustedDisksTest {
     }
 
     @Test
+    void survivesAPowerCutThatTearsTheSameEntryOnEveryDisk() throws IOException {
+        try (var cluster = new InProcessCluster(root, 3)) {
+            cluster.record("saved");
+            cluster.kill(cluster.addresses());
+            for (Address node : cluster.addresses()) {
+                for (Path segment : cluster.logSegments(node)) {
+                    if (segment.toString().contains("inprogress")) {
+                        tearANewEntry(segment);
+                    }
+                }
+            }
+            cluster.start(cluster.addresses());
+            assertThat(cluster.recorded()).containsExactly("saved");
+        }
+    }
+
+    @Test
     void aStaleVoterIsCaughtUpFromASnapshotAndThenCountedOn() throws IOException {
         try (var cluster = new InProcessCluster(root, 3)) {
             List<Address> nodes = leaderFirst(cluster);
@@ -176,6 +193,15 @@ class UntrustedDisksTest {
             cluster.start(nodes.subList(1, 3));
             assertThat(cluster.recorded()).containsExactly("saved", padding);
         }
+    }
+
+    /** Appends an entry of 2,048 bytes, of which only the first sectors reached the disk. */
+    private static void tearANewEntry(Path segment) throws IOException {
+        byte[] whole = Files.readAllBytes(segment);
+        byte[] torn = Arrays.copyOf(whole, whole.length + 4096);
+        Arrays.fill(torn, whole.length, (whole.length + 1024) / 512 * 512, (byte) 0x10);
+        torn[whole.length] = (byte) 0x80;
+        Files.write(segment, torn);
     }
 
     /** Submits one run again and again, and returns its name. The ledger stays small while the log grows. */
