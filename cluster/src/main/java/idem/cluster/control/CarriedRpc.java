@@ -79,6 +79,7 @@ final class CarriedRpc implements RaftServerRpc, ServerFactory {
             case VOTE -> {
                 RequestVoteRequestProto request = RequestVoteRequestProto.parseFrom(call.body());
                 require(admits(request));
+                Newcomer.wakeFor(request, server);
                 yield server.requestVote(request);
             }
             case APPEND -> {

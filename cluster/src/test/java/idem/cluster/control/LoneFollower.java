@@ -15,8 +15,13 @@ import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 import org.apache.ratis.proto.RaftProtos.MetadataProto;
+import org.apache.ratis.proto.RaftProtos.RaftConfigurationProto;
 import org.apache.ratis.proto.RaftProtos.RaftGroupIdProto;
+import org.apache.ratis.proto.RaftProtos.RaftPeerRole;
 import org.apache.ratis.proto.RaftProtos.RaftRpcRequestProto;
+import org.apache.ratis.proto.RaftProtos.RequestVoteReplyProto;
+import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
+import org.apache.ratis.proto.RaftProtos.TermIndexProto;
 import org.apache.ratis.protocol.RaftGroupId;
 import org.apache.ratis.protocol.RaftPeerId;
 
@@ -28,10 +33,22 @@ final class LoneFollower implements AutoCloseable {
     private final Transport transport;
 
     LoneFollower(Path folder) throws IOException {
+        this(folder, true);
+    }
+
+    /** @param isFounder if not, it is a new seat, which knows of no voters yet */
+    LoneFollower(Path folder, boolean isFounder) throws IOException {
         ClusterConfig config = ClusterConfig.onLoopback(FreePorts.onLoopback(3));
         seats = Seat.founding(config);
         transport = Transport.client(config);
-        voter = new Voter(seats.getFirst(), folder, seats, 3, Fence.open(), new Calls(transport), () -> {});
+        voter = new Voter(
+                seats.getFirst(),
+                folder,
+                isFounder ? seats : List.of(),
+                3,
+                Fence.open(),
+                new Calls(transport),
+                () -> {});
     }
 
     /** Sends the first entry of the log from the leader of {@code term}, and says whether it was confirmed. */
@@ -65,6 +82,32 @@ final class LoneFollower implements AutoCloseable {
         return Tasks.call(() -> AppendEntriesReplyProto.parseFrom(voter.deliver(call)), Thread::startVirtualThread)
                 .handle((reply, failure) ->
                         failure == null && reply.getResult() == AppendEntriesReplyProto.AppendResult.SUCCESS);
+    }
+
+    /** Sends a new seat the start of the log, in which only the other two are voters. */
+    CompletableFuture<Boolean> beginCatchingUp() {
+        RaftConfigurationProto.Builder voters = RaftConfigurationProto.newBuilder();
+        for (Seat other : seats.subList(1, 3)) {
+            voters.addPeersBuilder()
+                    .setId(RaftPeerId.valueOf(other.id()).toByteString())
+                    .setAddress(other.address().toString())
+                    .setStartupRole(RaftPeerRole.FOLLOWER);
+        }
+        AppendEntriesRequestProto.Builder request = firstEntry(1).setInitializing(true);
+        request.getEntriesBuilder(0).setConfigurationEntry(voters);
+        return send(request);
+    }
+
+    /** Asks for its vote for a candidate whose log is ahead of its own. */
+    boolean votesFor(int candidate, int term) throws IOException {
+        RequestVoteRequestProto request = RequestVoteRequestProto.newBuilder()
+                .setServerRequest(heartbeat(candidate).getServerRequest())
+                .setCandidateTerm(term)
+                .setCandidateLastEntry(TermIndexProto.newBuilder().setTerm(1).setIndex(5))
+                .build();
+        byte[] reply =
+                voter.deliver(new Request.Raft(voter.seat().id(), Request.Raft.Kind.VOTE, request.toByteArray()));
+        return RequestVoteReplyProto.parseFrom(reply).getServerReply().getSuccess();
     }
 
     @Override

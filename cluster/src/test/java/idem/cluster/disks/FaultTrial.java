@@ -29,13 +29,15 @@ final class FaultTrial {
         TORN_POWER_CUT;
 
         /** What a power cut leaves changes only at a sync, unless names are kept. */
-        boolean appliesTo(Call.Kind kind) {
+        boolean appliesTo(Step step) {
+            Call.Kind kind = step.kind();
+            boolean writes = kind == Call.Kind.WRITE || kind == Call.Kind.SYNC || kind == Call.Kind.RENAME;
             return switch (this) {
                 case IO_ERROR -> true;
                 case NO_SPACE -> kind != Call.Kind.DELETE;
                 case POWER_CUT -> kind == Call.Kind.SYNC;
-                case IO_ERROR_ON_ONE, TORN_POWER_CUT ->
-                    kind == Call.Kind.WRITE || kind == Call.Kind.SYNC || kind == Call.Kind.RENAME;
+                case IO_ERROR_ON_ONE -> writes && step.founders() > 1;
+                case TORN_POWER_CUT -> writes;
             };
         }
     }
@@ -47,34 +49,35 @@ final class FaultTrial {
 
     private final @Nullable Step target;
     private final Fault fault;
-    private final Site site = new Site(Stage.FOUNDERS, this::errorFor);
+    private final Site site;
     private final Map<Series, Integer> counts = new HashMap<>();
     private final Set<Step> steps = new LinkedHashSet<>();
 
     private @Nullable Stage stage;
     private @Nullable CompletableFuture<Void> mended;
 
-    private FaultTrial(@Nullable Step target, Fault fault) throws IOException {
+    private FaultTrial(int founders, @Nullable Step target, Fault fault) throws IOException {
         this.target = target;
         this.fault = fault;
+        this.site = new Site(founders, this::errorFor);
     }
 
     /** Lists the steps that any node takes when nothing fails. */
-    static List<Step> steps() throws Exception {
-        FaultTrial trial = new FaultTrial(null, Fault.IO_ERROR);
-        trial.playUpTo(Stage.CATCHING_UP);
+    static List<Step> steps(int founders, Stage last) throws Exception {
+        FaultTrial trial = new FaultTrial(founders, null, Fault.IO_ERROR);
+        trial.playUpTo(last);
         return List.copyOf(trial.steps);
     }
 
     /** Says whether any node came to the step, and throws if the cluster did not get over it. */
     static boolean run(Step step, Fault fault) throws Exception {
-        return new FaultTrial(step, fault).playUpTo(step.stage());
+        return new FaultTrial(step.founders(), step, fault).playUpTo(step.stage());
     }
 
     private boolean playUpTo(Stage last) throws IOException, InterruptedException, ExecutionException {
         try (site) {
             try {
-                for (Stage next : List.of(Stage.values()).subList(0, last.ordinal() + 1)) {
+                for (Stage next : Stage.upTo(last)) {
                     enter(next);
                     next.play(site);
                     awaitQuiet();
@@ -106,7 +109,7 @@ final class FaultTrial {
 
     /** Some harm shows only when the files are next read, so it ends with a power cut. */
     private void assertUnharmed() throws IOException, InterruptedException {
-        for (int node = 0; node < Stage.FOUNDERS; node++) {
+        for (int node = 0; node < site.founders(); node++) {
             site.start(node);
         }
         site.awaitSettled();
@@ -126,8 +129,9 @@ final class FaultTrial {
             return 0;
         }
         String file = disk.kindOf(call.path());
-        int nth = counts.merge(new Series(disk, new Step(stage, call.kind(), file, 1)), 1, Integer::sum);
-        Step step = new Step(stage, call.kind(), file, nth);
+        int nth =
+                counts.merge(new Series(disk, new Step(site.founders(), stage, call.kind(), file, 1)), 1, Integer::sum);
+        Step step = new Step(site.founders(), stage, call.kind(), file, nth);
         steps.add(step);
         if (!step.equals(target) || (mended != null && fault != Fault.IO_ERROR)) {
             return 0;

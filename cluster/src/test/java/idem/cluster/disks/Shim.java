@@ -42,7 +42,10 @@ final class Shim {
         List<String> command = new ArrayList<>(List.of(
                 Path.of(System.getProperty("java.home"), "bin", "java").toString(),
                 "-XX:-OmitStackTraceInFastThrow",
-                "-XX:+UseSerialGC",
+                // Each of a hundred nodes would ask for a collection of the heap that they share.
+                "-XX:+DisableExplicitGC",
+                "-XX:+UseG1GC",
+                "-XX:G1PeriodicGCInterval=10000",
                 "-XX:TieredStopAtLevel=1",
                 "--sun-misc-unsafe-memory-access=allow",
                 "--enable-native-access=ALL-UNNAMED",

@@ -9,6 +9,7 @@ import idem.cluster.net.Address;
 import idem.cluster.net.ClusterConfig;
 import idem.cluster.net.FreePorts;
 import idem.cluster.node.Node;
+import idem.cluster.node.NodeRunner;
 import idem.cluster.node.NodeSettings;
 import idem.cluster.protocol.ClusterStatus;
 import idem.cluster.protocol.RunStatus;
@@ -46,7 +47,7 @@ final class Site implements AutoCloseable {
     private final AtomicBoolean powered = new AtomicBoolean(true);
     private final Set<Integer> installed = new HashSet<>();
     private final Set<Integer> wanted = new HashSet<>();
-    private final Map<Integer, Node> running = new HashMap<>();
+    private final Map<Integer, NodeRunner> running = new HashMap<>();
     private final Thread manager;
     private @Nullable ClusterStatus seen;
     private volatile boolean founding = true;
@@ -65,9 +66,13 @@ final class Site implements AutoCloseable {
 
     /** As the manual says, the founders are told to found the cluster until it has answered. */
     void found() throws InterruptedException {
-        IntStream.range(0, config.founders().size()).forEach(this::start);
+        IntStream.range(0, founders()).forEach(this::start);
         awaitSettled();
         founding = false;
+    }
+
+    int founders() {
+        return config.founders().size();
     }
 
     Path data(int node) {
@@ -114,7 +119,7 @@ final class Site implements AutoCloseable {
 
     synchronized void stop(int node) throws IOException {
         wanted.remove(node);
-        Node stopped = running.remove(node);
+        NodeRunner stopped = running.remove(node);
         if (stopped != null) {
             stopped.close();
         }
@@ -134,6 +139,12 @@ final class Site implements AutoCloseable {
         powered.set(true);
         wanted.addAll(installed);
         meanwhile.make();
+    }
+
+    void awaitListening() throws InterruptedException {
+        while (!areAllRunning()) {
+            Thread.sleep(POLL);
+        }
     }
 
     /** Waits until every node that should be up is live, and every one of them has a seat that serves. */
@@ -163,6 +174,10 @@ final class Site implements AutoCloseable {
             disk.close();
         }
         Folders.delete(root);
+    }
+
+    private synchronized boolean areAllRunning() {
+        return running.keySet().containsAll(wanted);
     }
 
     private synchronized int wantedCount() {
@@ -207,7 +222,8 @@ final class Site implements AutoCloseable {
             }
             running.put(
                     node,
-                    Node.start(new NodeSettings(config, address, address.toString(), data(node), 1, false, false)));
+                    NodeRunner.start(
+                            new NodeSettings(config, address, address.toString(), data(node), 1, false, false)));
         } catch (IOException e) {
             System.err.println(address + " did not start: " + e);
         }

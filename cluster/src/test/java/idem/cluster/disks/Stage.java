@@ -10,7 +10,7 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 
-/** The life of a cluster of three, in which its nodes come to write every kind of file. */
+/** The life of a cluster, in which its nodes come to write every kind of file. */
 enum Stage {
     FOUNDING,
     RUN,
@@ -19,10 +19,12 @@ enum Stage {
     SNAPSHOT,
     CATCHING_UP;
 
-    static final int FOUNDERS = 3;
-
     /** Enough for a snapshot, after which the log is trimmed. */
     private static final int PADDING_ENTRIES = 1100;
+
+    static List<Stage> upTo(Stage last) {
+        return List.of(values()).subList(0, last.ordinal() + 1);
+    }
 
     void play(Site site) throws IOException, InterruptedException, ExecutionException {
         switch (this) {
@@ -32,10 +34,13 @@ enum Stage {
                 site.awaitSettled();
                 Leader old = site.status().leader();
                 site.stop(site.addresses.indexOf(old.address()));
+                if (site.founders() == 1) {
+                    site.start(0);
+                }
                 site.await(status -> status.leader().term() > old.term());
             }
             case CHANGE_OF_VOTERS -> {
-                for (int node = 0; node <= FOUNDERS; node++) {
+                for (int node = 0; node <= site.founders(); node++) {
                     site.start(node);
                 }
                 site.awaitSettled();

@@ -74,10 +74,21 @@ public class SweepTest {
 
     private static List<Trial> allTrials() throws Exception {
         List<Trial> trials = new ArrayList<>();
-        for (Step step : FaultTrial.steps()) {
+        List<Step> steps = new ArrayList<>(FaultTrial.steps(3, Stage.CATCHING_UP));
+        // A lone node has no other to make up for its mistakes.
+        steps.addAll(FaultTrial.steps(1, Stage.CHANGE_OF_VOTERS));
+        for (Step step : steps) {
             for (FaultTrial.Fault fault : FaultTrial.Fault.values()) {
-                if (!isRepeat(step) && fault.appliesTo(step.kind())) {
+                if (!isRepeat(step) && fault.appliesTo(step)) {
                     trials.add(new Trial(fault.name(), step.toString(), () -> FaultTrial.run(step, fault)));
+                }
+            }
+        }
+        for (String file : DamageTrial.kindsOfFile()) {
+            for (DamageTrial.Damage damage : DamageTrial.Damage.values()) {
+                for (DamageTrial.Extent extent : DamageTrial.Extent.values()) {
+                    trials.add(
+                            new Trial(damage.name(), extent + " " + file, () -> DamageTrial.run(file, damage, extent)));
                 }
             }
         }
