@@ -31,6 +31,7 @@ public final class ResultIndex implements ResultNames {
     private final RecordFile file;
     private final Map<String, IndexUpdate.Position> positions = new ConcurrentHashMap<>();
     private final Set<String> hashes = ConcurrentHashMap.newKeySet();
+    private final Set<RunListing> labelled = ConcurrentHashMap.newKeySet();
 
     public ResultIndex(Path path) {
         file = new RecordFile(path);
@@ -45,7 +46,12 @@ public final class ResultIndex implements ResultNames {
     @Override
     public void label(ResultLabel label, BlobRef blob) throws IOException {
         List<SavedResult> result = List.of(new SavedResult(label.name(), blob));
-        append(aside(new RunListing(label.run(), label.runIdentity(), null, null, List.of(), result)));
+        RunListing listing = new RunListing(label.run(), label.runIdentity(), null, null, List.of(), result);
+        // A run that waits for space offers its results again and again.
+        if (!labelled.contains(listing)) {
+            keep(List.of(listing));
+            labelled.add(listing);
+        }
     }
 
     @Override

@@ -78,7 +78,7 @@ final class DiskService implements RequestHandler, AutoCloseable {
 
     private CompletableFuture<BlobAnswer> serve(BlobRequest request) {
         return switch (request) {
-            case BlobRequest.Write write -> change(() -> write(write));
+            case BlobRequest.Write write -> write(write);
             case BlobRequest.Read(String sha256, int size, int offset) ->
                 onDisk(() -> {
                     byte[] piece = folder.read(sha256, size, offset);
@@ -94,11 +94,14 @@ final class DiskService implements RequestHandler, AutoCloseable {
         };
     }
 
-    private void write(BlobRequest.Write write) throws IOException {
-        if (write.label() != null) {
-            names.label(write.label(), new BlobRef(write.sha256(), write.size(), List.of()));
-        }
-        folder.write(write);
+    /** A result's name is synced beside its bytes, and not after them, so that it is saved no later. */
+    private CompletableFuture<BlobAnswer> write(BlobRequest.Write write) {
+        CompletableFuture<BlobAnswer> written = change(() -> folder.write(write));
+        ResultLabel label = write.label();
+        return label == null
+                ? written
+                : change(() -> names.label(label, new BlobRef(write.sha256(), write.size(), List.of())))
+                        .thenCombine(written, (named, stored) -> named.equals(DONE) ? stored : named);
     }
 
     private CompletableFuture<BlobAnswer> replicate(BlobRef blob) {

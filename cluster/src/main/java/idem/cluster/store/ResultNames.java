@@ -5,7 +5,7 @@ import java.io.IOException;
 
 /** A disk's own record of which blobs are results. It is thread-safe. */
 public interface ResultNames {
-    /** Notes a result that is about to be written. It must not sync: the result's saving waits for it. */
+    /** Notes, durably, a result that is being written. */
     void label(ResultLabel label, BlobRef blob) throws IOException;
 
     /** Says whether a blob is part of any run that this disk has heard of, even one that the leader has forgotten. */
