@@ -19,6 +19,7 @@ import java.util.TreeSet;
 import java.util.function.Function;
 import java.util.function.IntUnaryOperator;
 import java.util.regex.Pattern;
+import java.util.regex.PatternSyntaxException;
 import java.util.stream.IntStream;
 
 /** Places where the JDK or an executor once showed through. */
@@ -77,6 +78,14 @@ final class Corners {
             } catch (IllegalArgumentException e) {
                 return e.getMessage();
             }
+        }
+    }
+
+    public static final class BadPatternOfTheProgramsOwn extends Scenario {
+
+        @Override
+        public Object compute() {
+            return new PatternSyntaxException("no digit", "a+", 1).getMessage();
         }
     }
 

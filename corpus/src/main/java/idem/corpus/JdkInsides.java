@@ -1,16 +1,25 @@
 package idem.corpus;
 
+import java.io.ByteArrayInputStream;
+import java.io.IOException;
+import java.io.InputStreamReader;
+import java.nio.ByteBuffer;
+import java.text.NumberFormat;
 import java.time.DateTimeException;
 import java.time.DayOfWeek;
 import java.time.LocalDate;
 import java.time.LocalTime;
+import java.time.OffsetDateTime;
 import java.time.YearMonth;
+import java.time.ZoneId;
+import java.time.ZonedDateTime;
 import java.time.chrono.ChronoLocalDate;
 import java.time.format.DateTimeFormatter;
 import java.time.temporal.TemporalField;
 import java.time.temporal.WeekFields;
 import java.util.AbstractList;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
@@ -136,6 +145,98 @@ final class JdkInsides {
                 }
             }
             return wordings;
+        }
+    }
+
+    @Ends("result.txt = Aqtau Time, Aktau Time")
+    public static final class ZoneNamedAfterItsParentLocale extends Scenario {
+        @Override
+        public Object compute() {
+            var noon = ZonedDateTime.of(2031, 1, 9, 12, 0, 0, 0, ZoneId.of("Asia/Aqtau"));
+            var name = DateTimeFormatter.ofPattern("vvvv");
+            return noon.format(name.withLocale(Locale.ENGLISH)) + ", " + noon.format(name.withLocale(Locale.UK));
+        }
+    }
+
+    @Ends("result-5 = [1’234.5]")
+    public static final class RegionsOverriddenTogether extends Ensemble {
+        @Override
+        public Object compute(int member) {
+            Locale locale = Locale.forLanguageTag(member % 2 == 0 ? "fr-u-rg-cazzzz" : "de-u-rg-chzzzz");
+            Set<String> texts = new TreeSet<>();
+            for (int i = 0; i < 2_000; i++) {
+                texts.add(NumberFormat.getInstance(locale).format(1234.5));
+            }
+            return texts;
+        }
+    }
+
+    @Ends("result-5 = ")
+    public static final class FirstTemplatesTogether extends Ensemble {
+        @Override
+        public Object compute(int member) {
+            var template =
+                    DateTimeFormatter.ofLocalizedPattern("yM" + "M".repeat(member % 3) + (member < 3 ? "j" : "C"));
+            return template.format(LocalDate.of(2031, 1, 9).atTime(15, 0));
+        }
+    }
+
+    @Ends("result.txt = [true, true, true, true]")
+    public static final class SharedObjectsAcrossAWait extends Scenario {
+        private static List<Object> shared() {
+            return List.of(
+                    ByteBuffer.allocate(1).order(),
+                    dateIn("japanese", "2031/1/9").getEra(),
+                    OffsetDateTime.timeLineOrder(),
+                    NumberFormat.getCurrencyInstance(Locale.UK));
+        }
+
+        @Override
+        public Object compute() {
+            List<Object> before = shared();
+            pause(0);
+            List<Object> after = shared();
+            return IntStream.range(0, before.size())
+                    .mapToObj(i -> before.get(i).equals(after.get(i)))
+                    .toList();
+        }
+    }
+
+    @Ends("result.txt = \uFFFDb")
+    public static final class BadByteReadAfterAWait extends Scenario {
+        @Override
+        public Object compute() throws IOException {
+            var reader = new InputStreamReader(new ByteArrayInputStream(new byte[] {-1, 'b'}));
+            pause(0);
+            return reader.readAllAsString();
+        }
+    }
+
+    @Ends("result.txt = true")
+    public static final class ParallelSortOfComparables extends Scenario {
+        record Size(int value, int[] comparisons) implements Comparable<Size> {
+            @Override
+            public int compareTo(Size other) {
+                comparisons[0]++;
+                return Integer.compare(value, other.value);
+            }
+        }
+
+        private static Size[] sizes() {
+            int[] comparisons = {0};
+            return IntStream.range(0, 10_000)
+                    .mapToObj(i -> new Size(i * 7919 % 10_000, comparisons))
+                    .toArray(Size[]::new);
+        }
+
+        @Override
+        public Object compute() {
+            Size[] parallel = sizes();
+            Arrays.parallelSort(parallel);
+            int comparisons = parallel[0].comparisons[0];
+            Size[] sequential = sizes();
+            Arrays.sort(sequential);
+            return comparisons == sequential[0].comparisons[0];
         }
     }
 }

@@ -21,7 +21,8 @@ public final class JvmSettings {
             "java.time.zone.DefaultZoneRulesProvider",
             "java.util.Arrays.useLegacyMergeSort",
             "java.util.currency.data",
-            "jdk.calendar.japanese.supplemental.era");
+            "jdk.calendar.japanese.supplemental.era",
+            "jdk.charset.GB18030");
 
     /**
      * Lets hot code throw shared exceptions with no message, which the JDK quotes in its own. It is the one setting whose
@@ -29,7 +30,8 @@ public final class JvmSettings {
      */
     private static final String FAST_THROW = "OmitStackTraceInFastThrow";
 
-    private static final Map<String, String> FLAGS = new TreeMap<>(Map.of(
+    /** The values that the JVM's flags must have. */
+    public static final Map<String, String> FLAGS = Map.of(
             // A snapshot holds a StringBuilder's bytes as they are.
             "CompactStrings",
             "true",
@@ -39,7 +41,7 @@ public final class JvmSettings {
             "StackTraceInThrowable",
             "true",
             "MaxJavaStackTraceDepth",
-            "1024"));
+            "1024");
 
     /** A runtime that was linked without these formats numbers and dates otherwise, and knows fewer charsets. */
     private static final List<String> MODULES = List.of("jdk.charsets", "jdk.localedata");
@@ -66,7 +68,7 @@ public final class JvmSettings {
         if (Boolean.parseBoolean(jvm.getVMOption(FAST_THROW).getValue())) {
             HotSpotFlags.turnOff(FAST_THROW);
         }
-        FLAGS.forEach((flag, value) -> {
+        new TreeMap<>(FLAGS).forEach((flag, value) -> {
             if (!jvm.getVMOption(flag).getValue().equals(value)) {
                 remedies.add("with " + option(flag, value));
             }

@@ -10,6 +10,7 @@ import java.lang.reflect.Field;
 import java.nio.charset.Charset;
 import java.time.ZoneId;
 import java.util.ArrayList;
+import java.util.Currency;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -118,6 +119,7 @@ final class GraphReader {
             case CLASS -> ClassNames.find(in.readString(), statics.loader());
             case LOCALE -> Locales.read(in);
             case ZONE -> ZoneId.of(in.readString());
+            case CURRENCY -> Currency.getInstance(in.readString());
             case SOFT_REFERENCE -> new SoftReference<>(null);
             case CHARSET -> Charset.forName(in.readString());
             case BOUND_TO_JVM -> throw ImageException.misread("no image holds a " + shape.type.getName());

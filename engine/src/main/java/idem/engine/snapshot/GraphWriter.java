@@ -6,6 +6,7 @@ import idem.verifier.runtime.StableMap;
 import java.lang.reflect.Array;
 import java.nio.charset.Charset;
 import java.time.ZoneId;
+import java.util.Currency;
 import java.util.IdentityHashMap;
 import java.util.Locale;
 import org.jspecify.annotations.Nullable;
@@ -122,6 +123,7 @@ final class GraphWriter {
             case CLASS -> out.writeString(ClassNames.nameOf((Class<?>) object));
             case LOCALE -> Locales.write((Locale) object, out);
             case ZONE -> out.writeString(((ZoneId) object).getId());
+            case CURRENCY -> out.writeString(((Currency) object).getCurrencyCode());
             case CHARSET -> out.writeString(((Charset) object).name());
             case BOUND_TO_JVM ->
                 throw new ImageException("a checkpoint met a " + shape.type.getName() + ", which can't leave this JVM;"

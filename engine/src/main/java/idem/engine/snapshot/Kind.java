@@ -4,6 +4,7 @@ import idem.verifier.heap.Nature;
 import java.lang.ref.SoftReference;
 import java.nio.charset.Charset;
 import java.time.ZoneId;
+import java.util.Currency;
 import java.util.Hashtable;
 import java.util.IdentityHashMap;
 import java.util.List;
@@ -25,6 +26,8 @@ enum Kind {
     CHARSET,
     /** By name, since its rules hold a cache that other threads may be filling. */
     ZONE,
+    /** By code, since number formats compare theirs by identity. */
+    CURRENCY,
     /** As one that has been cleared. Only the JDK's caches have them, and those must expect that at any time. */
     SOFT_REFERENCE,
     /** Not at all, since they hold on to this JVM, or have a layout that depends on it. No checked program has one. */
@@ -62,6 +65,8 @@ enum Kind {
             return CHARSET;
         } else if (ZoneId.class.isAssignableFrom(type)) {
             return ZONE;
+        } else if (type == Currency.class) {
+            return CURRENCY;
         } else if (type == SoftReference.class) {
             return SOFT_REFERENCE;
         }

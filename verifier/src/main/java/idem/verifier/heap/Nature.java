@@ -7,6 +7,7 @@ import java.math.BigInteger;
 import java.nio.Buffer;
 import java.nio.charset.Charset;
 import java.time.ZoneId;
+import java.util.Currency;
 import java.util.List;
 import java.util.Locale;
 import java.util.Set;
@@ -47,6 +48,7 @@ public enum Nature {
             if (SCALARS.contains(type)
                     || type == Class.class
                     || type == Locale.class
+                    || type == Currency.class
                     || (ofJdk
                             && (Charset.class.isAssignableFrom(type)
                                     || ZoneId.class.isAssignableFrom(type)

@@ -1,6 +1,11 @@
 package idem.verifier.heap;
 
 import java.time.DayOfWeek;
+import java.time.OffsetDateTime;
+import java.time.chrono.ChronoLocalDate;
+import java.time.chrono.ChronoLocalDateTime;
+import java.time.chrono.ChronoZonedDateTime;
+import java.time.chrono.JapaneseEra;
 import java.time.temporal.TemporalAdjusters;
 import java.time.temporal.WeekFields;
 import java.util.ArrayList;
@@ -26,8 +31,13 @@ final class SentinelHolders {
             "java.lang.String",
             "java.lang.Throwable",
             "java.math.MathContext",
+            "java.nio.ByteOrder",
+            "java.nio.charset.CodingErrorAction",
+            "java.time.Duration",
+            "java.time.Period",
             "java.time.ZoneOffset",
             "java.time.chrono.IsoChronology",
+            "java.time.temporal.TemporalQueries",
             "java.util.ArrayList",
             "java.util.Collections",
             "java.util.Collections$EmptyEnumeration",
@@ -45,9 +55,14 @@ final class SentinelHolders {
             "java.util.OptionalInt",
             "java.util.OptionalLong",
             "java.util.Spliterators",
+            "java.util.Spliterators$EmptySpliterator$OfDouble",
+            "java.util.Spliterators$EmptySpliterator$OfInt",
+            "java.util.Spliterators$EmptySpliterator$OfLong",
+            "java.util.Spliterators$EmptySpliterator$OfRef",
             "java.util.TreeMap",
             "java.util.TreeSet",
             "java.util.regex.Pattern",
+            "java.util.regex.Pattern$LookBehindEndNode",
             "java.util.stream.Collectors");
 
     /** The lambdas without captures that a program can get from the JDK. Each is one object, which no field holds. */
@@ -59,6 +74,10 @@ final class SentinelHolders {
             DoubleUnaryOperator.identity(),
             Map.Entry.<String, String>comparingByKey(),
             Map.Entry.<String, String>comparingByValue(),
+            OffsetDateTime.timeLineOrder(),
+            ChronoLocalDate.timeLineOrder(),
+            ChronoLocalDateTime.timeLineOrder(),
+            ChronoZonedDateTime.timeLineOrder(),
             TemporalAdjusters.firstDayOfMonth(),
             TemporalAdjusters.lastDayOfMonth(),
             TemporalAdjusters.firstDayOfNextMonth(),
@@ -71,6 +90,7 @@ final class SentinelHolders {
     /** Returns the objects that the JDK shares, although no static field holds them directly. */
     static List<Object> unnamed() {
         List<Object> shared = new ArrayList<>(LAMBDAS);
+        shared.addAll(List.of(JapaneseEra.values()));
         for (DayOfWeek firstDay : DayOfWeek.values()) {
             for (int minimalDays = 1; minimalDays <= 7; minimalDays++) {
                 WeekFields week = WeekFields.of(firstDay, minimalDays);

@@ -56,10 +56,12 @@ public final class StaticObjects {
                     notes = type;
                 } else {
                     types.add(type);
+                    listConstantsOf(type);
                     index.programFields.addAll(staticReferences(type));
                 }
             }
             for (Class<?> holder : SentinelHolders.of(classes, loader)) {
+                listConstantsOf(holder);
                 staticReferences(holder).stream()
                         .filter(field -> Modifier.isFinal(field.getModifiers()))
                         .forEach(field -> index.add(RawFields.getStatic(field)));
@@ -161,6 +163,11 @@ public final class StaticObjects {
         if (object != null && (bigNumber || Nature.of(object.getClass()) != Nature.ATOM) && seen.add(object)) {
             pending.add(object);
         }
+    }
+
+    /** The JDK lists an enum's constants at their first use, and if the stack runs out just then, takes it for no enum. */
+    private static void listConstantsOf(Class<?> type) {
+        var _ = type.getEnumConstants();
     }
 
     private static List<Field> staticReferences(Class<?> type) {

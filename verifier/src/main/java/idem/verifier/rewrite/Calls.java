@@ -32,7 +32,9 @@ final class Calls {
             "java/util/LinkedHashSet",
             RUNTIME + "StableSet",
             "java/io/PrintWriter",
-            RUNTIME + "PortablePrintWriter");
+            RUNTIME + "PortablePrintWriter",
+            "java/util/regex/PatternSyntaxException",
+            RUNTIME + "BadPatternException");
     static final String HASH = "(Ljava/lang/Object;)I";
     static final String TEXT = "(Ljava/lang/Object;)Ljava/lang/String;";
 

@@ -3,7 +3,9 @@ package idem.verifier.rewrite;
 import idem.verifier.classes.Hierarchy;
 import idem.verifier.classes.Method;
 import idem.verifier.classes.Table;
+import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import org.objectweb.asm.Opcodes;
@@ -16,21 +18,19 @@ final class Substitutes {
 
     private record Target(String owner, String name) {}
 
-    private static final Map<String, Target> TARGETS = read();
+    private static final Map<String, List<Target>> TARGETS = read();
 
     private Substitutes() {}
 
     /** Redirects the call if the table says so. */
     static void apply(Hierarchy hierarchy, Method called, MethodInsnNode call) {
-        Target target = TARGETS.get(called.owner().name + "." + call.name);
-        if (target == null) {
-            return;
-        }
         String receiver = called.is(Opcodes.ACC_STATIC) ? "" : "L" + called.owner().name + ";";
         String parameters = "(" + receiver + call.desc.substring(1, call.desc.indexOf(')') + 1);
-        for (MethodNode candidate : Objects.requireNonNull(hierarchy.find(target.owner)).methods) {
-            if (candidate.name.equals(target.name) && candidate.desc.startsWith(parameters)) {
-                redirect(call, target.owner, target.name, candidate.desc);
+        for (Target target : TARGETS.getOrDefault(called.owner().name + "." + call.name, List.of())) {
+            for (MethodNode candidate : Objects.requireNonNull(hierarchy.find(target.owner)).methods) {
+                if (candidate.name.equals(target.name) && candidate.desc.startsWith(parameters)) {
+                    redirect(call, target.owner, target.name, candidate.desc);
+                }
             }
         }
     }
@@ -48,14 +48,15 @@ final class Substitutes {
         return new MethodInsnNode(Opcodes.INVOKESTATIC, RUNTIME + owner, name, descriptor);
     }
 
-    private static Map<String, Target> read() {
-        Map<String, Target> targets = new HashMap<>();
+    private static Map<String, List<Target>> read() {
+        Map<String, List<Target>> targets = new HashMap<>();
         for (String row : Table.rows(Substitutes.class, "substitutes.txt")) {
             String[] words = row.split(" ", -1);
             String owner = words[1].contains("/") ? words[1] : RUNTIME + words[1];
             for (int i = 2; i < words.length; i++) {
                 String[] names = words[i].split("=", -1);
-                targets.put(words[0] + "." + names[0], new Target(owner, names[names.length - 1]));
+                targets.computeIfAbsent(words[0] + "." + names[0], _ -> new ArrayList<>())
+                        .add(new Target(owner, names[names.length - 1]));
             }
         }
         return targets;

@@ -3,11 +3,15 @@ package idem.verifier.runtime;
 import java.util.regex.PatternSyntaxException;
 
 /** Takes the place of the JDK's exception, whose message holds the host's line separator. */
-final class BadPatternException extends PatternSyntaxException {
+public final class BadPatternException extends PatternSyntaxException {
     private static final long serialVersionUID = 1;
 
+    public BadPatternException(String description, String pattern, int index) {
+        super(description, pattern, index);
+    }
+
     BadPatternException(PatternSyntaxException original) {
-        super(original.getDescription(), original.getPattern(), original.getIndex());
+        this(original.getDescription(), original.getPattern(), original.getIndex());
     }
 
     @Override

@@ -1,9 +1,6 @@
 package idem.verifier.runtime;
 
-import java.time.ZoneOffset;
 import java.util.Collection;
-import java.util.Locale;
-import java.util.TimeZone;
 import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
@@ -19,14 +16,12 @@ public final class Constants {
      * Runs all static initializers, by class name, so that what they compute can't depend on which class is used first.
      * Each process calls this once for each loader, before it uses any of the program's classes.
      *
-     * <p>It also fixes the process's default locale and time zone, which the JDK consults in more places than a
-     * rewrite can reach.
+     * <p>It first fixes the JDK's own static state: see {@link JdkStatics}.
      *
      * @throws ExceptionInInitializerError if an initializer throws
      */
     public static synchronized void initialize(ClassLoader loader, Collection<String> classNames) {
-        Locale.setDefault(Locale.US);
-        TimeZone.setDefault(TimeZone.getTimeZone(ZoneOffset.UTC));
+        JdkStatics.pin();
         initializer = Thread.currentThread();
         created = 0;
         try {

@@ -101,15 +101,21 @@ public final class Hashes {
             case Optional<?> optional -> of(optional.orElse(null));
             case Ready<?> ready -> of(ready.value());
             case NamedFuture<?> future -> future.hashCode();
-            case BitSet _, ByteBuffer _ -> object.hashCode();
             case Proxy _, ObjectReference _, Publisher _ -> object.hashCode();
             case MathContext context -> context.getPrecision();
-            case Chronology _ -> OPAQUE;
-            // Other calendars' periods mix in the hash of their chronology's class.
-            case ChronoPeriod period
-            when !(period instanceof Period) -> period.toString().hashCode();
-            default -> Identities.isPlainValue(object) ? object.hashCode() : OPAQUE;
+            default -> isLeftToTheJdk(object.getClass()) ? object.hashCode() : OPAQUE;
         };
+    }
+
+    /** {@return whether the class's own {@code hashCode} is used, which it can't be if it mixes in an enum's or a class's} */
+    public static boolean isLeftToTheJdk(Class<?> type) {
+        return type == BitSet.class
+                || ByteBuffer.class.isAssignableFrom(type)
+                || (Identities.holdsPlainValues(type)
+                        && type != MathContext.class
+                        && !Enum.class.isAssignableFrom(type)
+                        && !Chronology.class.isAssignableFrom(type)
+                        && (type == Period.class || !ChronoPeriod.class.isAssignableFrom(type)));
     }
 
     /** {@return whether the JDK's own tables would hash the object by its address} */

@@ -72,7 +72,11 @@ public final class Identities {
 
     /** {@return whether the object is an immutable one of the JDK's that holds nothing of the program's} */
     static boolean isPlainValue(Object object) {
-        return IS_PLAIN_VALUE.get(object.getClass());
+        return holdsPlainValues(object.getClass());
+    }
+
+    static boolean holdsPlainValues(Class<?> type) {
+        return IS_PLAIN_VALUE.get(type);
     }
 
     /** The packages of values also hold exceptions, queries and lambdas, which hash and print their addresses. */

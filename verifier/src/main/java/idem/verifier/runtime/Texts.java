@@ -78,13 +78,22 @@ public final class Texts {
             case AtomicReference<?> reference -> of(reference.get());
             case ByteArrayOutputStream bytes -> bytes.toString(StandardCharsets.UTF_8);
             case Ready<?> ready -> "future of " + of(ready.value());
-            case CharSequence _, Number _, Enum<?> _, Throwable _, NamedFuture<?> _ -> object.toString();
             default ->
-                Identities.isPlainValue(object)
-                                || SELF_DESCRIBING.contains(object.getClass().getName())
+                isLeftToTheJdk(object.getClass())
                         ? Objects.toString(object)
                         : Identities.classOf(object).getName() + "@1";
         };
+    }
+
+    /** {@return whether the class's own {@code toString} is used} */
+    public static boolean isLeftToTheJdk(Class<?> type) {
+        return CharSequence.class.isAssignableFrom(type)
+                || Number.class.isAssignableFrom(type)
+                || Enum.class.isAssignableFrom(type)
+                || Throwable.class.isAssignableFrom(type)
+                || NamedFuture.class.isAssignableFrom(type)
+                || Identities.holdsPlainValues(type)
+                || SELF_DESCRIBING.contains(type.getName());
     }
 
     private static String listed(Collection<?> elements) {

@@ -1,0 +1,27 @@
+package idem.verifier.rewrite;
+
+import idem.verifier.classes.Hierarchy;
+import idem.verifier.classes.Method;
+import org.objectweb.asm.Opcodes;
+import org.objectweb.asm.tree.MethodInsnNode;
+import org.objectweb.asm.tree.MethodNode;
+
+/** Asks the rewriter itself what becomes of a program's call. */
+public final class Redirections {
+    private Redirections() {}
+
+    /** {@return whether a call of the method is sent elsewhere, or is given other arguments} */
+    public static boolean isRewritten(Hierarchy hierarchy, Method called) {
+        MethodNode node = called.node();
+        int opcode = called.is(Opcodes.ACC_STATIC)
+                ? Opcodes.INVOKESTATIC
+                : called.isVirtual() ? Opcodes.INVOKEVIRTUAL : Opcodes.INVOKESPECIAL;
+        MethodInsnNode call = new MethodInsnNode(opcode, called.owner().name, node.name, node.desc);
+        MethodNode caller = new MethodNode();
+        caller.instructions.add(call);
+        new Calls(hierarchy, caller).rewrite(call);
+        return caller.instructions.size() > 1
+                || !call.owner.equals(called.owner().name)
+                || !call.name.equals(node.name);
+    }
+}
