@@ -38,7 +38,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
     private volatile @Nullable Route route;
     private volatile @Nullable Peer peer;
     private volatile @Nullable IOException failure;
-    private volatile long writtenNs = System.nanoTime();
+
     private @Nullable Channel channel;
     private @Nullable AtomicLong tally;
     private boolean heardSinceSweep = true;
@@ -72,20 +72,30 @@ final class Connection extends ChannelInboundHandlerAdapter {
         if (to != null && faults.cutTo().contains(to.address())) {
             return true;
         }
-        if (!outbox.offer(frame, System.nanoTime() + (to == null ? 0 : faults.drawDelayNs()))) {
+        long nowNs = System.nanoTime();
+        if (!outbox.offer(frame, nowNs + (to == null ? 0 : faults.drawDelayNs()))) {
             links.counters().framesDropped.increment();
             return false;
         }
-        if (outbox.fillsBuffer() || !links.pace().holdsBack(this, loop, frame, links.degree())) {
+        long dueNs = frame.linger().dueNs(nowNs, links.degree());
+        if (dueNs == nowNs || outbox.fillsBuffer()) {
             writeSoon();
+        } else if (outbox.bringForward(dueNs)) {
+            onLoop(() -> writeIfDue(dueNs), dueNs - nowNs);
         }
         return true;
     }
 
     /** Has whatever is waiting written, from any thread. */
-    void writeSoon() {
+    private void writeSoon() {
         if (drainPending.compareAndSet(false, true)) {
-            onLoop(this::drain, isPaced() ? writtenNs + links.pace().gapNs() - System.nanoTime() : 0);
+            onLoop(this::drain);
+        }
+    }
+
+    private void writeIfDue(long dueNs) {
+        if (outbox.isDueAt(dueNs) && !drainPending.get()) {
+            drain();
         }
     }
 
@@ -254,14 +264,10 @@ final class Connection extends ChannelInboundHandlerAdapter {
         return source != null && links.faults().cutFrom().contains(source.address());
     }
 
-    private boolean isPaced() {
-        Route to = route;
-        return to != null && to.lane() == Lane.BULK && links.forwards();
-    }
-
     /** Writes what is due with one flush, however many sends there have been since the last. */
     private void drain() {
         drainPending.set(false);
+        outbox.beginWrite();
         Channel open = channel;
         if (open == null || peer == null || failure != null) {
             return;
@@ -269,9 +275,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
         try {
             long waitNs = write(open);
             if (waitNs != Long.MAX_VALUE && open.isWritable() && drainPending.compareAndSet(false, true)) {
-                // What an injected delay holds back is paced too. What is due already is a backlog, and is not.
-                long leastNs = waitNs > 0 && isPaced() ? links.pace().gapNs() : 0;
-                loop.schedule(this::drain, Math.max(waitNs, leastNs), TimeUnit.NANOSECONDS);
+                loop.schedule(this::drain, waitNs, TimeUnit.NANOSECONDS);
             }
         } catch (OutOfMemoryError e) {
             fail(new IOException("there was no memory for a send buffer", e));
@@ -291,20 +295,12 @@ final class Connection extends ChannelInboundHandlerAdapter {
                 open.flush();
                 return outbox.nanosUntilDue(nowNs);
             }
-            count(bytes, nowNs);
+            links.counters().bytesSent.add(bytes.readableBytes());
+            links.counters().writes.increment();
             open.write(bytes, open.voidPromise());
         }
         open.flush();
         return 0;
-    }
-
-    private void count(ByteBuf write, long nowNs) {
-        links.counters().bytesSent.add(write.readableBytes());
-        links.counters().writes.increment();
-        if (isPaced()) {
-            links.pace().wrote(writtenNs, nowNs);
-            writtenNs = nowNs;
-        }
     }
 
     private static void writeNow(ChannelHandlerContext context, Frame frame) {

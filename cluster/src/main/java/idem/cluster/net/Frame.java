@@ -8,10 +8,10 @@ import org.jspecify.annotations.Nullable;
  * One unit on a connection. Numbers are big-endian.
  *
  * <pre>
- * 0        4      5         6       7     15         19       23
- * +--------+------+---------+-------+-----+----------+--------+----------+------------------+
- * | length | kind | service | stops | tag | fromNode | toNode | envelope | length bytes ... |
- * +--------+------+---------+-------+-----+----------+--------+----------+------------------+
+ * 0        4      5         6       7        8     16         20       24
+ * +--------+------+---------+-------+--------+-----+----------+--------+----------+------------------+
+ * | length | kind | service | stops | linger | tag | fromNode | toNode | envelope | length bytes ... |
+ * +--------+------+---------+-------+--------+-----+----------+--------+----------+------------------+
  * </pre>
  *
  * The last three numbers are a message's {@link Label}. In a request and in its answer, the tag is the call's number.
@@ -22,8 +22,9 @@ public record Frame(
         Service service,
         Label label,
         byte[] body,
-        @Nullable Envelope envelope) {
-    static final int HEADER_BYTES = 23;
+        @Nullable Envelope envelope,
+        Linger linger) {
+    static final int HEADER_BYTES = 24;
     static final int LONGEST_HEADER_BYTES = HEADER_BYTES + Envelope.bytesFor(Envelope.MOST_STOPS);
 
     private static final byte[] NOTHING = {};
@@ -47,7 +48,7 @@ public record Frame(
     }
 
     public Frame(Kind kind, Service service, Label label, byte[] body) {
-        this(kind, service, label, body, null);
+        this(kind, service, label, body, null, Linger.NONE);
     }
 
     public static Frame ofSignal(Kind kind) {
@@ -63,11 +64,15 @@ public record Frame(
     }
 
     public Frame in(Envelope wrapping) {
-        return new Frame(kind, service, label, body, wrapping);
+        return new Frame(kind, service, label, body, wrapping, linger);
+    }
+
+    public Frame lingering(Linger wait) {
+        return new Frame(kind, service, label, body, envelope, wait);
     }
 
     Frame withBody(byte[] other) {
-        return new Frame(kind, service, label, other, envelope);
+        return new Frame(kind, service, label, other, envelope, linger);
     }
 
     public long call() {
@@ -91,7 +96,8 @@ public record Frame(
         out.writeInt(body.length)
                 .writeByte(kind.ordinal())
                 .writeByte(service.ordinal())
-                .writeByte(stops());
+                .writeByte(stops())
+                .writeByte(linger.shift());
         out.writeLong(label.run()).writeInt(label.fromNode()).writeInt(label.toNode());
         if (envelope != null) {
             envelope.write(out);

@@ -80,16 +80,20 @@ final class FrameReader {
         int kind = Byte.toUnsignedInt(header.get());
         int service = Byte.toUnsignedInt(header.get());
         int stops = header.get();
+        int linger = Byte.toUnsignedInt(header.get());
         Label label = new Label(header.getLong(), header.getInt(), header.getInt());
         Envelope envelope = stops == 0 ? null : Envelope.read(header, stops);
         header.clear();
-        if (kind >= KINDS.length || service >= SERVICES.length || (envelope != null && envelope.goesRound())) {
+        if (kind >= KINDS.length
+                || service >= SERVICES.length
+                || linger > Linger.LONGEST_SHIFT
+                || (envelope != null && envelope.goesRound())) {
             throw new ProtocolException("a frame is malformed");
         }
         if (length < 0 || length > maxBodyBytes) {
             throw new ProtocolException("a frame is over the limit of " + maxBodyBytes + " bytes");
         }
         filled = 0;
-        return new Frame(KINDS[kind], SERVICES[service], label, new byte[roomFor(0)], envelope);
+        return new Frame(KINDS[kind], SERVICES[service], label, new byte[roomFor(0)], envelope, new Linger(linger));
     }
 }

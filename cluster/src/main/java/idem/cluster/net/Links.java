@@ -55,10 +55,8 @@ public interface Links extends AutoCloseable {
 
     /**
      * Names the nodes with which this one exchanges data. A control connection to any other is closed once it is idle.
-     *
-     * @param forwards whether frames for the rest pass through them
      */
-    void neighboursAre(Set<Address> neighbours, boolean forwards);
+    void neighboursAre(Set<Address> neighbours);
 
     int openConnections();
 

@@ -3,6 +3,7 @@ package idem.cluster.net;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
 import java.util.ArrayDeque;
+import java.util.OptionalLong;
 import java.util.Queue;
 import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
@@ -27,6 +28,8 @@ final class Outbox {
     private long bytes;
     private boolean overflowed;
     private boolean closed;
+    /** When the frames that linger must be written, if any do. */
+    private OptionalLong writeDueNs = OptionalLong.empty();
 
     private @Nullable Frame current;
     private int written;
@@ -52,6 +55,24 @@ final class Outbox {
         frames.add(new Waiting(frame, dueNs));
         account(frame.wireBytes());
         return true;
+    }
+
+    /** Asks for a write at {@code dueNs}, and says whether that is sooner than any that was asked for already. */
+    synchronized boolean bringForward(long dueNs) {
+        boolean sooner = writeDueNs.isEmpty() || dueNs - writeDueNs.getAsLong() < 0;
+        if (sooner) {
+            writeDueNs = OptionalLong.of(dueNs);
+        }
+        return sooner;
+    }
+
+    /** Says whether a write that was asked for is still wanted, or the frames have left with others since. */
+    synchronized boolean isDueAt(long dueNs) {
+        return writeDueNs.equals(OptionalLong.of(dueNs));
+    }
+
+    synchronized void beginWrite() {
+        writeDueNs = OptionalLong.empty();
     }
 
     /** Says whether so much is waiting that nothing is gained by waiting for more. */

@@ -15,8 +15,7 @@ public enum Service {
     LOOKUPS(Lane.BULK),
     COORDINATOR(Lane.BULK),
     HOST(Lane.BULK),
-    /** As {@link #HOST}, and in order with it, but each hop may hold a frame back for others to share a write with. */
-    UNHURRIED_HOST(Lane.BULK),
+
     BLOBS(Lane.BULK);
 
     private final Lane lane;
@@ -27,7 +26,7 @@ public enum Service {
 
     /** Says whether any node may need any other for this, so that its frames follow the grid. */
     boolean isRouted() {
-        return this == LOOKUPS || this == COORDINATOR || this == HOST || this == UNHURRIED_HOST || this == BLOBS;
+        return this == LOOKUPS || this == COORDINATOR || this == HOST || this == BLOBS;
     }
 
     Lane lane() {

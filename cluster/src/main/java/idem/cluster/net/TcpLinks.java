@@ -42,10 +42,10 @@ final class TcpLinks implements Links {
     private final Map<Route, Long> failedDialsNs = new ConcurrentHashMap<>();
     private final Set<Connection> open = ConcurrentHashMap.newKeySet();
     private final Map<Address, Tally> tallies = new ConcurrentHashMap<>();
-    private final Pace pace = new Pace();
+
     private volatile @Nullable Receiver receiver;
     private volatile Set<Address> neighbours = Set.of();
-    private volatile boolean forwards;
+
     private volatile Faults faults = Faults.NONE;
     private volatile boolean isolated;
     private volatile boolean closed;
@@ -112,9 +112,8 @@ final class TcpLinks implements Links {
     }
 
     @Override
-    public void neighboursAre(Set<Address> latest, boolean forwarding) {
+    public void neighboursAre(Set<Address> latest) {
         neighbours = latest;
-        forwards = forwarding;
     }
 
     @Override
@@ -136,14 +135,6 @@ final class TcpLinks implements Links {
 
     int degree() {
         return neighbours.size();
-    }
-
-    boolean forwards() {
-        return forwards;
-    }
-
-    Pace pace() {
-        return pace;
     }
 
     Faults faults() {

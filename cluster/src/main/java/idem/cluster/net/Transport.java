@@ -110,14 +110,20 @@ public final class Transport implements AutoCloseable {
     }
 
     public void send(Address to, Service service, Label label, byte[] body) {
+        send(to, service, label, body, Linger.NONE);
+    }
+
+    /** Sends a message that may wait at each hop, though never behind a later one. */
+    public void send(Address to, Service service, Label label, byte[] body, Linger linger) {
+        Frame message = new Frame(Frame.Kind.MESSAGE, service, label, body, null, linger);
 
         if (to.equals(self.address())) {
             // A handler never runs inside its sender's call.
             loop.execute(() -> handlers.deliver(self, service, label, body));
         } else if (router != null && service.isRouted()) {
-            router.send(to, new Frame(Frame.Kind.MESSAGE, service, label, body));
+            router.send(to, message);
         } else {
-            links.send(new Route(to, service.lane()), new Frame(Frame.Kind.MESSAGE, service, label, body));
+            links.send(new Route(to, service.lane()), message);
         }
     }
 

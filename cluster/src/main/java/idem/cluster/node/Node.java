@@ -117,7 +117,6 @@ public final class Node implements AutoCloseable {
         this.watchdog = new Watchdog(settings, data.probe(), transport, this::breakdown, System::nanoTime);
         calls.serve(this::answer);
         transport.onMessage(Service.HOST, (_, label, packet) -> toHost(label, packet));
-        transport.onMessage(Service.UNHURRIED_HOST, (_, label, packet) -> toHost(label, packet));
 
         transport.onMessage(Service.COORDINATOR, (_, label, packet) -> toCoordinator(label, packet));
         transport.addListener(events);

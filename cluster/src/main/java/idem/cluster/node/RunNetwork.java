@@ -3,6 +3,7 @@ package idem.cluster.node;
 import idem.cluster.membership.Membership;
 import idem.cluster.net.Address;
 import idem.cluster.net.Label;
+import idem.cluster.net.Linger;
 import idem.cluster.net.Service;
 import idem.cluster.net.Transport;
 import idem.cluster.protocol.Leader;
@@ -26,12 +27,15 @@ final class RunNetwork implements Network {
 
     @Override
     public void toHost(int node, byte[] packet) {
-        send(node, Service.HOST, packet);
+        toHostLingering(node, packet, 0);
     }
 
     @Override
-    public void toHostUnhurried(int node, byte[] packet) {
-        send(node, Service.UNHURRIED_HOST, packet);
+    public void toHostLingering(int node, byte[] packet, long lingerNs) {
+        Address address = membership.directory().addressOf(node);
+        if (address != null) {
+            transport.send(address, Service.HOST, new Label(run, self, node), packet, Linger.upTo(lingerNs));
+        }
     }
 
     @Override
@@ -44,13 +48,6 @@ final class RunNetwork implements Network {
         Leader leader = membership.lastLeader();
         if (leader != null) {
             transport.send(leader.address(), Service.COORDINATOR, new Label(run, self, 0), packet);
-        }
-    }
-
-    private void send(int node, Service service, byte[] packet) {
-        Address address = membership.directory().addressOf(node);
-        if (address != null) {
-            transport.send(address, service, new Label(run, self, node), packet);
         }
     }
 }

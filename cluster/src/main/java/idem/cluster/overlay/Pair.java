@@ -50,7 +50,9 @@ final class Pair {
     private long confirmed;
     private long knownGapAt;
     private long silentSinceMs;
-    private long longestFrameBytes;
+    /** How much longer than usual the slowest of the unconfirmed frames, and its receipt, may take. */
+    private long allowanceMs;
+
     private long changedMs;
     private long penaltyMs;
     private long shortcutTriedMs;
@@ -91,14 +93,15 @@ final class Pair {
     }
 
     /** Reads the envelope of a frame from the peer, which {@code hop} has handed over. */
-    synchronized void receive(Frame.Kind kind, Envelope envelope, Address hop) {
-        boolean gap = receipts.note(envelope, hop, limits.nowMs());
+    synchronized void receive(Frame frame, Envelope envelope, Address hop) {
+        Frame.Kind kind = frame.kind();
+        boolean gap = receipts.note(envelope, frame.linger(), hop, limits.nowMs());
         if (gap) {
             lossUnreported = true;
             noteIfDetour(Path.back(envelope.stops(), hop));
         }
         if (gap || kind == Frame.Kind.SCOUT || kind == Frame.Kind.RESUME) {
-            signal(Frame.Kind.SCOUT_BACK, Path.back(envelope.stops(), hop));
+            signal(Frame.ofSignal(Frame.Kind.SCOUT_BACK), Path.back(envelope.stops(), hop));
         }
         if (kind != Frame.Kind.SCOUT_BACK || scoutCameBack(Path.back(envelope.stops(), hop))) {
             confirm(envelope);
@@ -132,7 +135,7 @@ final class Pair {
     synchronized void tick(Grid latest) {
         long nowMs = limits.nowMs();
         if (receipts.isReceiptDue(nowMs)) {
-            receipts.wayBack().ifPresent(back -> signal(Frame.Kind.RECEIPT, back));
+            receipts.wayBack().ifPresent(back -> signal(receipts.frame(), back));
             receipts.receiptSent();
         }
         if (confirmed < sent) {
@@ -223,7 +226,9 @@ final class Pair {
     }
 
     private void scout(Set<Path> paths) {
-        paths.stream().filter(other -> !other.equals(path)).forEach(other -> signal(Frame.Kind.SCOUT, other));
+        paths.stream()
+                .filter(other -> !other.equals(path))
+                .forEach(other -> signal(Frame.ofSignal(Frame.Kind.SCOUT), other));
         limits.spendScouts(paths.size());
         links.counters().scouts.add(paths.size());
     }
@@ -264,7 +269,7 @@ final class Pair {
         confirmed = envelope.received();
 
         silentSinceMs = limits.nowMs();
-        longestFrameBytes = confirmed == sent ? 0 : longestFrameBytes;
+        allowanceMs = confirmed == sent ? 0 : allowanceMs;
         search = null;
         if (envelope.gapAt() > knownGapAt) {
             knownGapAt = envelope.gapAt();
@@ -276,17 +281,20 @@ final class Pair {
         if (confirmed == sent) {
             silentSinceMs = limits.nowMs();
         }
-        longestFrameBytes = Math.max(longestFrameBytes, frame.body().length);
+        allowanceMs = Math.max(
+                allowanceMs,
+                frame.body().length / BYTES_PER_MS
+                        + 2L * path.hops() * frame.linger().millis());
         receipts.receiptSent();
         return links.send(path.route(), frame.in(receipts.envelope(life, ++sent, path)));
     }
 
-    private void signal(Frame.Kind kind, Path along) {
-        links.send(along.route(), Frame.ofSignal(kind).in(receipts.envelope(life, Envelope.UNNUMBERED, along)));
+    private void signal(Frame signal, Path along) {
+        links.send(along.route(), signal.in(receipts.envelope(life, Envelope.UNNUMBERED, along)));
     }
 
     private long patienceMs() {
-        return limits.timeout().millis() + recentPenaltyMs() + longestFrameBytes / BYTES_PER_MS;
+        return limits.timeout().millis() + recentPenaltyMs() + allowanceMs;
     }
 
     private long recentPenaltyMs() {

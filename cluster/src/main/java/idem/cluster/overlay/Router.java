@@ -47,7 +47,7 @@ public final class Router {
     /** Routes by a new grid. What was on its way through a node that has failed is reported lost within a round trip. */
     public void follow(Grid latest) {
         grid = latest;
-        links.neighboursAre(Set.copyOf(latest.neighboursOf(self)), latest.isLarge());
+        links.neighboursAre(Set.copyOf(latest.neighboursOf(self)));
         pairs.forEach((peer, pair) -> {
             if (pair.gridChanged(latest)) {
                 pair.calls().fail(new IOException(peer + ": it, or a node on the way to it, has failed"));
@@ -97,7 +97,7 @@ public final class Router {
         }
         Pair pair = pairWith(source);
         if (frame.kind() != Frame.Kind.DATAGRAM) {
-            pair.receive(frame.kind(), envelope, hop);
+            pair.receive(frame, envelope, hop);
             reportLoss(source, pair);
             wake();
         }

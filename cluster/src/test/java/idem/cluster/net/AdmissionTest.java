@@ -136,7 +136,8 @@ class AdmissionTest {
     }
 
     private static byte[] routed(long... stops) {
-        return bytesOf(new Frame(Frame.Kind.MESSAGE, Service.HOST, Label.NONE, PING, new Envelope(1, 1, 0, 0, stops)));
+        return bytesOf(
+                new Frame(Frame.Kind.MESSAGE, Service.HOST, Label.NONE, PING).in(new Envelope(1, 1, 0, 0, stops)));
     }
 
     private static byte[] bytesOf(Frame frame) {

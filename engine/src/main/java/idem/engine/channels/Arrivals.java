@@ -1,7 +1,7 @@
 package idem.engine.channels;
 
 import idem.engine.futures.Cell;
-import idem.engine.futures.FutureName;
+import idem.engine.futures.Pin;
 import idem.engine.futures.Subscriptions;
 import idem.engine.links.Header;
 import idem.engine.links.Links;
@@ -18,6 +18,8 @@ public final class Arrivals {
     private final Links links;
     private final List<Cell> mentioned = new ArrayList<>();
     private long segments;
+    /** The least of the batch being applied. */
+    private long slackNs;
 
     public Arrivals(Post post, Dispatch dispatch, Subscriptions subscriptions, Links links) {
         this.post = post;
@@ -31,24 +33,29 @@ public final class Arrivals {
         return segments;
     }
 
-    public void apply(byte[] batch) {
+    public void apply(byte[] batch, long nowNs) {
+        slackNs = Long.MAX_VALUE;
         var in = new WordCursor(batch);
         int itemsEnd = in.seek(Header.WORDS).getInt();
         Cell[] cells = post.futures().absorb(in.seek(itemsEnd));
         in.seek(Header.WORDS + 1);
         while (in.position() < itemsEnd) {
             switch (in.getInt()) {
-                case Dispatch.SEGMENT -> segment(in, cells);
+                case Dispatch.SEGMENT -> segment(in, cells, nowNs);
                 case Dispatch.CREDIT -> post.credited(Channel.read(in), in.getLong());
                 case Dispatch.FORGET -> post.forgetInbox(Channel.read(in));
                 case Dispatch.PIN -> pin(Header.fromShard(batch), in);
                 default -> throw new MalformedException("a batch holds an unknown item");
             }
         }
+        if (slackNs != Long.MAX_VALUE) {
+            links.observeSlack(Header.fromShard(batch), slackNs);
+        }
     }
 
-    private void segment(WordCursor in, Cell[] cells) {
+    private void segment(WordCursor in, Cell[] cells, long nowNs) {
         Inbox inbox = post.receiving(Channel.read(in));
+        slackNs = Math.min(slackNs, inbox.slackNs(nowNs));
         long start = in.getLong();
         long startHash = in.getLong();
         long endHash = in.getLong();
@@ -62,10 +69,7 @@ public final class Arrivals {
     }
 
     private void pin(int fromShard, WordCursor in) {
-        FutureName name = FutureName.read(in);
-        subscriptions.pin(name, in.getInt());
-        Cell overdue = in.getInt() == 0 ? null : subscriptions.remind(links.nodeOf(fromShard), name, post.futures());
-        if (overdue != null) {
+        for (Cell overdue : subscriptions.take(Pin.read(in), links.nodeOf(fromShard), post.futures())) {
             dispatch.give(fromShard, overdue);
         }
     }

@@ -3,6 +3,7 @@ package idem.engine.channels;
 import idem.engine.futures.Cell;
 import idem.engine.futures.CellWriter;
 import idem.engine.futures.FutureName;
+import idem.engine.futures.Pin;
 import idem.engine.links.Batch;
 import idem.engine.links.Header;
 import idem.engine.links.Links;
@@ -20,7 +21,7 @@ import java.util.Map;
  *   SEGMENT  channel, start, hash at start, hash at end, count, indexes of its futures, count, words
  *   CREDIT   channel, limit
  *   FORGET   channel
- *   PIN      future, epoch, whether the shard still lacks its value
+ *   PIN      as Pin writes it
  * </pre>
  *
  * Applying any item twice is harmless.
@@ -42,6 +43,7 @@ public final class Dispatch {
         final List<Outbox> segments = new ArrayList<>();
         final List<Cell> gifts = new ArrayList<>(0);
         final List<Note> notes = new ArrayList<>(0);
+        boolean givesCredit;
     }
 
     private interface Note {
@@ -52,11 +54,8 @@ public final class Dispatch {
         this.links = links;
     }
 
-    public void pin(int home, FutureName name, int epoch, boolean lacking) {
-        to(home).notes.add(out -> {
-            name.write(out.putInt(PIN));
-            out.putInt(epoch).putInt(lacking ? 1 : 0);
-        });
+    public void pin(int home, Pin pin) {
+        to(home).notes.add(out -> pin.write(out.putInt(PIN)));
     }
 
     public boolean isEmpty() {
@@ -82,7 +81,9 @@ public final class Dispatch {
     }
 
     void credit(int senderShard, Channel channel, long limit) {
-        to(senderShard).notes.add(out -> {
+        Bundle bundle = to(senderShard);
+        bundle.givesCredit = true;
+        bundle.notes.add(out -> {
             channel.write(out.putInt(CREDIT));
             out.putLong(limit);
         });
@@ -107,7 +108,7 @@ public final class Dispatch {
         bundle.notes.forEach(note -> note.write(out));
         for (Outbox outbox : bundle.segments) {
             if (out.size() > BATCH_WORDS) {
-                end(receiver, out, cells);
+                links.send(receiver, end(out, cells));
                 cells = begin(out);
             }
             if (outbox.size() > 0) {
@@ -116,7 +117,11 @@ public final class Dispatch {
             }
             buffers.give(outbox.detach());
         }
-        end(receiver, out, cells);
+        if (bundle.segments.isEmpty() && bundle.gifts.isEmpty()) {
+            links.sendNotes(receiver, end(out, cells), bundle.givesCredit);
+        } else {
+            links.send(receiver, end(out, cells));
+        }
     }
 
     private static CellWriter begin(WordBuffer out) {
@@ -138,9 +143,9 @@ public final class Dispatch {
         out.putWords(outbox.array(), 0, outbox.size());
     }
 
-    private void end(int receiver, WordBuffer out, CellWriter cells) {
+    private static Batch end(WordBuffer out, CellWriter cells) {
         out.set(Header.WORDS, out.size());
         List<FutureName> unsettled = cells.writeTo(out);
-        links.send(receiver, new Batch(out.toBytes(), List.copyOf(unsettled)));
+        return new Batch(out.toBytes(), List.copyOf(unsettled));
     }
 }

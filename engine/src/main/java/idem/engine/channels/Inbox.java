@@ -61,6 +61,8 @@ public final class Inbox extends WordReader {
     private int entryEnd;
     private boolean discarding;
     private @Nullable Runnable waiter;
+    /** Null while the queue is empty whenever more comes. */
+    private @Nullable QueueDelay delay;
 
     Inbox(Post post, Channel channel) {
         this.post = post;
@@ -196,6 +198,18 @@ public final class Inbox extends WordReader {
         return advanceTo(caller, number);
     }
 
+    /** Estimates how long words that arrive now will wait before they are served. Ask before they are added. */
+    long slackNs(long nowNs) {
+        if (isEmpty()) {
+            delay = null;
+            return 0;
+        }
+        if (delay == null) {
+            delay = new QueueDelay();
+        }
+        return delay.onArrival(consumed(), received, nowNs);
+    }
+
     /** Takes what an outbox of the same shard has gathered. */
     void takeFrom(Outbox outbox) {
         int count = outbox.size();
@@ -329,12 +343,16 @@ public final class Inbox extends WordReader {
         if (at == end) {
             nextArray();
         }
-        long consumed = received - (end - at) - (overflow == null ? 0 : overflow.words());
+        long consumed = consumed();
         if (consumed >= creditAt) {
             creditAt = consumed + post.credit(this, consumed);
         }
         tidyAt = at + (int) Math.min(Math.min(end - at, WARM_WORDS), creditAt - consumed);
         warmUp();
+    }
+
+    private long consumed() {
+        return received - (end - at) - (overflow == null ? 0 : overflow.words());
     }
 
     private void nextArray() {

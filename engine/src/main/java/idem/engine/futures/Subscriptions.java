@@ -3,6 +3,7 @@ package idem.engine.futures;
 import idem.engine.wire.WordCursor;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -35,12 +36,17 @@ public final class Subscriptions implements FutureTable.Listener {
     private final Map<FutureName, Audience> audiences = new HashMap<>();
     private final Map<FutureName, Integer> pinnedIn = new HashMap<>();
 
+    /** Pins that found nothing to send. A node's other shards mostly send the same, which would change nothing. */
+    private final Set<Heard> heardInVain = new HashSet<>();
+
     private List<FutureName> keptAtCheckpoint = List.of();
     private List<FutureName> unknownAtCheckpoint = List.of();
     private long nowNs;
     private long activity;
     private long keptBytes;
     private long keptBytesAtCheckpoint;
+
+    private record Heard(Pin pin, int node) {}
 
     public Subscriptions(int shard, Relay relay, LongSupplier nanoClock) {
         this.shard = shard;
@@ -111,13 +117,34 @@ public final class Subscriptions implements FutureTable.Listener {
         keptBytes += parcel.isLarge() ? relay.takeUnaccountedBytes() : 0;
     }
 
-    /** Keeps one of this shard's futures past the commit of {@code epoch}. */
-    public void pin(FutureName name, int epoch) {
-        pinnedIn.merge(name, epoch, Math::max);
+    /** Keeps some of this shard's futures past the commit of an epoch. */
+    public void pin(Pin pin) {
+        pin.names().forEach(name -> pinnedIn.merge(name, pin.epoch(), Math::max));
+    }
+
+    /** Takes the pin of a shard on {@code node}, and returns the values that should be sent to that shard directly. */
+    public List<Cell> take(Pin pin, int node, FutureTable table) {
+        var heard = new Heard(pin, node);
+        if (heardInVain.contains(heard)) {
+            return List.of();
+        }
+        pin(pin);
+        long activityBefore = activity;
+        List<Cell> overdue = new ArrayList<>(0);
+        for (FutureName name : pin.lacking() ? pin.names() : List.<FutureName>of()) {
+            Cell cell = remind(node, name, table);
+            if (cell != null) {
+                overdue.add(cell);
+            }
+        }
+        if (activity == activityBefore) {
+            heardInVain.add(heard);
+        }
+        return overdue;
     }
 
     /** Takes the news that a shard on {@code node} still lacks a future, and returns it if it should be sent directly. */
-    public @Nullable Cell remind(int node, FutureName name, FutureTable table) {
+    private @Nullable Cell remind(int node, FutureName name, FutureTable table) {
         Cell cell = table.settled(name);
         if (cell == null) {
             subscribe(node, name, table);
@@ -158,6 +185,7 @@ public final class Subscriptions implements FutureTable.Listener {
 
     /** Forgets what nobody pinned. No checkpoint of {@code epoch} lacks these values, so no replay will ask for them. */
     public void commit(int epoch, FutureTable table) {
+        heardInVain.clear();
         pinnedIn.values().removeIf(pinned -> pinned < epoch);
         keptAtCheckpoint.stream().filter(name -> !pinnedIn.containsKey(name)).forEach(table::forget);
         unknownAtCheckpoint.stream()

@@ -49,18 +49,16 @@ final class Switchboard implements Network {
 
     @Override
     public void toHost(int to, byte[] packet) {
+        toHostLingering(to, packet, 0);
+    }
+
+    @Override
+    public void toHostLingering(int to, byte[] packet, long lingerNs) {
         if (to != node && PacketKind.of(packet) == PacketKind.PROBE) {
             silences.asked(to);
         }
         if (to != node || !route(node, packet)) {
-            network.toHost(to, packet);
-        }
-    }
-
-    @Override
-    public void toHostUnhurried(int to, byte[] packet) {
-        if (to != node || !route(node, packet)) {
-            network.toHostUnhurried(to, packet);
+            network.toHostLingering(to, packet, lingerNs);
         }
     }
 

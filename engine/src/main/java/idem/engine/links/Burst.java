@@ -1,7 +1,6 @@
 package idem.engine.links;
 
 import idem.engine.ports.Network;
-import idem.engine.wire.PacketKind;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -13,30 +12,19 @@ final class Burst {
     private final Network network;
     private final List<Addressed> packets = new ArrayList<>();
 
-    private record Addressed(int node, byte[] packet) {}
+    private record Addressed(int node, byte[] packet, long lingerNs) {}
 
     Burst(Network network) {
         this.network = network;
     }
 
-    void add(int node, byte[] packet) {
-        packets.add(new Addressed(node, packet));
+    void add(int node, byte[] packet, long lingerNs) {
+        packets.add(new Addressed(node, packet, lingerNs));
     }
 
-    void flush() {
-        packets.forEach(each -> network.toHost(each.node, each.packet));
-        packets.clear();
-    }
-
-    /** Flushes, but hurries only the packets that their receivers have asked for, or must answer. */
-    void flushUnhurried() {
-        for (Addressed each : packets) {
-            if (PacketKind.of(each.packet) == PacketKind.BATCH) {
-                network.toHostUnhurried(each.node, each.packet);
-            } else {
-                network.toHost(each.node, each.packet);
-            }
-        }
+    void flush(long leastLingerNs) {
+        packets.forEach(
+                each -> network.toHostLingering(each.node, each.packet, Math.max(each.lingerNs, leastLingerNs)));
         packets.clear();
     }
 }

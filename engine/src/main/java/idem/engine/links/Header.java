@@ -14,7 +14,7 @@ import java.nio.ByteOrder;
  *       kind  to shard  to incarnation  from shard  from incarnation  round
  * BATCH                                                                       number log start   body ...
  * PROBE                                                                       sent   log start
- * ACK                                                                         taken  at checkpoint   its epoch, gap
+ * ACK                                                                         taken  at checkpoint   its epoch, gap, linger
  * </pre>
  *
  * The round counts how often the sender has gone back, so that it goes back only once for each loss.
@@ -27,8 +27,9 @@ public final class Header {
     static final int FLOOR = 32;
     static final int EPOCH = 40;
     static final int GAP = 44;
+    static final int LINGER = 48;
     static final int PROBE_BYTES = 40;
-    static final int ACK_BYTES = 48;
+    static final int ACK_BYTES = 52;
 
     private static final VarHandle INT = MethodHandles.byteArrayViewVarHandle(int[].class, ByteOrder.LITTLE_ENDIAN);
     private static final VarHandle LONG = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);

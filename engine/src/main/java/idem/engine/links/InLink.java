@@ -8,9 +8,11 @@ final class InLink {
 
     private final Burst burst;
     private final Header.Route route;
+    private final Slack slack = new Slack();
     private long taken;
     private long takenAtCheckpoint;
     private long unackedBytes;
+    private int round;
     private int roundOfLastGap = -1;
 
     InLink(Burst burst, Header.Route route) {
@@ -27,7 +29,7 @@ final class InLink {
         // What the sender has trimmed is in the checkpoint that this shard started from.
         taken = Math.max(taken, Header.getLong(packet, Header.FLOOR));
         long number = Header.getLong(packet, Header.COUNT);
-        int round = Header.getInt(packet, Header.ROUND);
+        round = Header.getInt(packet, Header.ROUND);
         boolean probe = PacketKind.of(packet) == PacketKind.PROBE;
         boolean gap = number > taken;
         boolean next = !probe && number == taken;
@@ -36,17 +38,35 @@ final class InLink {
         }
         unackedBytes += packet.length;
         if (probe || (gap ? round != roundOfLastGap : unackedBytes >= ACK_EVERY_BYTES)) {
-            byte[] ack = route.stamp(new byte[Header.ACK_BYTES], PacketKind.ACK, round, taken, takenAtCheckpoint);
-            Header.setInt(ack, Header.EPOCH, checkpointed);
-            Header.setInt(ack, Header.GAP, gap ? 1 : 0);
-            burst.add(route.peerOwner().node(), ack);
-            unackedBytes = 0;
+            acknowledge(checkpointed, gap, probe && !gap ? Links.UPKEEP_LINGER_NS : 0);
             roundOfLastGap = gap ? round : roundOfLastGap;
         }
         return next;
     }
 
+    /** Hears the least time that any request of the latest batch will wait here. */
+    void observe(long slackNs, int checkpointed) {
+        int beforeNs = slack.lingerNs();
+        if (slack.observe(slackNs)) {
+            acknowledge(checkpointed, false, slack.lingerNs() < beforeNs ? 0 : slack.lingerNs());
+        }
+    }
+
+    long lingerNs() {
+        return slack.lingerNs();
+    }
+
     void checkpoint() {
         takenAtCheckpoint = taken;
+    }
+
+    private void acknowledge(int checkpointed, boolean gap, long lingerNs) {
+        byte[] ack = route.stamp(new byte[Header.ACK_BYTES], PacketKind.ACK, round, taken, takenAtCheckpoint);
+        Header.setInt(ack, Header.EPOCH, checkpointed);
+        Header.setInt(ack, Header.GAP, gap ? 1 : 0);
+        Header.setInt(ack, Header.LINGER, slack.lingerNs());
+        burst.add(route.peerOwner().node(), ack, lingerNs);
+        // An ack that lingers must not stand in for one that the sender's window is waiting for.
+        unackedBytes = lingerNs > Links.UPKEEP_LINGER_NS ? unackedBytes : 0;
     }
 }

@@ -10,11 +10,17 @@ import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.function.LongSupplier;
 
 /** All the links of one incarnation of one shard. Each opens when it is first used. */
 public final class Links {
+    /** For probes, their answers and pins. Every link has some in each epoch, all at about the same time. */
+    static final long UPKEEP_LINGER_NS = 1 << 25;
+    /** For a shard that has more to do. It is about one slice, so whatever the next slice sends may go along. */
+    private static final long BUSY_LINGER_NS = 1 << 22;
+
     private final int shard;
     private final int incarnation;
     private final Burst burst;
@@ -67,21 +73,37 @@ public final class Links {
         return owners.get(peer).node();
     }
 
+    /** Sends a batch that has requests, replies or values. It lingers for as long as the receiver has said it may. */
     public void send(int receiver, Batch batch) {
+        send(receiver, batch, to(receiver).lingerNs());
+    }
+
+    /** Sends a batch that only gives credit, which is as urgent as the requests that it invites, or keeps the books. */
+    public void sendNotes(int receiver, Batch batch, boolean credit) {
+        InLink invited = incoming.get(receiver);
+        send(receiver, batch, !credit ? UPKEEP_LINGER_NS : invited == null ? 0 : invited.lingerNs());
+    }
+
+    /** Hears the least time that any request of the latest batch from {@code sender} will wait here. */
+    public void observeSlack(int sender, long slackNs) {
+        Objects.requireNonNull(incoming.get(sender)).observe(slackNs, checkpointed);
+    }
+
+    private void send(int receiver, Batch batch, long lingerNs) {
         remoteBatches += nodeOf(receiver) == nodeOf(shard) ? 0 : 1;
-        to(receiver).send(batch, nanoClock.getAsLong());
+        to(receiver).send(batch, lingerNs, nanoClock.getAsLong());
         logBytes += batch.packet().length;
         unacked = true;
     }
 
     /** Hands the network all that the other methods have sent. */
     public void flush() {
-        burst.flush();
+        burst.flush(0);
     }
 
-    /** As {@link #flush}, for batches that may wait a little. */
-    public void flushUnhurried() {
-        burst.flushUnhurried();
+    /** As {@link #flush}, for a shard that has more to do. Whoever needs these packets is likely to need the next too. */
+    public void flushWhileBusy() {
+        burst.flush(BUSY_LINGER_NS);
     }
 
     /** Returns the number that the next batch to {@code receiver} will get. */

@@ -16,6 +16,8 @@ final class OutLink {
 
     private static final long URGENT_PROBE_NS = 200_000_000;
 
+    /** A link whose requests are in no hurry can do without asking for so many of their lingers more. */
+    private static final long QUIET_LINGERS = 4;
     /** An ack is most often late because the cluster is overloaded, so each repeat of a probe waits twice as long. */
     private static final long LONGEST_PROBE_GAP_NS = 1_600_000_000;
 
@@ -31,6 +33,8 @@ final class OutLink {
     private int round;
     private long probedNs;
     private long backoffNs;
+    /** How long the receiver has said that requests may linger. */
+    private long lingerNs;
 
     private long acked;
     private long ackedAtCheckpoint;
@@ -70,7 +74,11 @@ final class OutLink {
         return log.isEmpty() ? Long.MAX_VALUE : log.getFirst().position();
     }
 
-    void send(Batch batch, long nowNs) {
+    long lingerNs() {
+        return lingerNs;
+    }
+
+    void send(Batch batch, long batchLingerNs, long nowNs) {
         // A batch shows the receiver any gap before it, just as a probe would.
         if (!isUrgent()) {
             probedNs = nowNs;
@@ -80,7 +88,7 @@ final class OutLink {
         log.add(new Logged(spool.append(packet), packet.length, batch.unsettled()));
         logBytes += packet.length;
         if (isNext && unackedBytes < WINDOW_BYTES) {
-            transmit(packet);
+            transmit(packet, batchLingerNs);
         }
     }
 
@@ -95,6 +103,7 @@ final class OutLink {
             return;
         }
         backoffNs = 0;
+        lingerNs = Header.getInt(ack, Header.LINGER);
         for (; acked < taken; acked++) {
             unackedBytes -= acked < sent ? at(acked).bytes() : 0;
             probedNs = nowNs;
@@ -113,7 +122,7 @@ final class OutLink {
     }
 
     void tick(long nowNs) {
-        long gapNs = Math.max(backoffNs, isUrgent() ? URGENT_PROBE_NS : QUIET_PROBE_NS);
+        long gapNs = Math.max(backoffNs, isUrgent() ? URGENT_PROBE_NS : QUIET_PROBE_NS + QUIET_LINGERS * lingerNs);
         if (!isAcked() && nowNs - probedNs >= gapNs) {
             backoffNs = Math.min(2 * gapNs, LONGEST_PROBE_GAP_NS);
             probe(nowNs);
@@ -123,7 +132,10 @@ final class OutLink {
     void probe(long nowNs) {
         if (!isAcked()) {
             probedNs = nowNs;
-            burst.add(node(), route.stamp(new byte[Header.PROBE_BYTES], PacketKind.PROBE, round, sent, logStart));
+            burst.add(
+                    node(),
+                    route.stamp(new byte[Header.PROBE_BYTES], PacketKind.PROBE, round, sent, logStart),
+                    Links.UPKEEP_LINGER_NS);
         }
     }
 
@@ -135,6 +147,7 @@ final class OutLink {
             ackedAtCheckpoint = logStart;
             ackedCheckpointEpoch = 0;
             backoffNs = 0;
+            lingerNs = 0;
             probedNs = nowNs;
             goBack();
             pump();
@@ -195,12 +208,12 @@ final class OutLink {
 
     private void pump() {
         while (sent < end() && unackedBytes < WINDOW_BYTES) {
-            transmit(packetOf(at(sent)));
+            transmit(packetOf(at(sent)), 0);
         }
     }
 
-    private void transmit(byte[] packet) {
-        burst.add(node(), route.stamp(packet, PacketKind.BATCH, round, sent++, logStart));
+    private void transmit(byte[] packet, long packetLingerNs) {
+        burst.add(node(), route.stamp(packet, PacketKind.BATCH, round, sent++, logStart), packetLingerNs);
         unackedBytes += packet.length;
     }
 

@@ -10,8 +10,8 @@ public interface Network {
     /** Sends to the run's host on {@code node}, which may be this one. Nobody changes the array afterwards. */
     void toHost(int node, byte[] packet);
 
-    /** Sends as {@link #toHost} does, and in order with it, but lets the packet wait a little for others to travel with. */
-    default void toHostUnhurried(int node, byte[] packet) {
+    /** Sends as {@link #toHost} does, and in order with it, but lets the packet wait up to {@code lingerNs} at each hop. */
+    default void toHostLingering(int node, byte[] packet, long lingerNs) {
         toHost(node, packet);
     }
 

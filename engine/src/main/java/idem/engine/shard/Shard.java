@@ -12,6 +12,7 @@ import idem.engine.futures.CellWriter;
 import idem.engine.futures.FutureName;
 import idem.engine.futures.FutureTable;
 import idem.engine.futures.Parcel;
+import idem.engine.futures.Pin;
 import idem.engine.futures.Subscriptions;
 import idem.engine.insight.Glance;
 import idem.engine.insight.Occupation;
@@ -132,7 +133,7 @@ public final class Shard {
             }
         } else if (links.receive(packet)) {
             try {
-                arrivals.apply(packet);
+                arrivals.apply(packet, enteredNs);
             } catch (DivergenceException e) {
                 driver.fail(
                         describe(e.channel()) + ": " + e.getMessage()
@@ -200,8 +201,7 @@ public final class Shard {
         stage = Occupation.Stage.MESSAGES;
         dispatch.flush();
         if (mayRun && isRunnable()) {
-            // More will follow, and whoever needs this is likely to need that too.
-            links.flushUnhurried();
+            links.flushWhileBusy();
         } else {
             links.flush();
         }
@@ -320,12 +320,12 @@ public final class Shard {
         Set<FutureName> names = links.unsettledInFlight(epoch);
         names.addAll(futures.wanted());
         names.addAll(largeInUse);
-        for (FutureName name : names) {
-            int home = world.program().shardOf(name.caller());
+        for (Pin pin : Pin.covering(names, epoch, futures::isWanted)) {
+            int home = world.program().shardOf(pin.first().caller());
             if (home == index) {
-                subscriptions.pin(name, epoch);
+                subscriptions.pin(pin);
             } else {
-                dispatch.pin(home, name, epoch, futures.isWanted(name));
+                dispatch.pin(home, pin);
             }
         }
     }

@@ -1,0 +1,49 @@
+package idem.engine.links;
+
+/**
+ * Works out how long a link's batches may linger on their way, from how long their requests wait once they are here. A
+ * batch that would only join a long queue loses nothing by being late, and can share its writes with many others.
+ *
+ * <p>A path has two hops, so a linger of a quarter of the slack uses up half of it at most. It is raised only after
+ * several batches in a row have had room for twice as much, and dropped as soon as one comes close to being waited for.
+ * Each drop doubles that number of batches, so a link that mixes bulk with urgent requests soon stops lingering.
+ */
+final class Slack {
+    /** A wait that is shorter than this gathers next to nothing. */
+    private static final int LEAST_LINGER_NS = 1 << 23;
+
+    private static final int MOST_LINGER_NS = 1 << 29;
+    private static final int SLACK_PER_LINGER = 4;
+    private static final int FIRST_BATCHES_TO_RAISE = 3;
+
+    private int lingerNs;
+    private long batchesToRaise = FIRST_BATCHES_TO_RAISE;
+    private long roomyBatches;
+    private int leastRoomNs;
+
+    int lingerNs() {
+        return lingerNs;
+    }
+
+    /** Takes the least time that any request of a batch will wait, and says whether the sender must be told. */
+    boolean observe(long slackNs) {
+        int roomNs = (int) Long.highestOneBit(Math.min(slackNs / SLACK_PER_LINGER, MOST_LINGER_NS));
+        roomNs = roomNs < LEAST_LINGER_NS ? 0 : roomNs;
+        if (slackNs < lingerNs) {
+            batchesToRaise *= 2;
+            return change(roomNs);
+        }
+        if (roomNs <= lingerNs) {
+            roomyBatches = 0;
+            return false;
+        }
+        leastRoomNs = roomyBatches == 0 ? roomNs : Math.min(leastRoomNs, roomNs);
+        return ++roomyBatches == batchesToRaise && change(leastRoomNs);
+    }
+
+    private boolean change(int nextNs) {
+        lingerNs = nextNs;
+        roomyBatches = 0;
+        return true;
+    }
+}
