@@ -28,22 +28,17 @@ record DiskFaults(Site site, Copies copies) {
     /** Damages a disk while its node is down, and with it the whole cluster if so wanted. */
     void damage(Damage damage, boolean allStop) throws IOException, InterruptedException {
         LocalNode node = site.draw(1).getFirst();
-        if (!Files.exists(backupOf(node))) {
-            backUp(node);
+        if (!site.injector().hasBackup(node)) {
+            site.injector().backUp(node);
             site.linger(1_000, 3_000);
             site.awaitWhole();
         }
         List<LocalNode> stopped = allStop ? site.cluster().nodes() : List.of(node);
-        site.kill(stopped);
+        site.injector().kill(stopped);
         damage.inflict(node);
-        site.restart(stopped);
+        site.injector().restart(stopped);
         site.awaitWhole();
         copies.awaitThree();
-    }
-
-    void rollBack(LocalNode node) throws IOException, InterruptedException {
-        node.wipe();
-        Files.move(backupOf(node), node.data());
     }
 
     void tear(LocalNode node) throws IOException {
@@ -70,13 +65,13 @@ record DiskFaults(Site site, Copies copies) {
         List<LocalNode> node = site.draw(1);
         Path data = node.getFirst().data();
         Path aside = data.resolveSibling("aside");
-        site.kill(node);
+        site.injector().kill(node);
         Files.move(data, aside);
         Shell.run("mount", "-t", "tmpfs", "-o", "size=400m", "tmpfs", Files.createDirectory(data));
         try {
             Shell.run("cp", "-a", aside + "/.", data);
             Shell.run("rm", "-r", aside);
-            site.restart(node);
+            site.injector().restart(node);
             site.awaitWhole();
             Path ballast = data.resolve("ballast");
             for (int i = 0; i < 5; i++) {
@@ -85,21 +80,21 @@ record DiskFaults(Site site, Copies copies) {
             }
             Shell.run("find", data, "-name", "ballast*", "-delete");
             site.awaitWhole();
-            site.kill(node);
+            site.injector().kill(node);
             Shell.run("cp", "-a", data, aside);
         } finally {
-            site.kill(node);
+            site.injector().kill(node);
             Shell.run("umount", data);
         }
         Files.delete(data);
         Files.move(aside, data);
-        site.restart(node);
+        site.injector().restart(node);
     }
 
     /** Stops all nodes, and destroys every checkpoint. If {@code inputToo}, the runs' initial states go as well. */
     void destroyState(boolean inputToo) throws IOException, InterruptedException {
         long fromMs = site.logbook().nowMs();
-        site.kill(site.cluster().nodes());
+        site.injector().kill(site.cluster().nodes());
         for (LocalNode node : site.cluster().nodes()) {
             for (Path file : filesIn(Copies.folderOf(node))) {
                 if (file.getFileName().toString().contains("_") || (inputToo && isInitialState(file))) {
@@ -107,7 +102,7 @@ record DiskFaults(Site site, Copies copies) {
                 }
             }
         }
-        site.restart(site.cluster().nodes());
+        site.injector().restart(site.cluster().nodes());
         if (inputToo) {
             site.logbook().add(new Observation.Doom(fromMs, site.logbook().nowMs()));
         }
@@ -119,10 +114,10 @@ record DiskFaults(Site site, Copies copies) {
         Set<String> saved = copies.saved();
         leaving.forEach(node -> site.client().drain(node.address(), true));
         leaving.forEach(node -> site.client().awaitDrained(node.address()));
-        site.kill(leaving);
+        site.injector().kill(leaving);
         copies.requireTwo(saved, site.others(leaving), "that stay, after a drain");
         site.linger(1_000, 3_000);
-        site.restart(leaving);
+        site.injector().restart(leaving);
         leaving.forEach(node -> site.client().drain(node.address(), false));
     }
 
@@ -175,17 +170,5 @@ record DiskFaults(Site site, Copies copies) {
         try (Stream<Path> paths = Files.walk(folder)) {
             return paths.filter(Files::isRegularFile).sorted().toList();
         }
-    }
-
-    private static void backUp(LocalNode node) throws IOException, InterruptedException {
-        node.pause();
-        // The signal takes a moment to stop every thread.
-        Thread.sleep(100);
-        Shell.run("cp", "-a", node.data(), backupOf(node));
-        node.resume();
-    }
-
-    private static Path backupOf(LocalNode node) {
-        return node.data().resolveSibling("backup");
     }
 }

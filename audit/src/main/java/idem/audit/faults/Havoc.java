@@ -5,9 +5,9 @@ import idem.audit.record.Observation;
 import idem.audit.record.Promise;
 import idem.cluster.client.ClusterClient;
 import idem.cluster.client.ClusterException;
+import idem.cluster.local.FaultInjector;
 import idem.cluster.local.Lifetime;
 import idem.cluster.local.LocalCluster;
-import idem.cluster.local.LocalNode;
 import idem.cluster.local.NodeOptions;
 import idem.cluster.net.ClusterConfig;
 import idem.cluster.net.Faults;
@@ -44,7 +44,13 @@ public final class Havoc implements AutoCloseable {
         ClusterConfig config = ClusterConfig.create(folder, FreePorts.onLoopback(nodes), true, directUpTo);
         LocalCluster cluster =
                 LocalCluster.start(folder, new NodeOptions(512, 1, Faults.NONE, List.of()), Lifetime.TIED);
-        site = new Site(cluster, ClusterClient.connect(config, Site.TIME_TO_HEAL), logbook, random, aim);
+        site = new Site(
+                cluster,
+                new FaultInjector(cluster, Site.TIME_TO_HEAL),
+                ClusterClient.connect(config, Site.TIME_TO_HEAL),
+                logbook,
+                random,
+                aim);
         copies = new Copies(site);
         addOutages(new Outages(site));
         addDiskFaults(new DiskFaults(site, copies));
@@ -114,9 +120,9 @@ public final class Havoc implements AutoCloseable {
     private void addDiskFaults(DiskFaults disks) {
         Map.<String, DiskFaults.Damage>of(
                         "empty",
-                        LocalNode::wipe,
+                        site.injector()::wipe,
                         "old",
-                        disks::rollBack,
+                        site.injector()::rollBack,
                         "torn",
                         disks::tear,
                         "corrupt",

@@ -22,18 +22,18 @@ record Outages(Site site) {
     void killDuringRecovery() throws IOException, InterruptedException {
         List<LocalNode> nodes = site.draw(2 + site.random().nextInt(3));
         for (LocalNode node : nodes) {
-            node.kill();
+            site.injector().kill(List.of(node));
             site.linger(20, 700);
         }
-        site.restart(nodes);
+        site.injector().restart(nodes);
     }
 
     /** Nodes stay away until the runs have settled without them, and die again about when they are given shards. */
     void killOnReturn() throws IOException, InterruptedException {
         List<LocalNode> nodes = site.draw(Math.max(1, site.cluster().nodes().size() / 4));
-        site.kill(nodes);
+        site.injector().kill(nodes);
         site.linger(4_000, 8_000);
-        site.restart(nodes);
+        site.injector().restart(nodes);
         site.linger(500, 4_000);
         bounce(nodes);
     }
@@ -42,11 +42,11 @@ record Outages(Site site) {
     void killBehindSlowLinks() throws IOException, InterruptedException {
         List<LocalNode> victim = site.draw(1);
         List<LocalNode> rest = site.others(victim);
-        site.inject(rest, Faults.NONE.withDelay(Duration.ofMillis(130), Duration.ofMillis(60)));
-        site.kill(victim);
+        site.injector().setLinks(rest, Faults.NONE.withDelay(Duration.ofMillis(130), Duration.ofMillis(60)));
+        site.injector().kill(victim);
         site.linger(6_000, 12_000);
-        site.inject(rest, Faults.NONE);
-        site.restart(victim);
+        site.injector().setLinks(rest, Faults.NONE);
+        site.injector().restart(victim);
     }
 
     void restartMajority() throws IOException, InterruptedException {
@@ -83,10 +83,10 @@ record Outages(Site site) {
     /** The paused node wakes among nodes that have all been restarted since it last heard of them. */
     void pauseThroughRestart() throws IOException, InterruptedException {
         List<LocalNode> sleeper = site.draw(1);
-        sleeper.getFirst().pause();
+        site.injector().pause(sleeper);
         bounce(site.others(sleeper));
         site.linger(0, 6_000);
-        sleeper.getFirst().resume();
+        site.injector().resume(sleeper);
     }
 
     void cutBothWays() throws IOException, InterruptedException {
@@ -120,7 +120,7 @@ record Outages(Site site) {
         List<LocalNode> followers = site.shuffled(site.others(List.of(leader)));
         List<LocalNode> near = followers.subList(0, 1);
         Set<Address> far = addresses(followers.subList(1, 2));
-        site.inject(near, Faults.NONE.withCuts(far, site.random().nextBoolean() ? far : Set.of()));
+        site.injector().setLinks(near, Faults.NONE.withCuts(far, site.random().nextBoolean() ? far : Set.of()));
         healOnceRunsEnd(near);
     }
 
@@ -132,7 +132,7 @@ record Outages(Site site) {
                     .filter(other -> !other.equals(node))
                     .limit(Math.ceilDiv(spares.size(), 3))
                     .toList();
-            site.inject(List.of(node), Faults.NONE.withCuts(addresses(far), Set.of()));
+            site.injector().setLinks(List.of(node), Faults.NONE.withCuts(addresses(far), Set.of()));
         }
         healOnceRunsEnd(spares);
     }
@@ -144,32 +144,28 @@ record Outages(Site site) {
     }
 
     private void bounce(List<LocalNode> nodes) throws IOException, InterruptedException {
-        site.kill(nodes);
+        site.injector().kill(nodes);
         site.linger(0, 1_500);
-        site.restart(nodes);
+        site.injector().restart(nodes);
     }
 
     private void freeze(List<LocalNode> nodes, int leastMs, int mostMs) throws IOException, InterruptedException {
-        for (LocalNode node : nodes) {
-            node.pause();
-        }
+        site.injector().pause(nodes);
         site.linger(leastMs, mostMs);
-        for (LocalNode node : nodes) {
-            node.resume();
-        }
+        site.injector().resume(nodes);
     }
 
     private void disturb(List<LocalNode> nodes, Faults faults) throws IOException, InterruptedException {
-        site.inject(nodes, faults);
+        site.injector().setLinks(nodes, faults);
         site.linger(1_000, 6_000);
-        site.inject(nodes, Faults.NONE);
+        site.injector().setLinks(nodes, Faults.NONE);
     }
 
     private void healOnceRunsEnd(List<LocalNode> nodes) throws IOException, InterruptedException {
         site.linger(3_000, 6_000);
         Set<Long> caught = running();
         site.await("runs " + caught + " to end despite a cut", () -> Collections.disjoint(caught, running()));
-        site.inject(nodes, Faults.NONE);
+        site.injector().setLinks(nodes, Faults.NONE);
     }
 
     private List<LocalNode> voters() {

@@ -5,9 +5,9 @@ import idem.audit.record.Observation;
 import idem.audit.record.Promise;
 import idem.cluster.client.ClusterClient;
 import idem.cluster.client.ClusterException;
+import idem.cluster.local.FaultInjector;
 import idem.cluster.local.LocalCluster;
 import idem.cluster.local.LocalNode;
-import idem.cluster.net.Faults;
 import idem.cluster.protocol.ClusterStatus;
 import java.io.IOException;
 import java.time.Duration;
@@ -15,18 +15,20 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
-import java.util.concurrent.ExecutionException;
-import java.util.concurrent.ExecutorService;
-import java.util.concurrent.Executors;
-import java.util.concurrent.Future;
 import java.util.random.RandomGenerator;
 
 /**
- * The cluster under audit, and the steps of which faults are made.
+ * The cluster under audit, and the choosing and waiting that go with each fault.
  *
  * @param aimed whether faults seek out the node on which a run is huddled, which chance would seldom strike
  */
-record Site(LocalCluster cluster, ClusterClient client, Logbook logbook, RandomGenerator random, boolean aimed) {
+record Site(
+        LocalCluster cluster,
+        FaultInjector injector,
+        ClusterClient client,
+        Logbook logbook,
+        RandomGenerator random,
+        boolean aimed) {
     /** How long the cluster may take over anything that it does by itself, once a fault has ended. */
     static final Duration TIME_TO_HEAL = Duration.ofSeconds(90);
 
@@ -85,40 +87,6 @@ record Site(LocalCluster cluster, ClusterClient client, Logbook logbook, RandomG
 
     void linger(int leastMs, int mostMs) throws InterruptedException {
         Thread.sleep(random.nextInt(leastMs, mostMs));
-    }
-
-    void kill(List<LocalNode> nodes) throws InterruptedException {
-        nodes.forEach(node -> node.process().ifPresent(ProcessHandle::destroyForcibly));
-        for (LocalNode node : nodes) {
-            node.kill();
-        }
-    }
-
-    void restart(List<LocalNode> nodes) throws IOException, InterruptedException {
-        try (ExecutorService threads = Executors.newCachedThreadPool()) {
-            List<Future<?>> starts = new ArrayList<>();
-            for (LocalNode node : nodes) {
-                starts.add(threads.submit(() -> {
-                    cluster.restart(node);
-                    return null;
-                }));
-            }
-            for (Future<?> start : starts) {
-                start.get();
-            }
-        } catch (ExecutionException e) {
-            throw new IOException("a node did not start again: " + e.getCause(), e);
-        }
-    }
-
-    void inject(List<LocalNode> nodes, Faults faults) throws IOException, InterruptedException {
-        for (LocalNode node : nodes) {
-            await(
-                    "the node at " + node.address() + " to answer",
-                    () -> cluster.inject(node, faults)
-                            .handle((_, failure) -> failure == null)
-                            .join());
-        }
     }
 
     /** Waits until every node is live and every seat is filled, after which the cluster tolerates as much as ever. */

@@ -3,6 +3,7 @@ package idem.bench.faults;
 import idem.bench.history.Event;
 import idem.bench.history.History;
 import idem.cluster.client.ClusterClient;
+import idem.cluster.local.FaultInjector;
 import idem.cluster.local.LocalCluster;
 import idem.cluster.local.LocalNode;
 import idem.cluster.net.Address;
@@ -37,8 +38,9 @@ public final class Saboteur {
         this.client = client;
         this.run = run;
         this.history = history;
+        FaultInjector injector = new FaultInjector(cluster, Duration.ZERO);
         this.targets = cluster.nodes().stream()
-                .map(node -> new Target(cluster, node, links))
+                .map(node -> new Target(injector, node, links))
                 .toList();
     }
 

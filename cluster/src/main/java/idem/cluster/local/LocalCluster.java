@@ -321,7 +321,7 @@ public final class LocalCluster implements AutoCloseable {
         }
     }
 
-    private static void kill(Collection<LocalNode> nodes) throws InterruptedException {
+    static void kill(Collection<LocalNode> nodes) throws InterruptedException {
         nodes.forEach(LocalNode::signalKill);
         for (LocalNode node : nodes) {
             node.kill();
