@@ -31,17 +31,14 @@ final class Thrashing {
     Thrashing(LongSupplier nanoClock) {
         this.nanoClock = nanoClock;
         beginWindow();
-    }
-
-    static double heapShareInUse() {
-        Runtime runtime = Runtime.getRuntime();
-        return (double) (runtime.totalMemory() - runtime.freeMemory()) / runtime.maxMemory();
+        // Linking a call allocates, so each is made once now.
+        var _ = tick();
     }
 
     /** Says whether the process is thrashing. */
     boolean tick() {
         long elapsedMs = TimeUnit.NANOSECONDS.toMillis(nanoClock.getAsLong() - sinceNs);
-        if (heapShareInUse() >= FULL) {
+        if (isFull()) {
             if (elapsedMs < WINDOW_MS || collections() - collectionsThen < LEAST_COLLECTIONS) {
                 return false;
             }
@@ -51,6 +48,11 @@ final class Thrashing {
         }
         beginWindow();
         return false;
+    }
+
+    private static boolean isFull() {
+        Runtime runtime = Runtime.getRuntime();
+        return runtime.totalMemory() - runtime.freeMemory() >= FULL * runtime.maxMemory();
     }
 
     private void beginWindow() {

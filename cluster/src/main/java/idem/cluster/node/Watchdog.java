@@ -20,20 +20,18 @@ final class Watchdog implements AutoCloseable {
     /** Hundreds of crowded nodes share one disk. */
     private static final int TICKS_BETWEEN_PROBES = Crowding.isCrowded() ? 40 : 4;
 
-    /** Preparing a restart takes time and memory, which a node that never comes near trouble is spared. */
-    private static final double WATCHED_HEAP_SHARE = 0.5;
-
     private static final Logger LOG = LoggerFactory.getLogger(Watchdog.class);
 
     private final NodeSettings settings;
     private final Transport transport;
     private final Supplier<Optional<String>> breakdown;
-    private final LongSupplier nanoClock;
     private final DiskProbe disk;
     private final Thread thread = Thread.ofPlatform().name("watchdog").daemon().unstarted(this::run);
     private final byte[] outOfHeap = Restart.lastWords("its heap stays full, and it does little but collect garbage");
-    private @Nullable Restart restart;
-    private @Nullable Thrashing thrashing;
+    private final Thrashing thrashing;
+    /** Prepared before there is any run, since a heap can fill between two ticks. */
+    private final @Nullable Restart restart;
+
     private boolean isolated;
 
     /** @param breakdown says what is wrong, once only a restart can mend it */
@@ -46,7 +44,8 @@ final class Watchdog implements AutoCloseable {
         this.settings = settings;
         this.transport = transport;
         this.breakdown = breakdown;
-        this.nanoClock = nanoClock;
+        this.thrashing = new Thrashing(nanoClock);
+        this.restart = settings.ownsProcess() ? new Restart() : null;
         this.disk = new DiskProbe(probe, TICKS_BETWEEN_PROBES, this::aside);
     }
 
@@ -63,39 +62,24 @@ final class Watchdog implements AutoCloseable {
         while (true) {
             try {
                 Thread.sleep(TICK);
-                if (settings.ownsProcess()) {
-                    watchHeap();
-                }
-                breakdown
-                        .get()
-                        .filter(_ -> settings.ownsProcess())
-                        .ifPresent(why -> restart().now(Restart.lastWords(why)));
+                watchProcess();
                 watchDisk();
-            } catch (OutOfMemoryError | IllegalStateException e) {
-                // Watching the heap needs no memory once it has begun, and it comes first in the next round.
+            } catch (OutOfMemoryError e) {
+                // Watching the heap needs no memory, and comes first in the next round.
             } catch (InterruptedException e) {
                 return;
             }
         }
     }
 
-    private void watchHeap() {
-        if (thrashing == null && Thrashing.heapShareInUse() > WATCHED_HEAP_SHARE) {
-            thrashing = new Thrashing(nanoClock);
+    private void watchProcess() {
+        if (restart != null && thrashing.tick()) {
+            restart.now(outOfHeap);
         }
-        if (thrashing != null) {
-            Restart prepared = restart();
-            if (thrashing.tick()) {
-                prepared.now(outOfHeap);
-            }
+        Optional<String> why = breakdown.get();
+        if (restart != null && why.isPresent()) {
+            restart.now(Restart.lastWords(why.get()));
         }
-    }
-
-    private Restart restart() {
-        if (restart == null) {
-            restart = new Restart();
-        }
-        return restart;
     }
 
     /** A restart would not do: a process can't end while one of its threads waits for the disk. */

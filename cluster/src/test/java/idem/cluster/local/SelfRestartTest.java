@@ -37,22 +37,25 @@ class SelfRestartTest {
             Path cluster = Path.of(arguments[0]);
             if (cluster.resolve("afflicted").toFile().createNewFile()) {
                 switch (Loss.valueOf(arguments[1])) {
-                    case HEAP -> Thread.ofPlatform().start(Afflicted::eatTheHeap);
+                    case HEAP -> {
+                        Path listening = NodeFiles.of(cluster, 0).listening();
+                        Files.delete(listening);
+                        Thread.ofPlatform().start(() -> eatTheHeapOnce(listening));
+                    }
                     case SEATS_LOCK -> lockTheSeat(NodeFiles.of(cluster, 0).data());
                 }
             }
             NodeMain.main(new String[] {arguments[0], "0", "1", "false", Lifetime.TIED.name()});
         }
 
-        /** It takes its time over the first part, as a program would. */
-        private static void eatTheHeap() {
-            for (int pieces = 0; ; pieces++) {
+        private static void eatTheHeapOnce(Path listening) {
+            while (!Files.exists(listening)) {
+                Thread.yield();
+            }
+            while (true) {
                 try {
-                    kept = new Object[] {kept, new byte[1000]};
-                    if (pieces % 20 == 0) {
-                        Thread.sleep(1);
-                    }
-                } catch (OutOfMemoryError | InterruptedException _) {
+                    kept = new Object[] {kept, new byte[100]};
+                } catch (OutOfMemoryError _) {
                     // It tries again, as a thread does whose every allocation just succeeds.
                 }
             }
