@@ -17,7 +17,10 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.LongSupplier;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
@@ -44,12 +47,17 @@ final class BlobFolder {
     private final Drafts drafts;
     private final Path copies;
     private final Map<String, Set<Shelf>> shelves = new HashMap<>();
+    /** When each lasting blob was written or found. A file's own time would move against a clock that is set. */
+    private final Map<String, Long> writtenMs = new ConcurrentHashMap<>();
+
+    private final LongSupplier nanoClock;
     private final DistinctLog log = new DistinctLog();
     private final AtomicLong shelved = new AtomicLong();
     private final Object syncTurn = new Object();
     private long synced;
 
-    BlobFolder(Path folder) throws IOException {
+    BlobFolder(Path folder, LongSupplier nanoClock) throws IOException {
+        this.nanoClock = nanoClock;
         Path uploads = Files.createDirectories(folder.resolve("uploads"));
         drafts = new Drafts(uploads);
         copies = Files.createDirectories(folder.resolve(COPIES));
@@ -119,11 +127,11 @@ final class BlobFolder {
         for (Copy copy : all()) {
             if (copy.shelf instanceof Shelf.Checkpoint checkpoint) {
                 runs.add(checkpoint.run());
-            } else if (writtenMs(copy) > 0) {
-                lasting.add(new LastingCopy(copy.sha256, writtenMs(copy)));
+            } else if (Files.exists(pathOf(copy))) {
+                lasting.add(new LastingCopy(copy.sha256, writtenMs.getOrDefault(copy.sha256, nowMs())));
             }
         }
-        return new BlobAnswer.Stock(lasting, List.copyOf(runs), System.currentTimeMillis());
+        return new BlobAnswer.Stock(lasting, List.copyOf(runs), nowMs());
     }
 
     void retainCheckpoints(long run, Retention retention) throws IOException {
@@ -145,7 +153,7 @@ final class BlobFolder {
 
     synchronized void dropUnlessRewritten(LastingCopy orphan) throws IOException {
         Copy copy = new Copy(orphan.sha256(), new Shelf.Lasting());
-        if (writtenMs(copy) == orphan.writtenMs()) {
+        if (Objects.equals(writtenMs.get(copy.sha256), orphan.writtenMs())) {
             drop(copy);
         }
     }
@@ -199,13 +207,15 @@ final class BlobFolder {
         }
     }
 
-    /** Returns 0 if the file is gone. */
-    private long writtenMs(Copy copy) {
-        return pathOf(copy).toFile().lastModified();
+    private long nowMs() {
+        return TimeUnit.NANOSECONDS.toMillis(nanoClock.getAsLong());
     }
 
     private synchronized void index(Copy copy) {
         shelves.computeIfAbsent(copy.sha256, _ -> new HashSet<>()).add(copy.shelf);
+        if (copy.shelf instanceof Shelf.Lasting) {
+            writtenMs.put(copy.sha256, nowMs());
+        }
     }
 
     private synchronized void drop(Copy copy) throws IOException {
@@ -220,6 +230,9 @@ final class BlobFolder {
 
     private synchronized void forget(Copy copy) {
         shelves.computeIfPresent(copy.sha256, (_, held) -> held.remove(copy.shelf) && held.isEmpty() ? null : held);
+        if (copy.shelf instanceof Shelf.Lasting) {
+            writtenMs.remove(copy.sha256);
+        }
     }
 
     private synchronized List<Copy> copiesOf(String sha256) {

@@ -58,8 +58,12 @@ public final class BlobStore implements AutoCloseable {
             DiskDirectory directory,
             Duration betweenLayerScrubs)
             throws IOException {
-        BlobStore store =
-                new BlobStore(new BlobFolder(folder), names, id, new Disks(transport, directory), betweenLayerScrubs);
+        BlobStore store = new BlobStore(
+                new BlobFolder(folder, System::nanoTime),
+                names,
+                id,
+                new Disks(transport, directory),
+                betweenLayerScrubs);
         transport.onRequest(Service.BLOBS, store.service);
         return store;
     }

@@ -6,7 +6,9 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import idem.engine.ports.Retention;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.FileTime;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
@@ -23,7 +25,7 @@ class BlobFolderTest {
 
     @BeforeEach
     void open() throws IOException {
-        folder = new BlobFolder(root);
+        folder = new BlobFolder(root, System::nanoTime);
     }
 
     @Test
@@ -61,6 +63,17 @@ class BlobFolderTest {
         write.piece()[500] ^= 1;
         assertThatThrownBy(() -> folder.write(write)).hasMessageContaining("damaged");
         assertThat(filesIn("copies")).isEmpty();
+    }
+
+    /** Or a submission that is being stored would be collected as an orphan when the clock is set forward. */
+    @Test
+    void aBlobDoesNotAgeByTheTimeOfDay() throws IOException {
+        Content blob = Content.of(new Shelf.Lasting(), bytes(100));
+        folder.write(blob.writes().iterator().next());
+        Files.setLastModifiedTime(root.resolve("copies").resolve(blob.sha256()), FileTime.fromMillis(1));
+
+        BlobAnswer.Stock stock = folder.stock();
+        assertThat(stock.nowMs() - stock.lasting().getFirst().writtenMs()).isBetween(0L, 60_000L);
     }
 
     private static Content layer(int epoch, int size) {
