@@ -29,6 +29,8 @@ import org.apache.ratis.util.function.CheckedSupplier;
  * <p>The sync comes later still. If a new leader's entry arrives while an old leader's is being synced at the same index,
  * Ratis takes it for a repeat, confirms it, and keeps the old one. A snapshot that arrives then drops the write, whose
  * call never returns. So the next write waits for the sync.
+ *
+ * <p>Ratis promises none of what this relies on, so {@code RatisAssumptionsTest} pins it.
  */
 final class Intake {
     private final Lock writing = new ReentrantLock();

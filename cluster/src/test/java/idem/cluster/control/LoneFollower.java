@@ -7,6 +7,7 @@ import idem.cluster.protocol.Calls;
 import idem.cluster.protocol.Request;
 import idem.cluster.protocol.Seat;
 import java.io.IOException;
+import java.lang.reflect.Field;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.UUID;
@@ -24,9 +25,13 @@ import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
 import org.apache.ratis.proto.RaftProtos.TermIndexProto;
 import org.apache.ratis.protocol.RaftGroupId;
 import org.apache.ratis.protocol.RaftPeerId;
+import org.apache.ratis.server.RaftServer;
+import org.apache.ratis.util.CodeInjectionForTesting;
 
 /** One real seat of three. The test speaks for the other two, which lead in turn. */
 final class LoneFollower implements AutoCloseable {
+    static final String LOG_WRITER_STARTS = "SegmentedRaftLogWorker.runWorker";
+
     final Voter voter;
 
     private final List<Seat> seats;
@@ -49,6 +54,20 @@ final class LoneFollower implements AutoCloseable {
                 Fence.open(),
                 new Calls(transport),
                 () -> {});
+    }
+
+    /** Keeps the seats that are made from now on from writing their logs. */
+    static void stallLogsUntil(CompletableFuture<?> diskWakes) {
+        CodeInjectionForTesting.put(LOG_WRITER_STARTS, (_, _, _) -> {
+            diskWakes.join();
+            return true;
+        });
+    }
+
+    RaftServer.Division division() throws ReflectiveOperationException {
+        Field division = Voter.class.getDeclaredField("division");
+        division.setAccessible(true);
+        return (RaftServer.Division) division.get(voter);
     }
 
     /** Sends the first entry of the log from the leader of {@code term}, and says whether it was confirmed. */

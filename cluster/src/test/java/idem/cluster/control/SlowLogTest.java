@@ -18,7 +18,6 @@ import org.junit.jupiter.api.io.TempDir;
 /** A follower is sent a second append while its disk is still busy with the first. */
 @Timeout(60)
 class SlowLogTest {
-    private static final String LOG_WRITER_STARTS = "SegmentedRaftLogWorker.runWorker";
     private static final String APPEND_STARTS = "RaftServerImpl.appendEntries";
 
     @TempDir
@@ -30,10 +29,7 @@ class SlowLogTest {
 
     @BeforeEach
     void stallTheFirstAppend() throws IOException, InterruptedException {
-        CodeInjectionForTesting.put(LOG_WRITER_STARTS, (_, _, _) -> {
-            diskWakes.join();
-            return true;
-        });
+        LoneFollower.stallLogsUntil(diskWakes);
         follower = new LoneFollower(folder);
         first = follower.append(1);
         while (follower.voter.report().log().index() < 0) {
@@ -43,7 +39,7 @@ class SlowLogTest {
 
     @AfterEach
     void stop() throws IOException {
-        CodeInjectionForTesting.remove(LOG_WRITER_STARTS);
+        CodeInjectionForTesting.remove(LoneFollower.LOG_WRITER_STARTS);
         CodeInjectionForTesting.remove(APPEND_STARTS);
         diskWakes.complete(null);
         follower.close();
