@@ -9,6 +9,7 @@ import com.tngtech.archunit.core.importer.ClassFileImporter;
 import com.tngtech.archunit.core.importer.ImportOption;
 import java.io.ObjectInputStream;
 import java.io.ObjectOutputStream;
+import java.lang.reflect.Field;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
@@ -51,6 +52,20 @@ class ModuleRulesTest {
                 .should()
                 .dependOnClassesThat()
                 .belongToAnyOf(ObjectInputStream.class, ObjectOutputStream.class)
+                .check(IDEM);
+    }
+
+    /** The one exception is pinned by {@code RatisAssumptionsTest}. */
+    @Test
+    void theClusterReachesIntoNoLibrarysFields() {
+        noClasses()
+                .that()
+                .resideInAPackage("idem.cluster..")
+                .and()
+                .doNotHaveSimpleName("VoteFile")
+                .should()
+                .dependOnClassesThat()
+                .belongToAnyOf(Field.class)
                 .check(IDEM);
     }
 

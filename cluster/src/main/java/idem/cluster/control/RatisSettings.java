@@ -1,13 +1,11 @@
 package idem.cluster.control;
 
-import java.lang.reflect.Field;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import org.apache.ratis.RaftConfigKeys;
 import org.apache.ratis.conf.RaftProperties;
-import org.apache.ratis.server.DivisionProperties;
 import org.apache.ratis.server.RaftServerConfigKeys;
 import org.apache.ratis.util.SizeInBytes;
 import org.apache.ratis.util.TimeDuration;
@@ -23,13 +21,13 @@ final class RatisSettings {
     private static final int ENTRIES_PER_SNAPSHOT = 1024;
     private static final int LEAST_TIMEOUT_MS = 800;
     private static final int MOST_TIMEOUT_MS = 1300;
-    private static final int STEP_MS = 50;
 
     /** A leader's calls to other seats can queue behind a packet for every node, and those packets grow with the nodes. */
     private static final int MOST_EXTRA_MS = 2000;
 
     private RatisSettings() {}
 
+    /** Ratis reads its settings once, so they suit the {@code nodes} that the cluster was founded with. */
     static RaftProperties forSeatIn(Path folder, int nodes) {
         RaftProperties properties = new RaftProperties();
         RaftConfigKeys.Rpc.setType(properties, new CarriedRpc.Type());
@@ -38,30 +36,6 @@ final class RatisSettings {
         RaftServerConfigKeys.RetryCache.setExpiryTime(properties, millis(5000));
         log(properties);
         return properties;
-    }
-
-    /**
-     * Suits a running seat's election timeouts to a cluster that has grown or shrunk. Ratis has no call for this: it reads
-     * its settings once, into fields that it consults each time. To start the seat again would close it.
-     */
-    static void resize(DivisionProperties running, int nodes) {
-        int growthMs = LEAST_TIMEOUT_MS + extraMs(nodes) - running.minRpcTimeoutMs();
-        // The least must stay below the most throughout, so they move in steps that are smaller than their gap.
-        int stepMs = Math.clamp(growthMs, -STEP_MS, STEP_MS);
-        if (stepMs != 0) {
-            overwrite(running, "rpcTimeoutMin", running.minRpcTimeoutMs() + stepMs);
-            overwrite(running, "rpcTimeoutMax", running.maxRpcTimeoutMs() + stepMs);
-        }
-    }
-
-    private static void overwrite(DivisionProperties running, String name, int timeoutMs) {
-        try {
-            Field field = running.getClass().getDeclaredField(name);
-            field.setAccessible(true);
-            field.set(running, millis(timeoutMs));
-        } catch (ReflectiveOperationException e) {
-            throw new IllegalStateException("this version of Ratis has no field " + name, e);
-        }
     }
 
     private static int extraMs(int nodes) {

@@ -184,7 +184,6 @@ public final class Seats implements AutoCloseable {
             try {
                 Thread.sleep(ROUND);
                 seat.closeIfStopped();
-                seat.voter().ifPresent(Voter::followSize);
                 seat.voter().ifPresent(mandate::renewOrResign);
                 if ((founding && !everLed) || System.nanoTime() - ledAtNs > LEADERLESS.toNanos()) {
                     seat.reopen();

@@ -2,7 +2,6 @@ package idem.cluster.control;
 
 import idem.cluster.ledger.Entry;
 import idem.cluster.ledger.Ledger;
-import idem.cluster.ledger.NodeRecord;
 import idem.cluster.ledger.OversizedEntryException;
 import idem.cluster.net.Address;
 import idem.cluster.protocol.Calls;
@@ -62,7 +61,6 @@ public final class Voter implements AutoCloseable {
     private static final Duration CLOSE_TIMEOUT = Duration.ofSeconds(10);
 
     private final Seat seat;
-    private final int firstNodes;
     private final Fence fence;
     private final Calls calls;
     private final WatchedThreads threads = new WatchedThreads();
@@ -87,7 +85,6 @@ public final class Voter implements AutoCloseable {
     Voter(Seat seat, Path folder, List<Seat> founders, int nodes, Fence fence, Calls calls, Runnable onChange)
             throws IOException {
         this.seat = seat;
-        this.firstNodes = nodes;
         this.fence = fence;
         this.calls = calls;
         this.rpc = new CarriedRpc(seat, calls, fence, this::addressOf);
@@ -204,16 +201,6 @@ public final class Voter implements AutoCloseable {
 
     Fence fence() {
         return fence;
-    }
-
-    /** Moves the election timeouts towards those that suit the cluster's present size, and returns the least. */
-    int followSize() {
-        List<NodeRecord> disks = ledger().roster().disks();
-        long retired =
-                disks.stream().filter(node -> node.standing().isRetired()).count();
-        // Founders count even before they have joined, since they are about to, and all at once.
-        RatisSettings.resize(division.properties(), Math.max(firstNodes, disks.size()) - (int) retired);
-        return division.properties().minRpcTimeoutMs();
     }
 
     /** Ratis limps on after a write has failed, and without a thread that has died. */

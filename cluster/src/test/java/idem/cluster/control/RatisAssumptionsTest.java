@@ -11,6 +11,7 @@ import java.util.concurrent.CompletableFuture;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
 import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
 import org.apache.ratis.server.RaftServer;
+import org.apache.ratis.server.storage.RaftStorageMetadata;
 import org.apache.ratis.util.CodeInjectionForTesting;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -19,8 +20,8 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 
 /**
- * What {@link Intake} takes Ratis to do, though its API promises none of it. Each test calls Ratis directly. If one fails
- * after an upgrade, {@code Intake} may confirm entries that are then lost, and must be rethought, not the test.
+ * What {@link Intake} and {@link VoteFile} take Ratis to do, though its API promises none of it. Each test calls Ratis directly. If one fails
+ * after an upgrade, a seat may confirm what it then loses. Rethink those classes, and not the test.
  */
 @Timeout(60)
 class RatisAssumptionsTest {
@@ -65,11 +66,18 @@ class RatisAssumptionsTest {
 
     @Test
     void aVoteWaitsForTheDivisionsMonitor() {
-        var request = RequestVoteRequestProto.newBuilder()
-                .setServerRequest(follower.heartbeat(2).getServerRequest())
-                .setCandidateTerm(2)
-                .build();
-        assertItWaitsForTheMonitor(() -> server.requestVote(request));
+        assertItWaitsForTheMonitor(() -> server.requestVote(candidateOfTermTwo()));
+    }
+
+    @Test
+    void aVoteIsInOurFileBeforeItIsGiven() throws IOException {
+        RequestVoteRequestProto request = candidateOfTermTwo();
+        assertThat(server.requestVote(request).getServerReply().getSuccess()).isTrue();
+
+        RaftStorageMetadata kept = new VoteFile(folder.resolve("vote"), true, _ -> {}).getMetadata();
+        assertThat(kept.getTerm()).isEqualTo(2);
+        assertThat(kept.getVotedFor().toByteString())
+                .isEqualTo(request.getServerRequest().getRequestorId());
     }
 
     @Test
@@ -91,6 +99,13 @@ class RatisAssumptionsTest {
         diskWakes.complete(null);
         assertThat(answer.join().getResult()).isEqualTo(AppendEntriesReplyProto.AppendResult.SUCCESS);
         assertThat(seat.getRaftLog().getFlushIndex()).isZero();
+    }
+
+    private RequestVoteRequestProto candidateOfTermTwo() {
+        return RequestVoteRequestProto.newBuilder()
+                .setServerRequest(follower.heartbeat(1).getServerRequest())
+                .setCandidateTerm(2)
+                .build();
     }
 
     private void assertItWaitsForTheMonitor(Callable<?> callOfTermTwo) {

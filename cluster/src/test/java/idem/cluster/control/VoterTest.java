@@ -2,9 +2,7 @@ package idem.cluster.control;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import idem.cluster.ledger.Applicant;
 import idem.cluster.ledger.Entry;
-import idem.cluster.net.Address;
 import idem.cluster.net.ClusterConfig;
 import idem.cluster.net.FreePorts;
 import idem.cluster.net.Transport;
@@ -16,38 +14,14 @@ import java.nio.channels.FileChannel;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.List;
-import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.stream.IntStream;
 import org.junit.jupiter.api.RepeatedTest;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 
 class VoterTest {
     @TempDir
     Path folder;
-
-    @Test
-    @Timeout(60)
-    void electionsGrowPatientAsNodesJoin() throws IOException, InterruptedException {
-        ClusterConfig config = ClusterConfig.onLoopback(FreePorts.onLoopback(1));
-        List<Seat> seats = Seat.founding(config);
-        try (Transport transport = Transport.client(config);
-                var voter =
-                        new Voter(seats.getFirst(), folder, seats, 1, Fence.open(), new Calls(transport), () -> {})) {
-            while (voter.leadingTerm() < 0) {
-                Thread.sleep(10);
-            }
-            assertThat(voter.followSize()).isEqualTo(800);
-            IntStream.range(0, 150)
-                    .mapToObj(node -> new Applicant(node, "f" + node, Address.loopback(1000 + node), "m", 1))
-                    .map(who -> voter.propose(voter.leadingTerm(), new Entry.Join(who)))
-                    .toList()
-                    .forEach(CompletableFuture::join);
-            assertThat(voter.followSize()).isEqualTo(845);
-        }
-    }
 
     /** It is repeated because it is a race, which Ratis would otherwise win now and then. */
     @RepeatedTest(3)
