@@ -5,6 +5,7 @@ import idem.cluster.ledger.NodeRecord;
 import idem.cluster.protocol.ClusterStatus;
 import idem.cluster.protocol.Reply;
 import idem.cluster.protocol.Vitals;
+import idem.cluster.store.BlobStore;
 import idem.engine.insight.HostView;
 import java.util.Collection;
 import java.util.Comparator;
@@ -49,6 +50,9 @@ record NodeReport(NodeRecord node, String role, @Nullable Vitals vitals, Collect
         if (vitals == null) {
             return "silent";
         }
+        if (hasFullDisk()) {
+            return "disk full";
+        }
         if (vitals.diskFreeBytes() < LITTLE_DISK_BYTES) {
             return "low on disk";
         }
@@ -56,6 +60,10 @@ record NodeReport(NodeRecord node, String role, @Nullable Vitals vitals, Collect
             return "low on heap";
         }
         return node.draining() ? "draining" : "ok";
+    }
+
+    boolean hasFullDisk() {
+        return vitals != null && BlobStore.isFull(vitals.diskFreeBytes());
     }
 
     Json json() {

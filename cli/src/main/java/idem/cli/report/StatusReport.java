@@ -29,6 +29,11 @@ public record StatusReport(Inspection inspection, List<RunStatus> runs) {
         List<String> lines = new ArrayList<>();
         lines.add(status.live().size() + " of " + nodes.size() + " nodes are live"
                 + (status.settled() ? "" : "; the control group is short of a voter, or changing"));
+        long full = nodes.stream().filter(NodeReport::hasFullDisk).count();
+        if (full > 0) {
+            lines.add("! " + full + " of " + nodes.size()
+                    + " disks are full; while too few have room, runs wait and new ones are refused");
+        }
         lines.addAll(NodeReport.table(nodes).lines(MOST_NODES_LISTED));
         List<RunStatus> stopped =
                 runs.stream().filter(run -> run.phase() != Phase.RUNNING).toList();

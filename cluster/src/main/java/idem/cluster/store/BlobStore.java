@@ -22,6 +22,9 @@ import org.jspecify.annotations.Nullable;
 
 /** A node's disk, served to the cluster, and the node's way to everyone else's. No method but {@link #open} blocks. */
 public final class BlobStore implements AutoCloseable {
+    /** Left free for the node's own records, which share the disk. */
+    static final long HEADROOM_BYTES = 32 << 20;
+
     /** Bounds the memory in flight, and leaves the disks room for results, which don't wait their turn. */
     private static final int CHECKPOINTS_AT_ONCE = 8;
 
@@ -66,6 +69,11 @@ public final class BlobStore implements AutoCloseable {
                 betweenLayerScrubs);
         transport.onRequest(Service.BLOBS, store.service);
         return store;
+    }
+
+    /** Says whether a disk with this much free space takes next to nothing. */
+    public static boolean isFull(long freeBytes) {
+        return freeBytes < HEADROOM_BYTES + BlobRequest.PIECE_BYTES;
     }
 
     public Blobs forRun(long run) {

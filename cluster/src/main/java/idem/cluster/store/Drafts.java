@@ -21,9 +21,6 @@ import org.jspecify.annotations.Nullable;
  * of small layers that were dropped are written over.
  */
 final class Drafts {
-    /** Left free for the control group's log, which shares the disk. */
-    private static final long RESERVE_BYTES = 32 << 20;
-
     private static final long MOST_SPARE_BYTES = 2L * BlobRequest.PIECE_BYTES;
     private static final Duration ABANDONED_AFTER = Duration.ofMinutes(5);
 
@@ -43,7 +40,7 @@ final class Drafts {
         if (Content.checksum(write.piece()) != write.checksum()) {
             throw new IllegalStateException("a piece of blob " + write.sha256() + " was damaged on its way");
         }
-        if (folder.toFile().getUsableSpace() < write.size() - write.offset() + RESERVE_BYTES) {
+        if (folder.toFile().getUsableSpace() < write.size() - write.offset() + BlobStore.HEADROOM_BYTES) {
             Draft begun = byUpload.get(write.upload());
             if (begun != null) {
                 begun.drop();

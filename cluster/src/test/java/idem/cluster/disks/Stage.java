@@ -72,9 +72,13 @@ enum Stage {
                 entry.get();
             }
         }
-        site.await(_ -> site.disks.stream()
-                .flatMap(disk -> Platter.walk(disk.root()).stream())
-                .anyMatch(file -> file.toString().endsWith(".md5")));
+        // A snapshot that failed is tried again at the next entry.
+        site.await(_ -> {
+            site.client.cancel(1);
+            return site.disks.stream()
+                    .flatMap(disk -> Platter.walk(disk.root()).stream())
+                    .anyMatch(file -> file.toString().endsWith(".md5"));
+        });
         site.awaitSettled();
     }
 }
