@@ -14,6 +14,7 @@ describes the code as it was then. For how it is now, read [ARCHITECTURE.md](../
 - [stable-identity](stable-identity.md): hiding addresses from hashes and iteration orders.
 - [hostile-programs](hostile-programs.md): jars that lie, and wiring that never ends.
 - [attack-on-the-check](attack-on-the-check.md): what an independent review got past the check.
+- [enforcing-at-run-time](enforcing-at-run-time.md): hidden waits, foreign references and disguised overflows, and how deep a recursion may go.
 - [jit-crash-on-allocation](jit-crash-on-allocation.md): a crash of the JVM's compiler, and the way around it.
 
 ## The reference, and verifying a run

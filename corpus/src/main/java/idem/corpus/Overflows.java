@@ -132,7 +132,7 @@ final class Overflows {
         }
     }
 
-    /** Recurses with 100 words of variables, which all outlive the call. */
+    /** Recurses with 100 words of variables that outlive the call, which is twice as many as are promised. */
     static int descendWide(int levels, IntUnaryOperator atTheBottom) {
         if (levels == 0) {
             return atTheBottom.applyAsInt(0);
