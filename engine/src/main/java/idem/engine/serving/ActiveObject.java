@@ -87,9 +87,11 @@ final class ActiveObject implements Caller, Runnable {
 
     boolean queued;
 
-    /** The thread that is giving it a turn. Others may read a stale value, but never one that names them. */
-    @Nullable
-    Thread runner;
+    /**
+     * The id of the thread that is giving it a turn, or 0. Others may read a stale value, but never one that names them.
+     * Storing the thread itself would give the garbage collector work at every turn.
+     */
+    long runnerId;
 
     ActiveObject(long id, Inbox[] inboxes, Population population) {
         this.id = id;
@@ -108,9 +110,8 @@ final class ActiveObject implements Caller, Runnable {
     }
 
     @Override
-    @SuppressWarnings("ReferenceEquality") // A thread has no other equality, and this is asked at every send.
     public boolean isRunningHere() {
-        return runner == Thread.currentThread();
+        return runnerId == Thread.currentThread().threadId();
     }
 
     @Override

@@ -83,9 +83,9 @@ public final class Server {
                     break;
                 }
                 services.enter(object);
-                object.runner = Thread.currentThread();
+                object.runnerId = Thread.currentThread().threadId();
                 turn(object);
-                object.runner = null;
+                object.runnerId = 0;
                 post.deliverLocally();
             }
         } finally {

@@ -3,7 +3,9 @@ package idem.verifier.wiring;
 import idem.api.Input;
 import idem.api.Wiring;
 import idem.verifier.heap.DeepCopy;
+import idem.verifier.heap.Layout;
 import idem.verifier.heap.Nature;
+import idem.verifier.heap.RawFields;
 import idem.verifier.heap.StaticObjects;
 import idem.verifier.program.ObjectIds;
 import idem.verifier.program.WiredPublisher;
@@ -65,9 +67,13 @@ final class StateCopy {
 
     private static Object handTo(long holder, Object kept) {
         WiredReference reference = WiredReference.behind(kept);
-        return reference == null
-                ? kept
-                : reference.heldBy(holder).as(kept.getClass().getInterfaces()[0]);
+        if (reference == null) {
+            return kept;
+        }
+        // A proxy's only field is its handler. This is much quicker than Proxy.newProxyInstance in a JVM that is cold.
+        Object proxy = RawFields.allocate(kept.getClass());
+        RawFields.putReference(proxy, Layout.of(kept.getClass()).references()[0].offset(), reference.heldBy(holder));
+        return proxy;
     }
 
     private boolean isKept(Object original) {
