@@ -12,6 +12,7 @@ describes the code as it was then. For how it is now, read [ARCHITECTURE.md](../
 - [the-graph-from-a-copy](the-graph-from-a-copy.md): finding who can call whom by copying each object.
 - [static-state](static-state.md): why each object has its own static state, and how frozen tables stay shared.
 - [stable-identity](stable-identity.md): hiding addresses from hashes and iteration orders.
+- [hazards-in-the-jdk](hazards-in-the-jdk.md): searching the JDK's bytecode for ways in which the machine shows.
 - [hostile-programs](hostile-programs.md): jars that lie, and wiring that never ends.
 - [attack-on-the-check](attack-on-the-check.md): what an independent review got past the check.
 - [enforcing-at-run-time](enforcing-at-run-time.md): hidden waits, foreign references and disguised overflows, and how deep a recursion may go.

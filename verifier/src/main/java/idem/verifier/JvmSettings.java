@@ -50,15 +50,14 @@ public final class JvmSettings {
     private static final Pattern JDK_ASSERTIONS =
             Pattern.compile("-esa|-enablesystemassertions|-(ea|enableassertions):(java|jdk|sun)\\..*");
 
-    private static final List<String> REMEDIES = remedies();
-
     private JvmSettings() {}
 
     /** Throws {@link UnsuitableJvmException} unless this JVM may run programs. */
     public static void require() {
-        if (!REMEDIES.isEmpty()) {
+        List<String> remedies = remedies();
+        if (!remedies.isEmpty()) {
             throw new UnsuitableJvmException("this JVM's settings could change a program's results; start it "
-                    + String.join(", and ", REMEDIES));
+                    + String.join(", and ", remedies));
         }
     }
 

@@ -1,6 +1,7 @@
 package idem.cluster.local;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import idem.cluster.client.ClusterClient;
 import idem.cluster.net.Faults;
@@ -43,6 +44,14 @@ class LocalClusterTest {
         }
         assertThat(processes).noneMatch(ProcessHandle::isAlive);
         assertThat(folder).doesNotExist();
+    }
+
+    @Test
+    void aNodeWhoseJvmCouldChangeAResultDoesNotStart() {
+        NodeOptions unsuitable = SMALL.withJvmOptions(List.of("-Djava.util.Arrays.useLegacyMergeSort=true"));
+
+        assertThatThrownBy(() -> LocalCluster.start(1, unsuitable).close())
+                .hasMessageContaining("start it without -Djava.util.Arrays.useLegacyMergeSort");
     }
 
     @Test
