@@ -134,7 +134,8 @@ public final class ClusterClient implements AutoCloseable {
                 Runtime.version().toString(),
                 Build.describe(),
                 System.currentTimeMillis());
-        RunState state = RunState.submitted(stored.getFirst(), stored.subList(1, stored.size()), submission.shards());
+        RunState state = RunState.submitted(stored.getFirst(), stored.subList(1, stored.size()), submission.shards())
+                .along(submission.line());
         return line.ask(new Request.Submit(UUID.randomUUID().toString(), origin, state), Reply.Submitted.class)
                 .run();
     }

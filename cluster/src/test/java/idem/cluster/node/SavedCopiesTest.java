@@ -138,7 +138,14 @@ class SavedCopiesTest {
         BlobRef blob = new BlobRef(SHA256, CONTENT.length, List.of(holders));
         RunState start = RunState.submitted(blob, List.of(), 0);
         RunState end = new RunState(
-                Phase.CANCELLED, blob, List.of(), start.course(), List.of(new SavedResult("result", blob)), null, "");
+                Phase.CANCELLED,
+                blob,
+                List.of(),
+                start.line(),
+                start.course(),
+                List.of(new SavedResult("result", blob)),
+                null,
+                "");
         Request submit = new Request.Submit(name, new Origin(name, blob, "", blob, "", "", 0), end);
         InProcessCluster.await(() -> cluster.ask(submit) instanceof Reply.Submitted);
         return cluster.recorded().indexOf(name) + 1;

@@ -4,7 +4,7 @@ import idem.api.spi.NamedFuture;
 import idem.engine.calls.Requests;
 import idem.engine.calls.Values;
 import idem.engine.calls.WordList;
-import idem.engine.placement.Partition;
+import idem.engine.partition.Partition;
 import idem.engine.snapshot.Externals;
 import idem.engine.snapshot.ImageReader;
 import idem.engine.snapshot.ImageWriter;

@@ -2,8 +2,9 @@ package idem.engine.plan;
 
 import idem.engine.calls.Stubs;
 import idem.engine.frames.Suspendable;
-import idem.engine.placement.Grain;
-import idem.engine.placement.Partition;
+import idem.engine.partition.Grain;
+import idem.engine.partition.Line;
+import idem.engine.partition.Partition;
 import idem.verifier.program.CheckedProgram;
 import idem.verifier.program.WiredObject;
 import java.util.List;
@@ -16,7 +17,7 @@ import java.util.stream.IntStream;
  * A checked program as the blobs that a run starts from. Its input is not among them: whatever the wiring kept of it is
  * in the objects.
  */
-public record Submission(byte[] plan, List<byte[]> packs, int shards) {
+public record Submission(byte[] plan, List<byte[]> packs, int shards, Line line) {
     /** Enough for a lost node's work to spread, and for a move to be a small step; each costs a checkpoint an epoch. */
     private static final int SHARDS_PER_CORE = 6;
 
@@ -49,7 +50,7 @@ public record Submission(byte[] plan, List<byte[]> packs, int shards) {
                 wantedShards,
                 packing.firstPack(),
                 packing.lastPack());
-        return new Submission(plan.encode(), packing.packs(), partition.shards());
+        return new Submission(plan.encode(), packing.packs(), partition.shards(), partition.line());
     }
 
     private static List<int[]> sendersIn(CheckedProgram program) {

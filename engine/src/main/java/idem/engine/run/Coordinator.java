@@ -182,9 +182,10 @@ public final class Coordinator {
         if (!Collections.disjoint(now.epoch.owners(), withdrawn) && steward.mayBeLinedUp(course)) {
             // The neighbours on other nodes could fill those too.
             move(course, RunCommand.Cause.PLACEMENT, Placement.deal(course, admitted()));
+        } else if (now.epoch.owners().contains(Owner.NOBODY.node())) {
+            move(course, RunCommand.Cause.PLACEMENT, Placement.first(now.state.line(), course, admitted()));
         } else if (!lost.isEmpty()) {
-            boolean first = now.epoch.owners().contains(Owner.NOBODY.node());
-            reassign(now, first ? RunCommand.Cause.PLACEMENT : RunCommand.Cause.LOST_NODE, lost);
+            reassign(now, RunCommand.Cause.LOST_NODE, lost);
         } else if (!strays.isEmpty()) {
             reassign(now, RunCommand.Cause.PLACEMENT, strays);
         } else if (course.ended()) {

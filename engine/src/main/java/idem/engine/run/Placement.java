@@ -1,5 +1,6 @@
 package idem.engine.run;
 
+import idem.engine.partition.Line;
 import idem.engine.ports.Member;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -11,6 +12,7 @@ import java.util.NavigableSet;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
 /** Works out one change of owners. A run goes at the pace of its busiest node, so that is the one to relieve. */
@@ -72,7 +74,17 @@ final class Placement {
         return new Placement(course, loads, live, new HashSet<>(shards)).house(shards);
     }
 
-    /** Deals all the shards out in turn, as at the start, which parts those with neighbouring numbers. */
+    /** Gives each node a stretch of the line, and deals the other shards out. */
+    static List<RunCommand.Move> first(Line line, Course course, List<Member> live) {
+        var placement = new Placement(course, new Loads(course.shards().size()), live, Set.of());
+        placement.stretch(line);
+        Set<Integer> lined = IntStream.of(line.shards()).boxed().collect(Collectors.toSet());
+        return placement.house(placement.homeless.stream()
+                .filter(shard -> !lined.contains(shard))
+                .toList());
+    }
+
+    /** Deals all the shards out in turn, which parts those with neighbouring numbers. */
     static List<RunCommand.Move> deal(Course course, List<Member> live) {
         return place(course.allShards(), course, new Loads(course.shards().size()), live);
     }
@@ -115,6 +127,31 @@ final class Placement {
             }
         }
         return moves;
+    }
+
+    private void stretch(Line line) {
+        List<Host> inOrder = List.copyOf(hosts);
+        hosts.clear();
+        double cores = inOrder.stream().mapToDouble(host -> host.capacity).sum();
+        // No shard can use more than a core, so it needs no more room than that.
+        int most = Math.max(1, (int) (IntStream.of(line.weights()).sum() / cores));
+        int[] weights = IntStream.of(line.weights())
+                .map(weight -> Math.min(weight, most))
+                .toArray();
+        double left = IntStream.of(weights).sum();
+        int next = 0;
+        for (Host host : inOrder) {
+            double share = left * host.capacity / cores;
+            double taken = 0;
+            for (; next < weights.length && taken + weights[next] / 2.0 <= share; next++) {
+                taken += weights[next];
+                moves.add(new RunCommand.Move(line.shards()[next], host.member.node()));
+            }
+            host.load = taken;
+            left -= taken;
+            cores -= host.capacity;
+        }
+        hosts.addAll(inOrder);
     }
 
     private List<RunCommand.Move> balance() {

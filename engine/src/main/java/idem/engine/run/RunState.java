@@ -1,5 +1,6 @@
 package idem.engine.run;
 
+import idem.engine.partition.Line;
 import idem.engine.ports.BlobRef;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -12,6 +13,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param plan the program's classes and layout
  * @param packs the shards as the wiring left them; like the shards' records, they are dropped when the run stops
+ * @param line how the shards should first be placed
  * @param results in the order saved; entries are only ever added
  * @param outcome an encoded {@link idem.verifier.outcome.Outcome}, once the run has finished
  * @param error why the run failed, or empty
@@ -20,19 +22,32 @@ public record RunState(
         Phase phase,
         BlobRef plan,
         List<BlobRef> packs,
+        Line line,
         Course course,
         List<SavedResult> results,
         @Nullable BlobRef outcome,
         String error) {
 
     public static RunState submitted(BlobRef plan, List<BlobRef> packs, int shards) {
-        return new RunState(Phase.RUNNING, plan, List.copyOf(packs), Course.unplaced(shards), List.of(), null, "");
+        return new RunState(
+                Phase.RUNNING, plan, List.copyOf(packs), Line.EMPTY, Course.unplaced(shards), List.of(), null, "");
+    }
+
+    public RunState along(Line firstLine) {
+        return new RunState(phase, plan, packs, firstLine, course, results, outcome, error);
     }
 
     /** Makes a run that has stopped, of which nothing else is left. */
     public static RunState stopped(Phase phase, List<SavedResult> results, @Nullable BlobRef outcome, String error) {
         return new RunState(
-                phase, new BlobRef("", 0, List.of()), List.of(), Course.unplaced(0), results, outcome, error);
+                phase,
+                new BlobRef("", 0, List.of()),
+                List.of(),
+                Line.EMPTY,
+                Course.unplaced(0),
+                results,
+                outcome,
+                error);
     }
 
     /** Returns the state after {@code command}. Nothing changes a run that has stopped. */
@@ -103,10 +118,10 @@ public record RunState(
     }
 
     private RunState with(Course nextCourse, List<SavedResult> nextResults) {
-        return new RunState(phase, plan, packs, nextCourse, nextResults, outcome, error);
+        return new RunState(phase, plan, packs, line, nextCourse, nextResults, outcome, error);
     }
 
     private RunState stop(Phase last, @Nullable BlobRef finalOutcome, String why) {
-        return new RunState(last, plan, List.of(), course.withoutShards(), results, finalOutcome, why);
+        return new RunState(last, plan, List.of(), Line.EMPTY, course.withoutShards(), results, finalOutcome, why);
     }
 }

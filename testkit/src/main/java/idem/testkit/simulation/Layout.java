@@ -22,11 +22,12 @@ final class Layout {
 
     RunState submitTo(Storage storage) {
         return RunState.submitted(
-                storage.preload(planSha256, submission.plan()),
-                submission.packs().stream()
-                        .map(pack -> storage.preload(Storage.sha256(pack), pack))
-                        .toList(),
-                submission.shards());
+                        storage.preload(planSha256, submission.plan()),
+                        submission.packs().stream()
+                                .map(pack -> storage.preload(Storage.sha256(pack), pack))
+                                .toList(),
+                        submission.shards())
+                .along(submission.line());
     }
 
     LoadedProgram loadedOn(int node) {

@@ -1,4 +1,4 @@
-package idem.engine.placement;
+package idem.engine.partition;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -62,6 +62,25 @@ class PartitionTest {
     }
 
     @Test
+    void theSendersOfAMergeShareFewShardsWhileTheirDispatchersKeepApart() {
+        List<int[]> graph = Graphs.scatterAndMerge(200, 40_000, 100);
+
+        Partition partition = Partition.of(graph, 400);
+
+        int[] shardOf = partition.shardOf();
+        for (int[] senders : graph.subList(graph.size() - 101, graph.size() - 1)) {
+            long fair = Math.ceilDiv(400 * senders.length, 40_000);
+            assertThat(Arrays.stream(senders)
+                            .map(sender -> shardOf[sender])
+                            .distinct()
+                            .count())
+                    .isLessThanOrEqualTo(fair + 2);
+        }
+        assertThat(Arrays.stream(shardOf, 1, 201)).allMatch(shard -> shard >= 400);
+        assertEven(graph, partition, 400);
+    }
+
+    @Test
     void smallSubtreesAreNotSplit() {
         Random random = new Random(1);
         List<int[]> graph = graph(10_000, i -> i < 1000 ? new int[0] : new int[] {random.nextInt(1000)});
@@ -113,6 +132,7 @@ class PartitionTest {
                                     .toArray()),
                     wanted);
             assertThat(partition.shards()).isGreaterThanOrEqualTo(wanted);
+            assertThat(partition.line().shards()).doesNotHaveDuplicates();
             assertThat(Arrays.stream(partition.shardOf())).hasSize(size).allMatch(shard -> shard < partition.shards());
         }
     }

@@ -1,23 +1,23 @@
-package idem.engine.placement;
+package idem.engine.partition;
 
 import java.util.Arrays;
 
 /**
- * Every object once, each followed by those that only it can call, depth first, and otherwise in wiring order. Any
+ * Every object once, each followed by those that should stay with it, depth first, and otherwise in wiring order. Any
  * stretch of the walk therefore keeps most calls to itself.
  *
- * @param depths by object: how many sole senders are above it
+ * @param depths by object: how many {@link Roles#parents} are above it
  */
 record Walk(int[] order, int[] depths) {
     private static final int NONE = -1;
 
-    static Walk of(Graph graph) {
-        int size = graph.size();
+    static Walk of(int[] parents) {
+        int size = parents.length;
         int[] lastChild = new int[size];
         int[] earlierSibling = new int[size];
         Arrays.fill(lastChild, NONE);
         for (int object = 0; object < size; object++) {
-            int parent = graph.soleSender(object);
+            int parent = parents[object];
             if (parent != NONE) {
                 earlierSibling[object] = lastChild[parent];
                 lastChild[parent] = object;
@@ -31,7 +31,7 @@ record Walk(int[] order, int[] depths) {
         // What the roots don't lead to hangs from a ring, which the second pass enters anywhere.
         for (boolean rootsOnly : new boolean[] {true, false}) {
             for (int start = 0; start < size; start++) {
-                if (depths[start] != NONE || (rootsOnly && graph.soleSender(start) != NONE)) {
+                if (depths[start] != NONE || (rootsOnly && parents[start] != NONE)) {
                     continue;
                 }
                 depths[start] = 0;

@@ -1,4 +1,4 @@
-package idem.engine.placement;
+package idem.engine.partition;
 
 import java.util.Arrays;
 import java.util.List;
@@ -10,11 +10,13 @@ final class Graph {
 
     private final int[][] senders;
     private final int[] fanOut;
+    private final int[] lastReceiver;
     private long edges;
 
     Graph(List<int[]> sendersByObject) {
         senders = new int[sendersByObject.size()][];
         fanOut = new int[senders.length];
+        lastReceiver = new int[senders.length];
         int object = 0;
         for (int[] given : sendersByObject) {
             int[] others = new int[given.length];
@@ -23,6 +25,7 @@ final class Graph {
                 if (sender >= 0 && sender != object) {
                     others[count++] = sender;
                     fanOut[sender]++;
+                    lastReceiver[sender] = object;
                 }
             }
             senders[object++] = count == others.length ? others : Arrays.copyOf(others, count);
@@ -49,6 +52,11 @@ final class Graph {
     /** {@return the only object that can call this one, or -1} */
     int soleSender(int object) {
         return fanIn(object) == 1 ? senders[object][0] : -1;
+    }
+
+    /** {@return the only object that this one can call, or -1} */
+    int soleReceiver(int object) {
+        return fanOut[object] == 1 ? lastReceiver[object] : -1;
     }
 
     /** Counts the references within shards whose two ends can call each other. */

@@ -1,23 +1,22 @@
-package idem.engine.placement;
+package idem.engine.partition;
 
+import idem.engine.partition.Roles.Role;
 import java.util.Arrays;
-import java.util.Comparator;
 import java.util.List;
-import java.util.PriorityQueue;
 
 /**
  * Which shard each wired object is in. It affects speed alone, never a result.
  *
- * <p>The wanted shards come first. They are stretches of the {@link Walk}, of about equal weight. {@link Hubs} get small
- * shards after those, so that a hub neither queues behind ordinary work nor makes the ordinary shards uneven. The two
- * kinds' weights are guesses about different sorts of work, so each kind should be spread over the nodes by itself.
+ * <p>Shards are stretches of the {@link Walk}, of about equal weight. The wanted ones come first, and hold the workers.
+ * Each other {@link Role} gets a few after those, so that a hub neither queues behind ordinary work nor makes the
+ * ordinary shards uneven.
  *
- * <p>It takes time linear in objects and references, apart from sorting the hubs.
+ * <p>It takes time linear in objects and references, apart from sorting the shards.
  *
  * @param shards at least as many as were wanted, of which some may be empty
  * @param shardOf by object
  */
-public record Partition(int shards, int[] shardOf) {
+public record Partition(int shards, int[] shardOf, Line line) {
     /** A cut may move by a shard's weight divided by this, to fall between subtrees. */
     private static final int SLACK_DIVISOR = 16;
 
@@ -28,43 +27,25 @@ public record Partition(int shards, int[] shardOf) {
         }
         Graph graph = new Graph(sendersByObject);
         int[] shardOf = new int[graph.size()];
-        int shards = wantedShards;
         if (graph.size() <= wantedShards) {
             Arrays.setAll(shardOf, object -> object);
-        } else {
-            Hubs hubs = Hubs.of(graph, wantedShards);
-            shards += spread(graph, hubs.central(), shardOf, shards, Math.ceilDiv(wantedShards, 16));
-            shards += spread(graph, hubs.busy(), shardOf, shards, Math.ceilDiv(wantedShards, 4));
-            Walk walk = Walk.of(graph);
-            int[] ordinary = Arrays.stream(walk.order())
-                    .filter(object -> shardOf[object] < wantedShards)
+            return new Partition(wantedShards, shardOf, Line.EMPTY);
+        }
+        Roles roles = Roles.of(graph, wantedShards);
+        Walk walk = Walk.of(roles.parents());
+        int shards = 0;
+        for (Role role : Role.values()) {
+            int[] order = Arrays.stream(walk.order())
+                    .filter(object -> roles.roles()[object] == role)
                     .toArray();
-            cut(graph, new Walk(ordinary, walk.depths()), shardOf, wantedShards);
+            int count = Math.min(order.length, role.mostShards(wantedShards));
+            cut(graph, new Walk(order, walk.depths()), shardOf, shards, count);
+            shards = Math.max(wantedShards, shards + count);
         }
-        return new Partition(shards, shardOf);
+        return new Partition(shards, shardOf, Line.of(roles, walk, shardOf, shards));
     }
 
-    /** Puts each hub, heaviest first, in the lightest of up to {@code most} new shards, and returns how many it made. */
-    private static int spread(Graph graph, int[] hubs, int[] shardOf, int firstShard, int most) {
-        record Load(int shard, long weight) {}
-        PriorityQueue<Load> lightest =
-                new PriorityQueue<>(Comparator.comparingLong(Load::weight).thenComparingInt(Load::shard));
-        for (int i = 0; i < Math.min(most, hubs.length); i++) {
-            lightest.add(new Load(firstShard + i, 0));
-        }
-        List<Integer> heaviestFirst = Arrays.stream(hubs)
-                .boxed()
-                .sorted(Comparator.comparingLong(hub -> -graph.weight(hub)))
-                .toList();
-        for (int hub : heaviestFirst) {
-            Load load = lightest.remove();
-            shardOf[hub] = load.shard();
-            lightest.add(new Load(load.shard(), load.weight() + graph.weight(hub)));
-        }
-        return lightest.size();
-    }
-
-    private static void cut(Graph graph, Walk walk, int[] shardOf, int shards) {
+    private static void cut(Graph graph, Walk walk, int[] shardOf, int firstShard, int shards) {
         int[] order = walk.order();
         long[] weightBefore = new long[order.length + 1];
         for (int i = 0; i < order.length; i++) {
@@ -74,7 +55,7 @@ public record Partition(int shards, int[] shardOf) {
         for (int shard = 0; start < order.length; shard++) {
             int end = shard == shards - 1 ? order.length : nextCut(walk, weightBefore, start, shards - shard);
             for (; start < end; start++) {
-                shardOf[order[start]] = shard;
+                shardOf[order[start]] = firstShard + shard;
             }
         }
     }

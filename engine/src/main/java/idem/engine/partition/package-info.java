@@ -1,2 +1,2 @@
 /** Decides which objects share a shard, from the shape of the graph alone. */
-package idem.engine.placement;
+package idem.engine.partition;

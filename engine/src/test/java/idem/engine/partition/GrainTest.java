@@ -1,4 +1,4 @@
-package idem.engine.placement;
+package idem.engine.partition;
 
 import static org.assertj.core.api.Assertions.assertThat;
 

@@ -1,4 +1,4 @@
-package idem.engine.placement;
+package idem.engine.partition;
 
 import java.util.List;
 
