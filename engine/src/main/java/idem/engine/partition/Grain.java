@@ -22,8 +22,8 @@ public final class Grain {
         if (few >= many || graph.mutualWithin(new int[graph.size()]) <= enough) {
             return many;
         }
-        long kept = graph.mutualWithin(Partition.of(sendersByObject, few).shardOf())
-                - graph.mutualWithin(Partition.of(sendersByObject, many).shardOf());
+        long kept = graph.mutualWithin(Partition.of(sendersByObject, few, 1).shardOf())
+                - graph.mutualWithin(Partition.of(sendersByObject, many, 1).shardOf());
         return kept > enough ? few : many;
     }
 }

@@ -45,8 +45,8 @@ public record Line(int[] shards, int[] weights) {
                 .sorted(Comparator.comparingDouble(shard -> placeSums[shard] / feeders[shard]))
                 .mapToInt(shard -> shard)
                 .toArray();
-        // Where merges are incidental, neighbours are better dealt out, since they tend to be busy together.
-        if (2 * allFeeders < shardOf.length) {
+        // Other neighbours are better dealt out, since they tend to be busy together.
+        if (allFeeders == 0) {
             return EMPTY;
         }
         long workerShards =

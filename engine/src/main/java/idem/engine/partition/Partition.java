@@ -21,7 +21,7 @@ public record Partition(int shards, int[] shardOf, Line line) {
     private static final int SLACK_DIVISOR = 16;
 
     /** Partitions the graph in which {@code sendersByObject.get(i)} are the ids of those who can call object i. */
-    public static Partition of(List<int[]> sendersByObject, int wantedShards) {
+    public static Partition of(List<int[]> sendersByObject, int wantedShards, int nodes) {
         if (wantedShards < 1) {
             throw new IllegalArgumentException("a run needs a shard, but " + wantedShards + " were asked for");
         }
@@ -31,7 +31,7 @@ public record Partition(int shards, int[] shardOf, Line line) {
             Arrays.setAll(shardOf, object -> object);
             return new Partition(wantedShards, shardOf, Line.EMPTY);
         }
-        Roles roles = Roles.of(graph, wantedShards);
+        Roles roles = Roles.of(graph, wantedShards, nodes);
         Walk walk = Walk.of(roles.parents());
         int shards = 0;
         for (Role role : Role.values()) {

@@ -14,6 +14,9 @@ import java.util.stream.IntStream;
  * central --> dispatcher --/--> worker --> hub --> central
  * </pre>
  *
+ * That holds where most objects feed merges, and nodes are so many that each would send a little to many others. Otherwise
+ * objects stay with their only sender, which keeps requests from queueing on two nodes.
+ *
  * @param merges by object: the merge that it feeds and stays with, or -1
  * @param parents by object: that merge, or else its only sender, or -1
  */
@@ -21,6 +24,9 @@ record Roles(Role[] roles, int[] merges, int[] parents) {
     private static final int LEAST_DEGREE = 32;
     private static final int TIMES_USUAL_DEGREE = 8;
     private static final int SHARDS_FED = 4;
+
+    /** Two nodes with this many references between them fill large packets, wherever the graph is cut. */
+    private static final int REFERENCES_IN_BULK = 32;
 
     /** A test that more than one object in this many pass has found the graph's ordinary workers, not its hubs. */
     private static final int RARITY = 16;
@@ -46,7 +52,7 @@ record Roles(Role[] roles, int[] merges, int[] parents) {
         }
     }
 
-    static Roles of(Graph graph, int shards) {
+    static Roles of(Graph graph, int shards, int nodes) {
         Role[] roles = new Role[graph.size()];
         Arrays.fill(roles, Role.WORKER);
         int[] downstream = graph.paths(3, true);
@@ -55,19 +61,15 @@ record Roles(Role[] roles, int[] merges, int[] parents) {
         int most = graph.size() / 2;
         markIfRare(roles, Role.CENTRAL, object -> downstream[object] > most || upstream[object] > most);
 
-        int[] merges = new int[graph.size()];
+        int[] merges = mergesFed(graph, roles, nodes);
         int[] parents = new int[graph.size()];
         int[] departed = new int[graph.size()];
         for (int object = 0; object < graph.size(); object++) {
-            int receiver = graph.soleReceiver(object);
             int sender = graph.soleSender(object);
-            // Everything feeds a central merge, so nothing can be near it. And a reply is no reason to go anywhere.
-            boolean feeds =
-                    receiver >= 0 && receiver != sender && graph.fanIn(receiver) > 1 && roles[receiver] != Role.CENTRAL;
-            merges[object] = feeds ? receiver : -1;
-            parents[object] = feeds ? receiver : sender;
-            if (feeds && sender >= 0 && roles[sender] == Role.WORKER && 2 * ++departed[sender] > graph.fanOut(sender)) {
-                roles[sender] = graph.fanIn(sender) == 1 && graph.fanOut(sender) == 1 ? Role.WORKER : Role.DISPATCHER;
+            parents[object] = merges[object] >= 0 ? merges[object] : sender;
+            boolean leavesWorker = merges[object] >= 0 && sender >= 0 && roles[sender] == Role.WORKER;
+            if (leavesWorker && 2 * ++departed[sender] > graph.fanOut(sender)) {
+                roles[sender] = Role.DISPATCHER;
             }
         }
 
@@ -76,6 +78,25 @@ record Roles(Role[] roles, int[] merges, int[] parents) {
         markIfRare(
                 roles, Role.HUB, object -> graph.fanIn(object) >= manySenders || graph.fanOut(object) >= manyReceivers);
         return new Roles(roles, merges, parents);
+    }
+
+    private static int[] mergesFed(Graph graph, Role[] roles, int nodes) {
+        int[] merges = IntStream.range(0, graph.size())
+                .map(object -> {
+                    int receiver = graph.soleReceiver(object);
+                    // Everything feeds a central merge, so nothing can be near it. And a reply is no reason to move.
+                    boolean feeds = receiver >= 0
+                            && receiver != graph.soleSender(object)
+                            && graph.fanIn(receiver) > 1
+                            && roles[receiver] != Role.CENTRAL;
+                    return feeds ? receiver : -1;
+                })
+                .toArray();
+        long feeders = IntStream.of(merges).filter(merge -> merge >= 0).count();
+        if (2 * feeders < graph.size() || feeders >= (long) REFERENCES_IN_BULK * nodes * nodes) {
+            Arrays.fill(merges, -1);
+        }
+        return merges;
     }
 
     private static void markIfRare(Role[] roles, Role role, IntPredicate test) {

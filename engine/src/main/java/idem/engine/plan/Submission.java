@@ -28,13 +28,17 @@ public record Submission(byte[] plan, List<byte[]> packs, int shards, Line line)
     public static Submission of(CheckedProgram program, int nodes, int cores) {
         int many = Math.multiplyExact(Math.max(cores, 1), SHARDS_PER_CORE);
         int few = Math.max(cores, Math.max(nodes, 1) * LEAST_SHARDS_PER_NODE);
-        return inShards(program, Grain.choose(sendersIn(program), few, many));
+        return inShards(program, Grain.choose(sendersIn(program), few, many), nodes);
     }
 
     /** Prepares a program with about {@code wantedShards}; busy objects may get a few more of their own. */
     public static Submission inShards(CheckedProgram program, int wantedShards) {
+        return inShards(program, wantedShards, wantedShards);
+    }
+
+    private static Submission inShards(CheckedProgram program, int wantedShards, int nodes) {
         var runnable = CompletableFuture.supplyAsync(() -> runnableClasses(program));
-        Partition partition = Partition.of(sendersIn(program), wantedShards);
+        Partition partition = Partition.of(sendersIn(program), wantedShards, nodes);
         var writer = new InitialImages(program, partition);
         List<byte[]> images = IntStream.range(0, partition.shards())
                 .parallel()

@@ -20,7 +20,7 @@ class FirstPlacementTest {
     @ValueSource(ints = {3, 8, 64, 600, 1000})
     void aNodeFeedsFewMergesAndHasItsShareOfWorkers(int nodes) {
         List<int[]> graph = Graphs.scatterAndMerge(DISPATCHERS, WORKERS, MERGES);
-        Partition partition = Partition.of(graph, 6 * nodes);
+        Partition partition = Partition.of(graph, 6 * nodes, Math.max(nodes, 64));
         Course unplaced = Course.unplaced(partition.shards());
 
         List<RunCommand.Move> moves = Placement.first(partition.line(), unplaced, Courses.members(nodes));
