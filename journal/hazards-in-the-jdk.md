@@ -46,6 +46,7 @@ after its release, which a test confirms, so nothing was built for it.
 requests in other orders, and on eight threads, showed that two did not. The search had missed one of the two, the
 builder, because it looked only at the object in a static field, and not at what that object's fields lead to. It now
 does. So a verdict is still a reader's judgement, and can be wrong: the search only ensures that the question is asked.
+The JDK's source was read for the doubtful hazards. The rest were judged in groups, from their names and their chains of calls.
 
 ## Settings: refuse, or pin
 

@@ -9,7 +9,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Set;
 
-/** What a reader of the JDK's source has decided. See {@code verdicts.txt}. */
+/** What has been decided about each hazard. See {@code verdicts.txt}. */
 final class Verdicts {
     final Set<Hazard> harmless = new HashSet<>();
     final Set<Hazard> rewritten = new HashSet<>();
