@@ -58,5 +58,6 @@ The machine was shared and busy. In one JVM, with both builds taking turns at `s
 took 109.0 ns a request before and 109.1 after (the mean of eight JVMs, with an error of about 0.7).
 
 On a node, 22 simultaneous pairs of `medium` took 1.7% more core-seconds, with an error of 0.6. A third of a second of that, or
-0.45%, was the check making a proxy by reflection for each edge. It now allocates them directly, and a turn now notes its thread's id
-instead of the thread, which had dirtied the collector's card for each object.
+0.45%, was the check making a proxy by reflection for each edge. It now allocates them directly, and costs what it did
+before (3.0 core-seconds). A turn also notes its thread's id instead of the thread, on the reasoning that storing a reference
+gives the collector work. After both changes, 12 more pairs differed by 1.1%, with an error of 1.1, which settles nothing.
