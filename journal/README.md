@@ -49,6 +49,7 @@ describes the code as it was then. For how it is now, read [ARCHITECTURE.md](../
 - [transport](transport.md): connections that may lose packets, but say so.
 - [grid-of-neighbours](grid-of-neighbours.md): few connections for each node of a large cluster.
 - [seats-and-fences](seats-and-fences.md): Raft on disks that may come back old or empty.
+- [disks-that-fail](disks-that-fail.md): full disks, torn and flipped files, and a sweep of every write.
 - [recovering-a-lost-group](recovering-a-lost-group.md): results that outlive the control group, and fencing off the old one.
 - [a-seat-that-logged-nothing](a-seat-that-logged-nothing.md): two faults of Ratis that an audit led to.
 - [build-identity](build-identity.md): keeping different builds out of one run.

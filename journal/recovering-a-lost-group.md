@@ -15,6 +15,8 @@ Only the chosen options were built. The others were rejected by reasoning.
   confirms the names, covers repaired copies, and lets any one disk say what the others should hold. A recovery reads the
   surviving seats' logs too, since they alone are synced at the moment of saving.
 
+[The sweep](disks-that-fail.md) later lost a name through that missing sync, so it is now made, side by side with that of the bytes.
+
 One append took a median of 14 µs over 2,000, and 0.8 ms at the 99th percentile, on a busy machine. The first in a cold JVM took
 26 ms. Each added about 150 bytes. The effect of the background requests and syncs on a large run was not measured. The leader gets at most about 50 a second.
 

@@ -1,7 +1,9 @@
 package idem.cluster.control;
 
 import java.io.IOException;
+import java.util.Optional;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
+import org.apache.ratis.proto.RaftProtos.RaftRpcRequestProto;
 import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
 import org.apache.ratis.server.DivisionInfo;
 import org.apache.ratis.server.RaftServer;
@@ -22,8 +24,11 @@ final class Newcomer {
         DivisionInfo seat =
                 server.getDivision(server.getGroupIds().iterator().next()).getInfo();
         if (seat.getLifeCycleState() == LifeCycle.State.STARTING) {
+            RaftRpcRequestProto.Builder sender = candidacy.getServerRequest().toBuilder();
+            // Ratis heeds only one leader in a term, even one that has since died.
+            Optional.ofNullable(seat.getLeaderId()).ifPresent(leader -> sender.setRequestorId(leader.toByteString()));
             server.appendEntries(AppendEntriesRequestProto.newBuilder()
-                    .setServerRequest(candidacy.getServerRequest())
+                    .setServerRequest(sender)
                     .setLeaderTerm(seat.getCurrentTerm())
                     .setLeaderCommit(RaftLog.INVALID_LOG_INDEX)
                     .build());

@@ -12,8 +12,8 @@ class NewcomerTest {
     void aSeatThatHasNotYetLoggedItsOwnAdmissionVotesOnceInATerm(@TempDir Path folder) throws IOException {
         try (var seat = new LoneFollower(folder, false)) {
             assertThat(seat.beginCatchingUp().join()).isTrue();
-            assertThat(seat.votesFor(1, 2)).isTrue();
-            assertThat(seat.votesFor(2, 2)).isFalse();
+            assertThat(seat.votesFor(2, 2)).isTrue();
+            assertThat(seat.votesFor(1, 2)).isFalse();
         }
     }
 }

@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Takes a new cluster through its stages, and makes one step fail. */
 final class FaultTrial {
-    /** The other nodes would hide most mistakes of one, so all but the first of these strike them all. */
+    /** The other nodes would hide most mistakes of one, so most of these strike them all. */
     enum Fault {
         /** The step fails on the first node to come to it. */
         IO_ERROR_ON_ONE,
@@ -23,6 +23,8 @@ final class FaultTrial {
         IO_ERROR,
         /** Every disk is full from that step on, for a while, and the reserves are no help. */
         NO_SPACE,
+        /** The first node to come to the step loses all that it had not synced, while the others go on. */
+        POWER_CUT_ON_ONE,
         /** Every disk loses all that was not synced. */
         POWER_CUT,
         /** Every disk keeps its names, and a part of what was not synced. */
@@ -35,6 +37,7 @@ final class FaultTrial {
             return switch (this) {
                 case IO_ERROR -> true;
                 case NO_SPACE -> kind != Call.Kind.DELETE;
+                case POWER_CUT_ON_ONE -> kind == Call.Kind.SYNC && step.founders() > 1;
                 case POWER_CUT -> kind == Call.Kind.SYNC;
                 case IO_ERROR_ON_ONE -> writes && step.founders() > 1;
                 case TORN_POWER_CUT -> writes;
@@ -136,16 +139,20 @@ final class FaultTrial {
         if (!step.equals(target) || (mended != null && fault != Fault.IO_ERROR)) {
             return 0;
         }
-        mended = strike();
+        mended = strike(disk);
         return fault == Fault.NO_SPACE ? Shim.ENOSPC : Shim.EIO;
     }
 
-    private CompletableFuture<Void> strike() {
+    private CompletableFuture<Void> strike(FaultyDisk disk) {
         return switch (fault) {
             case IO_ERROR_ON_ONE, IO_ERROR -> CompletableFuture.completedFuture(null);
             case NO_SPACE -> {
                 site.disks.forEach(FaultyDisk::keepFull);
                 yield later(FULL_FOR, () -> site.disks.forEach(FaultyDisk::free));
+            }
+            case POWER_CUT_ON_ONE -> {
+                disk.unplug();
+                yield later(Duration.ZERO, () -> site.plugIn(disk));
             }
             case POWER_CUT, TORN_POWER_CUT -> {
                 site.cutPower();

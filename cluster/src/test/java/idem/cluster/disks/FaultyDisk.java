@@ -15,6 +15,7 @@ final class FaultyDisk implements AutoCloseable {
     private final AtomicBoolean powered;
     private final ToIntBiFunction<FaultyDisk, Call> errors;
     private Platter platter;
+    private volatile boolean unplugged;
     private volatile long capacityBytes = PLENTY_BYTES;
 
     /**
@@ -56,6 +57,11 @@ final class FaultyDisk implements AutoCloseable {
         capacityBytes = PLENTY_BYTES;
     }
 
+    /** Cuts the power to this disk alone. */
+    void unplug() {
+        unplugged = true;
+    }
+
     /** Leaves what a power cut would. Its node must have stopped. */
     void settleAfterPowerCut(boolean torn) throws IOException {
         offline(() -> {
@@ -64,6 +70,7 @@ final class FaultyDisk implements AutoCloseable {
             } else {
                 platter.dropUnsynced();
             }
+            unplugged = false;
         });
     }
 
@@ -87,7 +94,7 @@ final class FaultyDisk implements AutoCloseable {
         }
         int error = errors.applyAsInt(this, call);
         synchronized (this) {
-            if (error != 0 || !powered.get()) {
+            if (error != 0 || unplugged || !powered.get()) {
                 return error != 0 ? -error : -Shim.EIO;
             }
             if (call.kind() == Call.Kind.SYNC) {

@@ -141,6 +141,13 @@ final class Site implements AutoCloseable {
         meanwhile.make();
     }
 
+    /** Does the same for one disk that was unplugged. A node that had been stopped is started too, to make a majority. */
+    synchronized void plugIn(FaultyDisk disk) throws IOException {
+        stop(disks.indexOf(disk));
+        disk.settleAfterPowerCut(false);
+        wanted.addAll(installed);
+    }
+
     void awaitListening() throws InterruptedException {
         while (!areAllRunning()) {
             Thread.sleep(POLL);
