@@ -55,7 +55,7 @@ final class Bytecode {
     }
 
     /** {@return how many words the primitives take that follow each other from parameter {@code first}} */
-    static int wordsOfRun(Class<?>[] parameters, int first) {
+    static int wordsOfPrimitives(Class<?>[] parameters, int first) {
         int words = 0;
         for (int i = first; i < parameters.length && parameters[i].isPrimitive(); i++) {
             words += Type.getType(parameters[i]).getSize();

@@ -8,6 +8,11 @@ public final class Fold {
         return Long.rotateLeft((hash ^ value) * 0x9E3779B97F4A7C15L, 29) + 1;
     }
 
+    /** Folds in a pair of words. */
+    public static long of(long hash, int low, int high) {
+        return of(hash, Words.toLong(low, high));
+    }
+
     /** Folds in the words from {@code from} up to {@code to}, two at a time. */
     public static long words(long hash, int[] words, int from, int to) {
         long folded = hash;

@@ -39,6 +39,9 @@ public abstract class Protocol implements Dispatcher {
      */
     public abstract @Nullable Object dispatch(Object target, int method, WordReader in);
 
+    /** Calls {@code target} for each request of a run, until one throws or the run says to stop. */
+    public abstract void dispatchRun(Object target, int method, Run run);
+
     public final Class<?> type() {
         return type;
     }

@@ -11,6 +11,7 @@ import java.lang.reflect.Modifier;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.ObjIntConsumer;
 import org.objectweb.asm.ClassWriter;
 import org.objectweb.asm.Label;
 import org.objectweb.asm.Type;
@@ -22,7 +23,7 @@ final class ProtocolWriter {
     private static final Type READER = Type.getType(WordReader.class);
     private static final int TARGET_ARGUMENT = 0;
     private static final int METHOD_ARGUMENT = 1;
-    private static final int READER_ARGUMENT = 2;
+    private static final int SOURCE_ARGUMENT = 2;
 
     private final Class<?> type;
     private final Generated generated;
@@ -42,6 +43,7 @@ final class ProtocolWriter {
                 protocol.writer, Protocol.class, method("<init>", void.class, Class.class, Values.class));
         protocol.newStub();
         protocol.dispatch();
+        protocol.dispatchRun();
         protocol.classes.put(protocol.generated, protocol.writer.toByteArray());
         return protocol.classes;
     }
@@ -60,6 +62,30 @@ final class ProtocolWriter {
     private void dispatch() {
         GeneratorAdapter code = Bytecode.beginMethod(
                 writer, method("dispatch", Object.class, Object.class, int.class, WordReader.class));
+        switchOnRequest(code, (request, _) -> call(code, request));
+    }
+
+    private void dispatchRun() {
+        GeneratorAdapter code =
+                Bytecode.beginMethod(writer, method("dispatchRun", void.class, Object.class, int.class, Run.class));
+        switchOnRequest(code, (request, number) -> {
+            Flat flat = Flat.of(request);
+            if (flat == null) {
+                code.throwException(Type.getType(IllegalArgumentException.class), request + " is not flat");
+                return;
+            }
+            code.loadThis();
+            code.loadArg(TARGET_ARGUMENT);
+            code.loadArg(SOURCE_ARGUMENT);
+            code.invokeVirtual(
+                    Type.getObjectType(generated.internalName()),
+                    RunLoopWriter.write(writer, type, number, request, flat));
+            code.returnValue();
+        });
+    }
+
+    /** Writes the rest of a method, in which {@code eachCase} must end with a return or a throw. */
+    private void switchOnRequest(GeneratorAdapter code, ObjIntConsumer<java.lang.reflect.Method> eachCase) {
         List<java.lang.reflect.Method> requests = Requests.of(type);
         Label unknown = new Label();
         Label[] cases = requests.stream().map(_ -> new Label()).toArray(Label[]::new);
@@ -69,7 +95,7 @@ final class ProtocolWriter {
         }
         for (int number = 0; number < cases.length; number++) {
             code.mark(cases[number]);
-            call(code, requests.get(number));
+            eachCase.accept(requests.get(number), number);
         }
         code.mark(unknown);
         code.throwException(Type.getType(IllegalArgumentException.class), "no such request of " + type.getName());
@@ -96,11 +122,11 @@ final class ProtocolWriter {
     private static int pushPrimitives(GeneratorAdapter code, Class<?>[] parameters, int first) {
         int array = code.newLocal(Bytecode.INT_ARRAY);
         int start = code.newLocal(Type.INT_TYPE);
-        code.loadArg(READER_ARGUMENT);
+        code.loadArg(SOURCE_ARGUMENT);
         code.dup();
         code.invokeVirtual(READER, Bytecode.ARRAY);
         code.storeLocal(array);
-        code.push(Bytecode.wordsOfRun(parameters, first));
+        code.push(Bytecode.wordsOfPrimitives(parameters, first));
         code.invokeVirtual(READER, method("take", int.class, int.class));
         code.storeLocal(start);
         int next = first;
@@ -120,7 +146,7 @@ final class ProtocolWriter {
     private int pushValue(GeneratorAdapter code, Class<?>[] parameters, int index) {
         Class<?> parameter = parameters[index];
         pushValues(code);
-        code.loadArg(READER_ARGUMENT);
+        code.loadArg(SOURCE_ARGUMENT);
         if (parameter == Future.class) {
             code.invokeVirtual(VALUES, method("readFuture", Future.class, WordReader.class));
         } else {

@@ -20,10 +20,17 @@ import org.objectweb.asm.commons.GeneratorAdapter;
  * becomes:
  *
  * <pre>
+ * int at = outlet.append(3, 3, f, key);
+ * if (at >= 0) {
+ *     int[] words = outlet.array();
+ *     words[at] = key;
+ *     Words.setDouble(words, at + 1, x);
+ *     return;
+ * }
  * outlet.checkKey(key);
  * outlet.begin(3);
  * try {
- *     int at = outlet.claim(3);
+ *     at = outlet.claim(3);
  *     int[] words = outlet.array();
  *     words[at] = key;
  *     Words.setDouble(words, at + 1, x);
@@ -83,10 +90,18 @@ final class StubWriter {
 
     private void send(int number, boolean merged) {
         Class<?>[] parameters = request.getParameterTypes();
-        if (merged && parameters.length > 0 && (parameters[0] == int.class || parameters[0] == long.class)) {
+        boolean keyed = merged && parameters.length > 0 && (parameters[0] == int.class || parameters[0] == long.class);
+        Flat flat = Flat.of(request);
+        if (flat != null) {
+            append(number, flat, keyed);
+            if (flat.future() < 0) {
+                code.endMethod();
+                return;
+            }
+        }
+        if (keyed) {
             code.loadLocal(outlet);
-            code.loadArg(0);
-            code.cast(Type.getType(parameters[0]), Type.LONG_TYPE);
+            pushKey();
             code.invokeVirtual(OUTLET, method("checkKey", void.class, long.class));
         }
         code.loadLocal(outlet);
@@ -111,20 +126,66 @@ final class StubWriter {
         code.endMethod();
     }
 
+    /** Returns from the stub, unless the request has a future that a run can't carry. */
+    private void append(int number, Flat flat, boolean keyed) {
+        code.loadLocal(outlet);
+        code.push(number);
+        code.push(flat.stride());
+        if (flat.future() < 0) {
+            code.loadLocal(outlet);
+        } else {
+            code.loadArg(flat.future());
+        }
+        if (keyed) {
+            pushKey();
+        } else {
+            code.push(Outlet.NO_KEY);
+        }
+        code.invokeVirtual(OUTLET, method("append", int.class, int.class, int.class, Object.class, long.class));
+        int start = code.newLocal(Type.INT_TYPE);
+        code.storeLocal(start);
+        Label declined = new Label();
+        if (flat.future() >= 0) {
+            code.loadLocal(start);
+            code.ifZCmp(GeneratorAdapter.LT, declined);
+        }
+        setPrimitives(start, 0, request.getParameterCount());
+        code.returnValue();
+        code.mark(declined);
+    }
+
+    private void pushKey() {
+        code.loadArg(0);
+        code.cast(Type.getType(request.getParameterTypes()[0]), Type.LONG_TYPE);
+    }
+
     /** Puts consecutive primitives after one check for room, and returns the index of the next parameter. */
     private int putPrimitives(Class<?>[] parameters, int first) {
         int start = code.newLocal(Type.INT_TYPE);
-        int array = code.newLocal(Bytecode.INT_ARRAY);
         code.loadLocal(outlet);
-        code.push(Bytecode.wordsOfRun(parameters, first));
+        code.push(Bytecode.wordsOfPrimitives(parameters, first));
         code.invokeVirtual(OUTLET, method("claim", int.class, int.class));
         code.storeLocal(start);
+        int end = first;
+        while (end < parameters.length && parameters[end].isPrimitive()) {
+            end++;
+        }
+        setPrimitives(start, first, end);
+        return end;
+    }
+
+    /** Stores the primitives among some parameters side by side, from the place in the variable {@code start}. */
+    private void setPrimitives(int start, int first, int end) {
+        Class<?>[] parameters = request.getParameterTypes();
+        int array = code.newLocal(Bytecode.INT_ARRAY);
         code.loadLocal(outlet);
         code.invokeVirtual(OUTLET, Bytecode.ARRAY);
         code.storeLocal(array);
-        int next = first;
-        for (int offset = 0; next < parameters.length && parameters[next].isPrimitive(); next++) {
+        for (int next = first, offset = 0; next < end; next++) {
             Class<?> type = parameters[next];
+            if (!type.isPrimitive()) {
+                continue;
+            }
             Bytecode.pushPlace(code, array, start, offset);
             code.loadArg(next);
             String suffix = Bytecode.accessorSuffix(type);
@@ -135,7 +196,6 @@ final class StubWriter {
             }
             offset += Type.getType(type).getSize();
         }
-        return next;
     }
 
     private int putValue(Class<?>[] parameters, int index) {

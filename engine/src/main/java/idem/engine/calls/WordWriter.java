@@ -58,7 +58,7 @@ public abstract class WordWriter {
 
     /** Puts a future's tag and name. */
     public final void putFuture(NamedFuture<?> future) {
-        if ((future.caller() | future.number()) >>> (Integer.SIZE - 1) != 0) {
+        if (!Words.isBrief(future)) {
             putInFull(future);
             return;
         }
@@ -66,8 +66,8 @@ public abstract class WordWriter {
         attach(future);
         int[] array = words;
         int at = end;
-        array[at] = ~(int) future.caller();
-        array[at + 1] = (int) future.number();
+        array[at] = Words.briefTag(future);
+        array[at + 1] = Words.briefNumber(future);
         end = at + Values.BRIEF_FUTURE_WORDS;
     }
 

@@ -11,11 +11,16 @@ final class Buffers {
 
     private static final ThreadLocal<Buffers> OF_THREAD = ThreadLocal.withInitial(Buffers::new);
     private static final int LEAST_SHIFT = 5;
-    private static final int MOST_SHIFT = 17;
+    private static final int MOST_SHIFT = 20;
+
+    /** No larger array is kept. */
+    static final int LARGEST_WORDS = 1 << MOST_SHIFT;
 
     /** Queues fill and drain in waves. What doesn't fit here between two waves is allocated again, and promoted. */
     private static final long MOST_WORDS =
             Runtime.getRuntime().maxMemory() / 16 / Runtime.getRuntime().availableProcessors() / Integer.BYTES;
+
+    final KeySort keySort = new KeySort();
 
     private final int[][][] spare = new int[MOST_SHIFT + 1][1][];
     private final int[] counts = new int[MOST_SHIFT + 1];

@@ -12,4 +12,7 @@ public interface Caller {
 
     /** Asks it to stop soon, and not go on until {@code full} has room. */
     void holdBack(Outbox full);
+
+    /** Tells it that it has a request from itself, which goes before any other. */
+    void calledItself();
 }

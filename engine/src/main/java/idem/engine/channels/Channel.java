@@ -6,10 +6,20 @@ import idem.verifier.program.ObjectIds;
 
 /** Names a stream: the requests of one object to another, or its replies to the other's. */
 public record Channel(long sender, long receiver, boolean replies) {
+    private static final long SORTED = -2;
     private static final long SPREAD = 0x9E3779B97F4A7C15L;
 
     public static Channel requests(long sender, long receiver) {
         return new Channel(sender, receiver, false);
+    }
+
+    /** Names the queue of what a merged object has taken from its senders and put in order, but not yet served. */
+    public static Channel sorted(long receiver) {
+        return new Channel(SORTED, receiver, false);
+    }
+
+    boolean isSorted() {
+        return sender == SORTED;
     }
 
     static Channel read(WordCursor in) {
@@ -22,7 +32,7 @@ public record Channel(long sender, long receiver, boolean replies) {
 
     /** Digests one end's view of the stream. It is zero while the stream is empty, since the other end may not exist. */
     long digest(long length, long hash) {
-        return length == 0 ? 0 : ObjectIds.mix(ObjectIds.mix(identity() + length) + hash);
+        return length == 0 || isSorted() ? 0 : ObjectIds.mix(ObjectIds.mix(identity() + length) + hash);
     }
 
     @Override

@@ -18,7 +18,7 @@ import java.util.Map;
  *
  * <pre>
  * link header | where the futures start | items ... | futures, as CellWriter writes them
- *   SEGMENT  channel, start, hash at start, hash at end, count, indexes of its futures, count, words
+ *   SEGMENT  channel, start, hash at start, hash at end, count, indexes of its futures, positions, count, words
  *   CREDIT   channel, limit
  *   FORGET   channel
  *   PIN      as Pin writes it
@@ -135,12 +135,13 @@ public final class Dispatch {
     private static void writeSegment(Outbox outbox, CellWriter cells, WordBuffer out) {
         outbox.channel.write(out.putInt(SEGMENT));
         out.putLong(outbox.position).putLong(outbox.hash);
-        outbox.hash += StreamHash.of(outbox.array(), outbox.size(), outbox.position);
+        outbox.closeRun();
+        outbox.hash += StreamHash.of(outbox.array(), outbox.positions(), outbox.position);
         out.putLong(outbox.hash).putInt(outbox.attached.size());
         for (int i = 0; i < outbox.attached.size(); i++) {
             out.putInt(cells.add(outbox.attached.get(i)));
         }
-        out.putWords(outbox.array(), 0, outbox.size());
+        out.putInt(outbox.positions()).putWords(outbox.array(), 0, outbox.size());
     }
 
     private static Batch end(WordBuffer out, CellWriter cells) {

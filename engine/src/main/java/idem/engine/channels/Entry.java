@@ -1,16 +1,23 @@
 package idem.engine.channels;
 
 /**
- * The layout of one entry in a stream.
+ * The layout of one entry in a stream. A <em>run</em> holds any number of flat requests of one method, and any other entry
+ * one item.
  *
  * <pre>
- * length &lt;&lt; 16 | code    if the length is LONG, the next word has it; then that many words:
+ * 0 | length:15 | code:16     if the length is LONG, the next word has it; then that many words:
  *   a method's number   the arguments, then the number of its future if it has one
  *   MARK                the key
  *   CLOSE
  *   SPAWN               the child's interface, constructor and name, then the argument
  *   REPLY               the future's number, the value, the names of the futures in it, and how many those are
+ *
+ * 1 | carries a future:1 | stride:14 | method:16     the next word has the length; then that many words:
+ *                       the future's brief name if it carries one, then the payload: stride words for each request
  * </pre>
+ *
+ * Where a run ends depends on timing. So a <em>position</em> in a stream counts only the payload of runs, and all the words
+ * of other entries.
  */
 public final class Entry {
     public static final int REPLY = 0xFFFB;
@@ -18,8 +25,11 @@ public final class Entry {
     public static final int CLOSE = 0xFFFD;
     public static final int MARK = 0xFFFE;
 
-    static final int LONG = 0xFFFF;
+    static final int LONG = 0x7FFF;
     static final int NAME_WORDS = 4;
+
+    private static final int RUN = 1 << 31;
+    private static final int CARRIES_FUTURE = 1 << 30;
 
     private Entry() {}
 
@@ -29,12 +39,76 @@ public final class Entry {
 
     /** Returns where the contents of the entry at {@code at} start. */
     static int start(int[] words, int at) {
-        return words[at] >>> 16 == LONG ? at + 2 : at + 1;
+        return hasLengthWord(words[at]) ? at + 2 : at + 1;
     }
 
     /** Returns where the entry at {@code at} ends. */
     static int end(int[] words, int at) {
-        int length = words[at] >>> 16;
-        return length == LONG ? at + 2 + words[at + 1] : at + 1 + length;
+        int header = words[at];
+        return hasLengthWord(header) ? at + 2 + words[at + 1] : at + 1 + (header >>> 16);
+    }
+
+    /** Returns where the first request's arguments start, less any future that a run carries. */
+    static int payload(int[] words, int at) {
+        return isRun(words[at]) ? at + framing(words[at]) : start(words, at);
+    }
+
+    static boolean hasLengthWord(int header) {
+        return header >>> 16 >= LONG;
+    }
+
+    static int runHeader(int method, int stride, boolean carriesFuture) {
+        return RUN | (carriesFuture ? CARRIES_FUTURE : 0) | stride << 16 | method;
+    }
+
+    static boolean isRun(int header) {
+        return header < 0;
+    }
+
+    static boolean carriesFuture(int runHeader) {
+        return (runHeader & CARRIES_FUTURE) != 0;
+    }
+
+    static int stride(int runHeader) {
+        return runHeader >>> 16 & 0x3FFF;
+    }
+
+    /** Counts the words of an entry that take no position. */
+    static int framing(int header) {
+        return !isRun(header) ? 0 : carriesFuture(header) ? 4 : 2;
+    }
+
+    /** Counts the requests in the entry at {@code at}. */
+    static int requests(int[] words, int at) {
+        if (isRun(words[at])) {
+            return (end(words, at) - payload(words, at)) / stride(words[at]);
+        }
+        return code(words[at]) < REPLY ? 1 : 0;
+    }
+
+    /**
+     * Drops so many {@code positions} from the entry at {@code at} and those after it, and returns where the rest starts. A
+     * run that is cut has its header moved up to what is left of it.
+     */
+    static int skip(int[] words, int at, int positions) {
+        int entry = at;
+        for (int left = positions; left > 0; ) {
+            int header = words[entry];
+            int end = end(words, entry);
+            int held = end - entry - framing(header);
+            if (held > left) {
+                int length = words[entry + 1] - left;
+                if (carriesFuture(header)) {
+                    words[entry + left + 3] = words[entry + 3];
+                    words[entry + left + 2] = words[entry + 2];
+                }
+                words[entry + left + 1] = length;
+                words[entry + left] = header;
+                return entry + left;
+            }
+            left -= held;
+            entry = end;
+        }
+        return entry;
     }
 }

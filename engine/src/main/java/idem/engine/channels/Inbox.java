@@ -15,9 +15,6 @@ import org.jspecify.annotations.Nullable;
 
 /** The receiving end of a channel, and the queue of what has come and has not been served. */
 public final class Inbox extends WordReader {
-    private static final int CACHE_LINE_WORDS = 16;
-    private static final int WARM_WORDS = 16 * CACHE_LINE_WORDS;
-
     /** This many requests in a row that carry one future are taken for a phase of the program. */
     private static final int LEAST_PHASE_MENTIONS = 8;
 
@@ -27,12 +24,15 @@ public final class Inbox extends WordReader {
     /** Every request needs this, and the channel would be one more cache line to fetch. */
     private final long sender;
 
-    /** How many words have come, and, if from another shard, their hash. */
+    /** The position up to which words have come, and, if from another shard, their hash. */
     long received;
 
     long hash;
 
-    /** The sender gets more credit once this many words have been consumed. */
+    /** The position of the first word that is still queued. */
+    long consumed;
+
+    /** The sender gets more credit once words have been consumed up to here. */
     long creditAt = Post.LEAST_WINDOW_WORDS / 2;
 
     /** For a merged receiver: the last key that it has seen from this sender, and whether that has closed. */
@@ -48,16 +48,9 @@ public final class Inbox extends WordReader {
     /** The number of the future that was read last, and how often in a row it has been. */
     private long phaseNumber;
 
-    private int phaseMentions;
+    private long phaseMentions;
     private int end;
     private @Nullable Overflow overflow;
-
-    /** Reading up to here needs no {@link #tidy}. It is never past {@link #end}. */
-    private int tidyAt;
-
-    @SuppressWarnings("UnusedVariable") // It keeps the JIT from removing the loads of warmUp.
-    private int warmth;
-
     private int entryEnd;
     private boolean discarding;
     private @Nullable Runnable waiter;
@@ -83,16 +76,22 @@ public final class Inbox extends WordReader {
         waiter = action;
     }
 
+    /** Says whether the first entry, which must exist, is a run. If so, it is read by {@link OpenRun}. */
+    public boolean startsWithRun() {
+        return Entry.isRun(words[at]);
+    }
+
     /** Starts reading the first entry, and returns its code. Nothing is added to the queue until {@link #finish}. */
     public int open() {
         int[] array = words;
         int first = at;
         entryEnd = Entry.end(array, first);
+        consumed += entryEnd - first;
         at = Entry.start(array, first);
         return Entry.code(array[first]);
     }
 
-    /** Returns where the unread words of the open entry start in {@link #array}. */
+    /** Returns where the first entry starts in {@link #array}, or its unread words if it is open. */
     public int cursor() {
         return at;
     }
@@ -104,28 +103,7 @@ public final class Inbox extends WordReader {
     /** Removes the open entry. */
     public void finish() {
         at = entryEnd;
-        if (at >= tidyAt) {
-            tidy();
-        }
-    }
-
-    /** Takes any marks and close from the front, and returns the lowest key that the sender can still be served at. */
-    public long nextKey(Protocol protocol) {
-        while (at < end) {
-            int code = Entry.code(words[at]);
-            if (code < Entry.REPLY) {
-                int start = Entry.start(words, at);
-                lastKey = protocol.longKey(code) ? Words.getLong(words, start) : words[start];
-                break;
-            }
-            if (open() == Entry.MARK) {
-                lastKey = getLong();
-            } else {
-                closed = true;
-            }
-            finish();
-        }
-        return lastKey;
+        tidy();
     }
 
     /** Names the future that was read last, or else the first that is queued, if there is one. */
@@ -134,27 +112,23 @@ public final class Inbox extends WordReader {
         return cell == null ? null : cell.name();
     }
 
-    public boolean isClosed() {
-        return closed;
-    }
-
     /** Says whether a request is queued, and not only marks. */
     public boolean hasRequest() {
         gather();
         for (int entry = at; entry < end; entry = Entry.end(words, entry)) {
-            if (Entry.code(words[entry]) < Entry.REPLY) {
+            if (Entry.requests(words, entry) > 0) {
                 return true;
             }
         }
         return false;
     }
 
-    /** Counts the queued requests, one by one. */
+    /** Counts the queued requests, entry by entry. */
     public int countRequests() {
         gather();
         int count = 0;
         for (int entry = at; entry < end; entry = Entry.end(words, entry)) {
-            count += Entry.code(words[entry]) < Entry.REPLY ? 1 : 0;
+            count += Entry.requests(words, entry);
         }
         return count;
     }
@@ -164,6 +138,7 @@ public final class Inbox extends WordReader {
         discarding = true;
         overflow = null;
         at = end;
+        consumed = received;
         tidy();
     }
 
@@ -180,22 +155,76 @@ public final class Inbox extends WordReader {
             Words.setLong(words, end + length, future);
         }
         end += 2 + length;
+        // The wiring has no outbox, so these lie before the stream's start, and earn no credit.
+        consumed -= 2 + length;
         attached.addAll(mentioned);
     }
 
     @Override
     protected Future<?> future(long caller, long number) {
-        Cell cell = firstAttached;
-        if (cell != null && cell.number() == number && cell.caller() == caller) {
-            phaseMentions++;
-            return cell;
-        }
-        if (number != phaseNumber) {
-            post.phaseEnded |= phaseMentions >= LEAST_PHASE_MENTIONS;
-            phaseNumber = number;
-            phaseMentions = 0;
-        }
+        var _ = enterPhase(number);
+        phaseMentions++;
         return advanceTo(caller, number);
+    }
+
+    /** Notes that a request which carries this future is about to be served, and says whether that ends a phase. */
+    boolean enterPhase(long number) {
+        if (number == phaseNumber) {
+            return false;
+        }
+        boolean ended = phaseMentions >= LEAST_PHASE_MENTIONS;
+        post.phaseEnded |= ended;
+        phaseNumber = number;
+        phaseMentions = 0;
+        return ended;
+    }
+
+    /** Returns the future that the first entry, which is a run, carries. */
+    @Nullable
+    Cell futureOfRun() {
+        return Entry.carriesFuture(words[at]) ? advanceTo(~words[at + 2], words[at + 3]) : null;
+    }
+
+    /** Removes some requests from the first entry, which is a run. */
+    void removeFromRun(int requests) {
+        int header = words[at];
+        int positions = requests * Entry.stride(header);
+        phaseMentions += Entry.carriesFuture(header) ? requests : 0;
+        consumed += positions;
+        at = Entry.skip(words, at, positions);
+        tidy();
+    }
+
+    /** Takes any marks and close from the front, and returns the lowest key that the sender can still be served at. */
+    long nextKey(Protocol protocol) {
+        while (at < end) {
+            int code = Entry.code(words[at]);
+            if (code != Entry.CLOSE) {
+                lastKey = keyOfEntry(words, at, protocol);
+            }
+            if (code < Entry.REPLY) {
+                break;
+            }
+            closed = open() == Entry.CLOSE;
+            finish();
+        }
+        return lastKey;
+    }
+
+    /** Returns the lowest key that the sender can be served at after the first entry, which is a run. */
+    long keyAfterRun(Protocol protocol) {
+        int runEnd = Entry.end(words, at);
+        if (runEnd < end) {
+            return keyOfEntry(words, runEnd, protocol);
+        }
+        if (overflow != null) {
+            return keyOfEntry(overflow.firstArray(), 0, protocol);
+        }
+        return keyAt(words, runEnd - Entry.stride(words[at]), protocol.longKey(Entry.code(words[at])));
+    }
+
+    static long keyAt(int[] array, int request, boolean longKey) {
+        return longKey ? Words.getLong(array, request) : array[request];
     }
 
     /** Estimates how long words that arrive now will wait before they are served. Ask before they are added. */
@@ -207,21 +236,23 @@ public final class Inbox extends WordReader {
         if (delay == null) {
             delay = new QueueDelay();
         }
-        return delay.onArrival(consumed(), received, nowNs);
+        return delay.onArrival(consumed, received, nowNs);
     }
 
     /** Takes what an outbox of the same shard has gathered. */
     void takeFrom(Outbox outbox) {
         int count = outbox.size();
+        int positions = outbox.positions();
         attach(outbox.attached);
-        add(outbox.detach(), count);
+        add(outbox.detach(), count, positions);
     }
 
     /** Takes the new part of a segment from another shard, and says whether there was any. */
     boolean take(long start, long startHash, long endHash, WordCursor in, List<Cell> mentioned) {
+        int positions = in.getInt();
         int length = in.getInt();
         long overlap = received - start;
-        if (overlap > length) {
+        if (overlap > positions) {
             in.seek(in.position() + length);
             return false;
         }
@@ -233,33 +264,24 @@ public final class Inbox extends WordReader {
         if (startHash + StreamHash.of(array, (int) overlap, start) != hash) {
             throw new DivergenceException(channel, "a replay sent other messages than were sent before");
         }
-        int count = length - (int) overlap;
-        if (overlap > 0) {
-            System.arraycopy(array, (int) overlap, array, 0, count);
+        int repeated = Entry.skip(array, 0, (int) overlap);
+        if (repeated > 0) {
+            System.arraycopy(array, repeated, array, 0, length - repeated);
         }
         hash = endHash;
         attach(mentioned);
-        add(array, count);
-        return count > 0;
+        add(array, length - repeated, positions - (int) overlap);
+        return overlap < positions;
     }
 
-    /** Moves the whole queue into {@link #array}. No entry may be open. */
-    private void gather() {
-        Overflow rest = overflow;
-        if (rest == null) {
-            return;
+    /** Takes a run that a merge has put in order, in an array that nobody else holds. */
+    void takeSorted(int[] run, @Nullable Cell future) {
+        if (future != null) {
+            attached.addLast(future);
         }
-        words = post.buffers().exchange(words, at, end, Math.addExact(end - at, rest.words()));
-        end -= at;
-        at = 0;
-        tidyAt = 0;
-        while (rest.words() > 0) {
-            Overflow.Piece piece = rest.removeFirst();
-            System.arraycopy(piece.array(), 0, words, end, piece.end());
-            end += piece.end();
-            post.buffers().give(piece.array());
-        }
-        overflow = null;
+        words = run;
+        end = Entry.end(run, 0);
+        received += end - Entry.payload(run, 0);
     }
 
     /** Leaves the queue's arrays as they are: a new, large one would live just long enough to be promoted. */
@@ -275,6 +297,31 @@ public final class Inbox extends WordReader {
         end = queue.length;
     }
 
+    private static long keyOfEntry(int[] array, int entry, Protocol protocol) {
+        int code = Entry.code(array[entry]);
+        return code == Entry.CLOSE
+                ? Long.MAX_VALUE
+                : keyAt(array, Entry.payload(array, entry), code == Entry.MARK || protocol.longKey(code));
+    }
+
+    /** Moves the whole queue into {@link #array}. No entry may be open. */
+    private void gather() {
+        Overflow rest = overflow;
+        if (rest == null) {
+            return;
+        }
+        words = post.buffers().exchange(words, at, end, Math.addExact(end - at, rest.words()));
+        end -= at;
+        at = 0;
+        while (rest.words() > 0) {
+            Overflow.Piece piece = rest.removeFirst();
+            System.arraycopy(piece.array(), 0, words, end, piece.end());
+            end += piece.end();
+            post.buffers().give(piece.array());
+        }
+        overflow = null;
+    }
+
     @SuppressWarnings("ReferenceEquality") // One cell serves any number of mentions in a row.
     private void attach(List<Cell> cells) {
         for (int i = 0; i < cells.size(); i++) {
@@ -285,9 +332,9 @@ public final class Inbox extends WordReader {
     }
 
     /** Queues the first {@code count} words of an array that nobody else holds. */
-    private void add(int[] array, int count) {
-        received += count;
-        post.receivedWords += count;
+    private void add(int[] array, int count, int positions) {
+        received += positions;
+        post.receivedWords += positions;
         if (words.length == 0) {
             words = array;
             end = count;
@@ -303,6 +350,7 @@ public final class Inbox extends WordReader {
         }
         if (discarding || at == end) {
             at = end;
+            consumed = received;
             tidy();
         } else if (channel.replies()) {
             fillFutures();
@@ -330,7 +378,7 @@ public final class Inbox extends WordReader {
 
     /** The futures in the words are a subsequence of those attached, which also has those of dropped repeats. */
     private Cell advanceTo(long caller, long number) {
-        Cell cell = attached.getFirst();
+        Cell cell = firstAttached != null ? firstAttached : attached.getFirst();
         while (cell.number() != number || cell.caller() != caller) {
             attached.removeFirst();
             cell = attached.getFirst();
@@ -343,16 +391,9 @@ public final class Inbox extends WordReader {
         if (at == end) {
             nextArray();
         }
-        long consumed = consumed();
         if (consumed >= creditAt) {
             creditAt = consumed + post.credit(this, consumed);
         }
-        tidyAt = at + (int) Math.min(Math.min(end - at, WARM_WORDS), creditAt - consumed);
-        warmUp();
-    }
-
-    private long consumed() {
-        return received - (end - at) - (overflow == null ? 0 : overflow.words());
     }
 
     private void nextArray() {
@@ -371,17 +412,5 @@ public final class Inbox extends WordReader {
         if (overflow.words() == 0) {
             overflow = null;
         }
-    }
-
-    /**
-     * Fetches the next few cache lines all at once. A merge reads too many queues in turn for the processor to see a
-     * pattern, and would wait for memory at each line.
-     */
-    private void warmUp() {
-        int sum = 0;
-        for (int i = at + CACHE_LINE_WORDS; i < tidyAt; i += CACHE_LINE_WORDS) {
-            sum += words[i];
-        }
-        warmth = sum;
     }
 }

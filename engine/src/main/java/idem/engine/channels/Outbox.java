@@ -9,6 +9,7 @@ import idem.engine.calls.Outlet;
 import idem.engine.calls.Protocol;
 import idem.engine.calls.Stub;
 import idem.engine.calls.WordList;
+import idem.engine.calls.Words;
 import idem.engine.futures.Cell;
 import java.util.ArrayList;
 import java.util.List;
@@ -22,7 +23,7 @@ public final class Outbox extends Outlet {
     final int receiverShard;
     private final Post post;
 
-    /** How many words have left, and, if they left the shard, their hash. */
+    /** The position up to which words have left, and, if they left the shard, their hash. */
     long position;
 
     long hash;
@@ -52,7 +53,19 @@ public final class Outbox extends Outlet {
     private boolean keyed;
     private long entryKey;
     private int entryStart = NO_ENTRY;
-    private int fullAt;
+
+    /** Where the run that may still grow starts, and the method and future of its requests. */
+    private int runStart = NO_ENTRY;
+
+    private int runMethod;
+    private @Nullable Object runFuture;
+
+    /** The run may grow up to here with nothing else to see to. It is 0 if there is none. */
+    private int runLimit;
+
+    /** How many of the words that have not left take no position. */
+    private int framing;
+
     private int expectedWords;
     private @Nullable NamedFuture<?> lastAttached;
     private @Nullable Runnable waiter;
@@ -94,6 +107,24 @@ public final class Outbox extends Outlet {
     }
 
     @Override
+    @SuppressWarnings("ReferenceEquality") // Another cell of the same name only costs a new run.
+    public int append(int method, int stride, @Nullable Object future, long key) {
+        int at = end;
+        Caller sender = caller;
+        if (method != runMethod
+                || future != runFuture
+                || stride > runLimit - at
+                || key < lastKey
+                || sender == null
+                || !sender.isRunningHere()) {
+            return appendSlowly(method, stride, future, key);
+        }
+        lastKey = key;
+        end = at + stride;
+        return at;
+    }
+
+    @Override
     public void checkKey(long key) {
         if (entryStart == NO_ENTRY) {
             entryKey = key;
@@ -102,13 +133,8 @@ public final class Outbox extends Outlet {
 
     @Override
     public void begin(int method) {
-        if (caller != null && !caller.isRunningHere()) {
-            throw Misuse.foreignReference(receiverName);
-        }
-        if (entryStart != NO_ENTRY) {
-            // Only a collection that is the program's own code can send while it is being encoded.
-            throw Misuse.notAValue();
-        }
+        requireFreeToSend();
+        closeRun();
         int at = claim(1);
         words[at] = method;
         entryStart = at;
@@ -179,7 +205,7 @@ public final class Outbox extends Outlet {
 
     /** Says whether the sender is past its credit. Replies and calls to itself never are. */
     public boolean isFull() {
-        return caller != null && channel.sender() != channel.receiver() && room() < end;
+        return caller != null && channel.sender() != channel.receiver() && room() < positions();
     }
 
     /** Runs {@code action} once, when there is more credit. */
@@ -199,10 +225,27 @@ public final class Outbox extends Outlet {
         return end;
     }
 
+    /** Counts the positions that the words which have not left take. */
+    int positions() {
+        return end - framing;
+    }
+
+    /** Gives the last run its length, after which {@link #array} holds whole entries. */
+    void closeRun() {
+        if (runStart != NO_ENTRY) {
+            words[runStart + 1] = end - runStart - 2;
+            runStart = NO_ENTRY;
+            runLimit = 0;
+            runFuture = null;
+        }
+    }
+
     /** Gives up the array, whose words have now left. */
     int[] detach() {
+        closeRun();
         int[] array = words;
-        position += end;
+        position += positions();
+        framing = 0;
         expectedWords = Math.min(end, Post.LEAST_WINDOW_WORDS);
         words = Buffers.NONE;
         end = 0;
@@ -215,8 +258,10 @@ public final class Outbox extends Outlet {
     protected void makeRoom(int more) {
         if (words.length == 0) {
             words = post.buffers().take(Math.max(more, expectedWords));
-            fullAt = room();
             post.written(this);
+            if (caller != null && channel.sender() == channel.receiver()) {
+                caller.calledItself();
+            }
         } else {
             words = post.buffers().exchange(words, 0, end, Math.addExact(end, more));
         }
@@ -232,6 +277,49 @@ public final class Outbox extends Outlet {
         }
     }
 
+    @SuppressWarnings("ReferenceEquality") // As in append.
+    private int appendSlowly(int method, int stride, @Nullable Object future, long key) {
+        if (future != this && !(future instanceof NamedFuture<?> named && Words.isBrief(named))) {
+            return -1;
+        }
+        requireFreeToSend();
+        if (keyed && (key < lastKey || closed)) {
+            throw refusal(key);
+        }
+        lastKey = key;
+        if (method != runMethod || future != runFuture) {
+            openRun(method, stride, future);
+        }
+        int at = claim(stride);
+        runLimit = (int) Math.min(words.length, (long) room() + framing);
+        checkCredit();
+        return at;
+    }
+
+    private void openRun(int method, int stride, Object future) {
+        closeRun();
+        int header = Entry.runHeader(method, stride, future instanceof NamedFuture<?>);
+        int start = claim(2);
+        words[start] = header;
+        if (future instanceof NamedFuture<?> named) {
+            putFuture(named);
+        }
+        framing += end - start;
+        runStart = start;
+        runMethod = method;
+        runFuture = future;
+    }
+
+    private void requireFreeToSend() {
+        if (caller != null && !caller.isRunningHere()) {
+            throw Misuse.foreignReference(receiverName);
+        }
+        if (entryStart != NO_ENTRY) {
+            // Only a collection that is the program's own code can send while it is being encoded.
+            throw Misuse.notAValue();
+        }
+    }
+
     private void put(WordList values) {
         int at = claim(values.size());
         System.arraycopy(values.array(), 0, words, at, values.size());
@@ -241,15 +329,15 @@ public final class Outbox extends Outlet {
     private void admit() {
         if (keyed) {
             if (entryKey < lastKey || closed) {
-                throw refuse();
+                abandon();
+                throw refusal(entryKey);
             }
             lastKey = entryKey;
         }
     }
 
-    private RuntimeException refuse() {
-        abandon();
-        return closed ? Misuse.alreadyClosed(receiverName) : Misuse.keyDecreased(receiverName, lastKey, entryKey);
+    private RuntimeException refusal(long key) {
+        return closed ? Misuse.alreadyClosed(receiverName) : Misuse.keyDecreased(receiverName, lastKey, key);
     }
 
     private void finish() {
@@ -261,9 +349,7 @@ public final class Outbox extends Outlet {
             length = Entry.LONG;
         }
         words[start] |= length << 16;
-        if (end > fullAt) {
-            checkCredit();
-        }
+        checkCredit();
     }
 
     private void insertLength(int start, int length) {

@@ -37,6 +37,10 @@ final class Overflow {
         }
     }
 
+    int[] firstArray() {
+        return pieces.getFirst().array;
+    }
+
     Piece removeFirst() {
         Piece first = requireNonNull(pieces.pollFirst());
         words -= first.end;

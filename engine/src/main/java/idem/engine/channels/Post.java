@@ -186,7 +186,7 @@ public final class Post {
         // Half of the budget is shared evenly and half by traffic, since a busy channel uses its window up soonest.
         double share = (1.0 / (inboxes.size() + 1) + (double) inbox.received / (receivedWords + 1)) / 2;
         long window = Math.clamp((long) (share * queueBudgetWords), LEAST_WINDOW_WORDS, MOST_WINDOW_WORDS);
-        if (!inbox.channel.replies()) {
+        if (!inbox.channel.replies() && !inbox.channel.isSorted()) {
             int senderShard = shardOf.applyAsInt(inbox.sender());
             if (senderShard == shard) {
                 credited(inbox.channel, consumed + window);
@@ -219,6 +219,11 @@ public final class Post {
 
     FutureTable futures() {
         return futures;
+    }
+
+    /** Returns how many words a merge may sort at once. */
+    int mostSortedWords() {
+        return (int) Math.min(queueBudgetWords, Buffers.LARGEST_WORDS - Entry.NAME_WORDS);
     }
 
     long slackWords() {

@@ -29,6 +29,7 @@ public final class PostImage {
         for (Inbox inbox : post.inboxes.values()) {
             write(inbox.channel, out);
             out.writeLong(inbox.received);
+            out.writeLong(inbox.received - inbox.consumed);
             out.writeLong(inbox.hash);
             out.writeLong(inbox.creditAt);
             out.writeLong(inbox.lastKey);
@@ -36,7 +37,7 @@ public final class PostImage {
             queue.clear();
             inbox.copyQueueTo(queue);
             out.writeInt(queue.size());
-            out.writeBytes(codec.pack(queue.array(), 0, queue.size()));
+            out.writeBytes(codec.pack(queue.array(), queue.size()));
             out.writeInt(inbox.attached.size());
             for (Cell cell : inbox.attached) {
                 held.add(cell);
@@ -61,13 +62,14 @@ public final class PostImage {
         for (int left = in.readInt(); left > 0; left--) {
             Inbox inbox = post.inbox(readChannel(in));
             inbox.received = in.readLong();
-            post.receivedWords += inbox.received;
+            inbox.consumed = inbox.received - in.readLong();
+            post.receivedWords += inbox.channel.isSorted() ? 0 : inbox.received;
             inbox.hash = in.readLong();
             inbox.creditAt = in.readLong();
             inbox.lastKey = in.readLong();
             inbox.closed = in.readBoolean();
             int queued = in.readInt();
-            inbox.restore(QueueCodec.unpack(in.readBytes(), queued));
+            inbox.restore(new QueueCodec().unpack(in.readBytes(), queued));
             for (int cells = in.readInt(); cells > 0; cells--) {
                 inbox.attached.add(post.futures().named(new FutureName(in.readLong(), in.readLong())));
             }

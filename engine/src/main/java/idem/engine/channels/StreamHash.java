@@ -1,11 +1,13 @@
 package idem.engine.channels;
 
+import idem.engine.calls.Words;
 import idem.verifier.program.ObjectIds;
 import java.util.stream.LongStream;
 
 /**
  * The running hash of a channel: the sum of each word times an odd weight that depends on its position. So it is the sum
  * over the stream's parts however that is cut, a change to one word always shows, and the JIT can use vector instructions.
+ * A run's method and future take no position, and count by being added to each word of its payload.
  */
 final class StreamHash {
     private static final int BLOCK_WORDS = 512;
@@ -14,22 +16,43 @@ final class StreamHash {
 
     private StreamHash() {}
 
-    /** Hashes the first {@code count} words of an array, which start at {@code position} in their stream. */
-    static long of(int[] words, int count, long position) {
+    /** Hashes the first so many {@code positions} of the entries in an array, which start at {@code position}. */
+    static long of(int[] words, int positions, long position) {
+        long sum = 0;
+        for (int entry = 0, done = 0; done < positions; ) {
+            int header = words[entry];
+            int from = entry + Entry.framing(header);
+            long salt = Entry.isRun(header) ? saltOf(words, entry) : 0;
+            do {
+                entry = Entry.end(words, entry);
+            } while (!Entry.isRun(header) && entry - from < positions - done && !Entry.isRun(words[entry]));
+            int count = Math.min(entry - from, positions - done);
+            sum += ofSpan(words, from, count, position + done, salt);
+            done += count;
+        }
+        return sum;
+    }
+
+    private static long saltOf(int[] words, int run) {
+        long future = Entry.carriesFuture(words[run]) ? Words.getLong(words, run + 2) : 0;
+        return ObjectIds.mix(ObjectIds.mix(future) + words[run]);
+    }
+
+    private static long ofSpan(int[] words, int from, int count, long position, long salt) {
         long sum = 0;
         for (int at = 0; at < count; ) {
             int offset = (int) ((position + at) % BLOCK_WORDS);
             int length = Math.min(count - at, BLOCK_WORDS - offset);
-            sum += weigh(words, at, offset, length) * weight(~((position + at) / BLOCK_WORDS));
+            sum += weigh(words, from + at, offset, length, salt) * weight(~((position + at) / BLOCK_WORDS));
             at += length;
         }
         return sum;
     }
 
-    private static long weigh(int[] words, int from, int offset, int length) {
+    private static long weigh(int[] words, int from, int offset, int length, long salt) {
         long sum = 0;
         for (int i = 0; i < length; i++) {
-            sum += words[from + i] * WEIGHTS[offset + i];
+            sum += (words[from + i] + salt) * WEIGHTS[offset + i];
         }
         return sum;
     }

@@ -4,6 +4,7 @@ import idem.engine.calls.Fold;
 import idem.engine.calls.Protocol;
 import idem.engine.channels.Caller;
 import idem.engine.channels.Inbox;
+import idem.engine.channels.Merge;
 import idem.engine.channels.Outbox;
 import idem.engine.frames.Strand;
 import idem.engine.futures.Cell;
@@ -77,7 +78,7 @@ final class ActiveObject implements Caller, Runnable {
     long[] servedByMethod = NO_COUNTS;
 
     @Nullable
-    MergeTree merge;
+    Merge merge;
 
     @Nullable
     Cell awaitedFuture;
@@ -86,6 +87,9 @@ final class ActiveObject implements Caller, Runnable {
     Outbox heldBy;
 
     boolean queued;
+
+    /** Whether it must stop serving a run after this request. */
+    boolean interrupted;
 
     /**
      * The id of the thread that is giving it a turn, or 0. Others may read a stale value, but never one that names them.
@@ -117,13 +121,24 @@ final class ActiveObject implements Caller, Runnable {
     @Override
     public void holdBack(Outbox full) {
         heldBy = full;
+        interrupted = true;
         Strand.current().pollSoon();
+    }
+
+    @Override
+    public void calledItself() {
+        interrupted = true;
     }
 
     /** Adds a request, whose arguments are the words from {@code from} up to {@code to}, to its history. */
     void beginRequest(long sender, int method, int[] words, int from, int to) {
-        history = Fold.words(Fold.of(history, (sender << 16) + method), words, from, to);
         servedByMethod[method]++;
+        beginRequest(Fold.words(Fold.of(history, (sender << 16) + method), words, from, to));
+    }
+
+    /** Counts a request, with the history that it leads to. */
+    void beginRequest(long newHistory) {
+        history = newHistory;
         if (Milestones.isAt(++served)) {
             addMilestone();
         }

@@ -58,7 +58,7 @@ public final class Findings {
         if (!queued) {
             return null;
         }
-        long sender = object.merge != null ? object.merge.first().sender() : object.chosen;
+        long sender = object.merge != null ? object.merge.awaitedSender() : object.chosen;
         return new Wait(object.id, object.name, sender(sender, program), "");
     }
 

@@ -85,6 +85,7 @@ public final class Glances {
 
     private static long queued(ActiveObject object) {
         long requests = requestsIn(object.fromWiring) + requestsIn(object.fromSelf);
+        requests += object.merge == null ? 0 : object.merge.countSorted();
         for (Inbox inbox : object.inboxes) {
             requests += inbox.countRequests();
         }

@@ -27,7 +27,7 @@ final class Policies {
             }
         }
         if (object.merge != null) {
-            return object.merge.first();
+            return object.merge.next();
         }
         if (object.state instanceof Selective selective) {
             if (object.chosen == ActiveObject.NOT_CHOSEN) {

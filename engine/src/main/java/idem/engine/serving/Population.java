@@ -3,6 +3,7 @@ package idem.engine.serving;
 import idem.engine.calls.Protocol;
 import idem.engine.channels.Channel;
 import idem.engine.channels.Inbox;
+import idem.engine.channels.Merge;
 import idem.engine.channels.Post;
 import idem.engine.futures.FutureName;
 import idem.engine.futures.FutureTable;
@@ -142,7 +143,9 @@ public final class Population implements Post.Nursery {
         Protocol protocol = program.protocol(program.classNamed(type));
         object.protocol = protocol;
         object.servedByMethod = servedByProtocol.computeIfAbsent(protocol, _ -> new long[protocol.methods()]);
-        object.merge = protocol.merged() && object.inboxes.length > 0 ? new MergeTree(object.inboxes, protocol) : null;
+        object.merge = protocol.merged() && object.inboxes.length > 0
+                ? new Merge(post, object.id, object.inboxes, protocol)
+                : null;
     }
 
     /** Removes a child that is idle and that nobody can call again. */

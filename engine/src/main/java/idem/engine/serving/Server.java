@@ -37,6 +37,7 @@ public final class Server {
     private final Post post;
     private final Services services;
     private final BooleanSupplier sliceOver;
+    private final RunServer runs;
     private final @Nullable RoundTrip roundTrip;
     private final BooleanSupplier yieldTest = this::shouldYield;
     private final Services.Shortcut shortcut = this::serveOnTop;
@@ -60,6 +61,7 @@ public final class Server {
         this.services = services;
         this.sliceOver = sliceOver;
         post = population.post();
+        runs = new RunServer(new ActiveObject(ActiveObject.NOBODY, new Inbox[0], population));
         roundTrip = roundTrips ? new RoundTrip(population.program().statics()) : null;
     }
 
@@ -151,8 +153,12 @@ public final class Server {
             // If nextSender has sent too much, the turn must go on, so that the object waits for credit too.
             return object.heldBy != null;
         }
+        // An object that named this sender must be asked again after one request.
+        int most = object.chosen == ActiveObject.NOT_CHOSEN
+                ? STEPS_BETWEEN_CLOCKS - (int) (steps % STEPS_BETWEEN_CLOCKS)
+                : 1;
         object.chosen = ActiveObject.NOT_CHOSEN;
-        serve(object, requireNonNull(inbox));
+        serve(object, requireNonNull(inbox), most);
         return true;
     }
 
@@ -164,7 +170,20 @@ public final class Server {
         return inbox != null;
     }
 
-    private void serve(ActiveObject object, Inbox inbox) {
+    /** Serves the first request, or more if it is in a run. All but the last are counted as steps. */
+    private void serve(ActiveObject object, Inbox inbox, int mostRequests) {
+        if (!inbox.startsWithRun()) {
+            serveEntry(object, inbox);
+            return;
+        }
+        Throwable failure = runs.serve(object, inbox, mostRequests, strand);
+        steps += runs.served - 1;
+        if (failure != null || strand.suspending()) {
+            conclude(object, runs.method(), runs.lastSender, -1, null, failure);
+        }
+    }
+
+    private void serveEntry(ActiveObject object, Inbox inbox) {
         Protocol protocol = requireNonNull(object.protocol);
         int method = inbox.open();
         int argumentsEnd = inbox.entryEnd();
@@ -195,7 +214,7 @@ public final class Server {
                 return false;
             }
             object.suspended = request.served();
-            serve(object, requireNonNull(inbox));
+            serve(object, requireNonNull(inbox), 1);
             return true;
         }
         if (object.awaitedFuture != null && !object.awaitedFuture.hasValue()) {
@@ -234,7 +253,7 @@ public final class Server {
         Suspended beneath = object.suspended;
         object.suspended = null;
         services.shortcut = null;
-        strand.interpose(() -> serve(object, inbox));
+        strand.interpose(() -> serve(object, inbox, 1));
         services.shortcut = shortcut;
         onTop = object.suspended;
         object.suspended = beneath;
@@ -327,6 +346,9 @@ public final class Server {
     static void discardRequests(ActiveObject halted) {
         for (Inbox inbox : halted.inboxes) {
             inbox.discard();
+        }
+        if (halted.merge != null) {
+            halted.merge.discard();
         }
     }
 

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import idem.api.Future;
 import idem.api.Merged;
 import idem.api.spi.Misuse;
+import idem.api.spi.NamedFuture;
 import idem.engine.calls.elsewhere.Foreign;
 import idem.examples.tally.Tally;
 import idem.verifier.MemoryInput;
@@ -46,6 +47,10 @@ class ProtocolsTest {
         void post(int key, Object entry);
 
         void post(long key);
+    }
+
+    private interface Gauge {
+        void read(byte a, Future<String> future, long b, float c, boolean d, double e, char f);
     }
 
     private interface Silent {}
@@ -116,6 +121,45 @@ class ProtocolsTest {
     }
 
     @Test
+    void aRunHoldsOnlyPrimitivesAndLeavesTheSameHistoryAsWholeRequests() {
+        Protocol protocol = protocols.of(Gauge.class);
+        Future<String> future = new NamedFuture<>(3, 4) {
+            @Override
+            public String get() {
+                return "";
+            }
+        };
+        Object[][] requests = {
+            {(byte) -2, future, 0x1_8000_0000L, 1f, true, -2.0, '\uffff'}, {(byte) 5, future, -1L, -0f, false, 0.1, 'a'}
+        };
+        Gauge stub = (Gauge) protocol.newStub(tape);
+        stub.read((byte) -2, future, 0x1_8000_0000L, 1f, true, -2.0, '\uffff');
+        stub.read((byte) 5, future, -1L, -0f, false, 0.1, 'a');
+        assertThat(tape.events).containsExactly("append 0 with future 3:4", "append 0 with future 3:4");
+        assertThat(tape.written()).hasSize(16);
+
+        List<Object[]> seen = new ArrayList<>();
+        var run = new WholeRun(tape.written(), 8, future);
+        protocol.dispatchRun((Gauge) (a, b, c, d, e, f, g) -> seen.add(new Object[] {a, b, c, d, e, f, g}), 0, run);
+
+        assertThat(seen).containsExactly(requests);
+        long history = 0;
+        for (Object[] arguments : requests) {
+            var whole = new WordList();
+            Requests.encode(Requests.of(Gauge.class).getFirst(), arguments, protocol.values, whole);
+            history = Fold.words(history, whole.array(), 0, whole.size());
+        }
+        assertThat(run.history).isEqualTo(history);
+    }
+
+    @Test
+    void aFutureThatNoRunCanCarryIsSentWithItsRequest() {
+        ((Gauge) protocols.of(Gauge.class).newStub(tape)).read((byte) 1, null, 2, 0f, true, 0.0, 'a');
+        assertThat(tape.events).containsExactly("begin 0", "send");
+        assertThat(tape.written()).containsExactly(1, Values.NULL, 2, 0, 0, 1, 0, 0, 'a');
+    }
+
+    @Test
     void defaultMethodsRunInTheCaller() {
         ((Desk) desk.newStub(tape)).askTwice();
         assertThat(tape.events).containsExactly("begin 1", "call", "begin 1", "call");
@@ -135,8 +179,7 @@ class ProtocolsTest {
         ledger.mark(5);
         ledger.close();
         assertThat(tape.events)
-                .containsExactly(
-                        "key -1", "begin 0", "abandon", "key 4294967296", "begin 1", "send", "mark 5", "close");
+                .containsExactly("key -1", "begin 0", "abandon", "append 1 at 4294967296", "mark 5", "close");
     }
 
     @Test

@@ -46,6 +46,16 @@ final class Tape extends Outlet {
     }
 
     @Override
+    public int append(int method, int stride, Object future, long key) {
+        if (future != this && !(future instanceof NamedFuture<?>)) {
+            return -1;
+        }
+        events.add(
+                "append " + method + (future == this ? "" : " with " + future) + (key == NO_KEY ? "" : " at " + key));
+        return claim(stride);
+    }
+
+    @Override
     public void checkKey(long key) {
         events.add("key " + key);
     }

@@ -14,10 +14,14 @@ class QueueCodecTest {
     void anyQueueComesBack() {
         for (int seed = 0; seed < 2000; seed++) {
             var random = new Random(seed);
-            var queue = new WordBuffer().putInt(random.nextInt());
+            var queue = new WordBuffer();
             for (int entries = random.nextInt(8); entries > 0; entries--) {
                 int length = random.nextInt(7);
-                if (random.nextInt(4) == 0) {
+                if (random.nextInt(3) == 0) {
+                    int stride = 1 + random.nextInt(9);
+                    length *= stride;
+                    queue.putInt(Entry.runHeader(2, stride, false)).putInt(length);
+                } else if (random.nextInt(4) == 0) {
                     queue.putInt(Entry.LONG << 16 | Entry.REPLY).putInt(length);
                 } else {
                     queue.putInt(length << 16 | random.nextInt(3));
@@ -25,11 +29,11 @@ class QueueCodecTest {
                 random.ints(length).forEach(word -> queue.putInt(word >> random.nextInt(Integer.SIZE)));
             }
 
-            byte[] packed = codec.pack(queue.array(), 1, queue.size());
+            byte[] packed = codec.pack(queue.array(), queue.size());
 
-            assertThat(QueueCodec.unpack(packed, queue.size() - 1))
+            assertThat(codec.unpack(packed, queue.size()))
                     .as("seed %d", seed)
-                    .isEqualTo(Arrays.copyOfRange(queue.array(), 1, queue.size()));
+                    .isEqualTo(Arrays.copyOf(queue.array(), queue.size()));
         }
     }
 
@@ -40,6 +44,16 @@ class QueueCodecTest {
             queue.putInt(3 << 16).putInt(key).putLong(Long.MIN_VALUE + 12_345_678);
         }
 
-        assertThat(codec.pack(queue.array(), 0, queue.size())).hasSizeLessThan(2100);
+        assertThat(codec.pack(queue.array(), queue.size())).hasSizeLessThan(2100);
+    }
+
+    @Test
+    void soDoThoseOfARun() {
+        var queue = new WordBuffer().putInt(Entry.runHeader(0, 3, false)).putInt(3000);
+        for (int key = 1_000_000; key < 1_001_000; key++) {
+            queue.putInt(key).putLong(Long.MIN_VALUE + 12_345_678);
+        }
+
+        assertThat(codec.pack(queue.array(), queue.size())).hasSizeLessThan(1800);
     }
 }

@@ -40,14 +40,26 @@ public final class Hooks {
         return 0;
     }
 
-    /** Copies a segment, but swaps its first two entries if they are requests for one method, and of one length. */
+    /** Copies a segment, but swaps its first two requests if they are for one method, and of one length. */
     public static void copySwapped(WordCursor in, int[] words, int at, int length) {
         in.copyTo(words, at, length);
+        if (length > 0 && words[at] < 0) {
+            int stride = words[at] >>> 16 & 0x3FFF;
+            int first = at + ((words[at] & 1 << 30) == 0 ? 2 : 4);
+            if (first + 2 * stride <= at + 2 + words[at + 1]) {
+                swap(words, first, stride);
+            }
+            return;
+        }
         int entry = length == 0 ? 1 : 1 + (words[at] >>> 16);
         if (2 * entry <= length && words[at] == words[at + entry] && (short) words[at] >= 0) {
-            int[] first = Arrays.copyOfRange(words, at, at + entry);
-            System.arraycopy(words, at + entry, words, at, entry);
-            System.arraycopy(first, 0, words, at + entry, entry);
+            swap(words, at, entry);
         }
+    }
+
+    private static void swap(int[] words, int at, int length) {
+        int[] first = Arrays.copyOfRange(words, at, at + length);
+        System.arraycopy(words, at + length, words, at, length);
+        System.arraycopy(first, 0, words, at + length, length);
     }
 }

@@ -1,0 +1,132 @@
+package idem.engine.channels;
+
+import idem.engine.calls.Protocol;
+import java.util.Arrays;
+
+/**
+ * Finds the sender that a merged object must serve or wait for next: the lowest by key, then by wiring order. A sender's
+ * key is that of its first queued request, or else the last that it showed.
+ *
+ * <p>It is a tournament, so a change costs one match for each level. Only the winner is ever looked at again: keys never
+ * fall, so a loser's stale key merely makes it win too soon, and it is corrected then.
+ *
+ * <p>Who wins a match can't be predicted, so it is played without a branch, between two <em>entrants</em>:
+ *
+ * <pre>
+ * 0 | how far the key is past the base, or as far as fits | the sender's rank in wiring order
+ * </pre>
+ *
+ * If the winner's key doesn't fit, the tree is built again on a new base. Each time moves the base so far that there can
+ * be no more than a few times for each sender, whatever the keys.
+ */
+final class MergeTree {
+    private static final long ABSENT = Long.MAX_VALUE;
+
+    private final Inbox[] inboxes;
+    private final Protocol protocol;
+    private final int rankBits;
+    private final long tooFar;
+
+    /** Node 1 holds the winner, each node the winner of its two children, and the second half the senders. */
+    private final long[] nodes;
+
+    private long base = Long.MIN_VALUE;
+
+    MergeTree(Inbox[] inboxes, Protocol protocol) {
+        this.inboxes = inboxes;
+        this.protocol = protocol;
+        rankBits = Integer.SIZE - Integer.numberOfLeadingZeros(inboxes.length);
+        tooFar = ABSENT >>> rankBits;
+        nodes = new long[2 * inboxes.length];
+        // This makes the first look build the tree.
+        Arrays.fill(nodes, farthest() + 1);
+    }
+
+    /** Returns the inbox to serve, or, if it is empty, to wait for. */
+    Inbox first() {
+        while (true) {
+            long winner = winnerUpTo(farthest());
+            if (winner <= farthest()) {
+                return inboxes[rankOf(winner)];
+            }
+            if (winner == ABSENT) {
+                return inboxes[0];
+            }
+            rebuild();
+        }
+    }
+
+    /** Returns the lowest entrant, or else any number above {@code bound} if that is. */
+    long winnerUpTo(long bound) {
+        long winner = nodes[1];
+        while (winner <= bound) {
+            int rank = rankOf(winner);
+            long current = entrant(rank);
+            if (current == winner) {
+                break;
+            }
+            winner = replay(rank, current);
+        }
+        return winner;
+    }
+
+    /** Returns the highest entrant whose key fits. */
+    long farthest() {
+        return (tooFar << rankBits) - 1;
+    }
+
+    /** Leaves a sender out until it is {@link #readmit}ted, which must be before the next {@link #first}. */
+    void withdraw(int rank) {
+        var _ = replay(rank, ABSENT);
+    }
+
+    void readmit(int rank) {
+        var _ = replay(rank, entrant(rank));
+    }
+
+    long entrant(long key, int rank) {
+        long past = key - base;
+        return (past < 0 || past > tooFar ? tooFar : past) << rankBits | rank;
+    }
+
+    int rankOf(long entrant) {
+        return (int) entrant & ((1 << rankBits) - 1);
+    }
+
+    long keyOf(long entrant) {
+        return base + (entrant >> rankBits);
+    }
+
+    private long entrant(int rank) {
+        Inbox inbox = inboxes[rank];
+        long key = inbox.nextKey(protocol);
+        return inbox.closed ? ABSENT : entrant(key, rank);
+    }
+
+    private long replay(int rank, long entrant) {
+        long[] tree = nodes;
+        long winner = entrant;
+        int node = inboxes.length + rank;
+        for (; node > 1; node >>= 1) {
+            tree[node] = winner;
+            // The JIT would turn Math.min back into a branch wherever its profile happened to be lopsided.
+            long lead = tree[node ^ 1] - winner;
+            winner += lead & (lead >> 63);
+        }
+        tree[node] = winner;
+        return winner;
+    }
+
+    private void rebuild() {
+        base = Long.MAX_VALUE;
+        for (Inbox inbox : inboxes) {
+            long key = inbox.nextKey(protocol);
+            base = inbox.closed ? base : Math.min(base, key);
+        }
+        for (int node = nodes.length - 1; node > 0; node--) {
+            nodes[node] = node >= inboxes.length
+                    ? entrant(node - inboxes.length)
+                    : Math.min(nodes[2 * node], nodes[2 * node + 1]);
+        }
+    }
+}
