@@ -1,6 +1,7 @@
 package idem.cli;
 
 import idem.api.Program;
+import idem.examples.braid.Braid;
 import idem.examples.catloss.CatLoss;
 import idem.examples.fanout.Fanout;
 import idem.examples.firehose.Firehose;
@@ -28,6 +29,7 @@ final class Examples implements Iterable<String> {
             Tree.class,
             Firehose.class,
             Tangle.class,
+            Braid.class,
             Racy.class);
 
     static Optional<Class<? extends Program>> named(String name) {

@@ -1,5 +1,6 @@
 package idem.examples.tangle;
 
+import idem.examples.common.Dice;
 import idem.examples.common.Scramble;
 
 /**

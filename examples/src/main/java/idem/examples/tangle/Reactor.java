@@ -6,6 +6,7 @@ import idem.api.Publisher;
 import idem.api.RequestFailedException;
 import idem.api.Selective;
 import idem.api.Sender;
+import idem.examples.common.Dice;
 import java.util.ArrayList;
 import java.util.List;
 

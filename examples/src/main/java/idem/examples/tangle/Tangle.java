@@ -4,6 +4,7 @@ import idem.api.Program;
 import idem.api.Publisher;
 import idem.api.Sender;
 import idem.api.Wiring;
+import idem.examples.common.Dice;
 import idem.examples.common.Sizes;
 import idem.examples.tangle.Peer.Claim;
 import idem.examples.tangle.Peer.Note;

@@ -11,20 +11,23 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
 /**
- * Random schedules of faults. The properties {@code idem.tangles} and {@code idem.schedules} make a longer search, and
+ * Random schedules of faults. The properties {@code idem.tangles}, {@code idem.braids} and {@code idem.schedules} make a longer search, and
  * {@code idem.skip} passes over each program's first seeds, for a fresh one.
  */
 class SchedulesTest {
     private static final int TANGLES = Integer.getInteger("idem.tangles", 14);
+    private static final int BRAIDS = Integer.getInteger("idem.braids", 8);
     private static final int SCHEDULES_EACH = Integer.getInteger("idem.schedules", 50);
     private static final int SKIPPED_EACH = Integer.getInteger("idem.skip", 0);
     private static final int THREADS = Math.min(10, Runtime.getRuntime().availableProcessors());
     private static final Coverage TOTAL = new Coverage();
 
     static Stream<Workload> workloads() {
-        return Stream.concat(
-                Workload.examples().stream(),
-                LongStream.range(0, TANGLES).mapToObj(index -> Workload.tangle(10 + index)));
+        return Stream.of(
+                        Workload.examples().stream(),
+                        LongStream.range(0, TANGLES).mapToObj(index -> Workload.tangle(10 + index)),
+                        LongStream.range(0, BRAIDS).mapToObj(Workload::braid))
+                .flatMap(workloads -> workloads);
     }
 
     @ParameterizedTest

@@ -2,6 +2,7 @@ package idem.testkit.simulation;
 
 import idem.api.Input;
 import idem.api.Program;
+import idem.examples.braid.Braid;
 import idem.examples.catloss.CatLoss;
 import idem.examples.fanout.Fanout;
 import idem.examples.firehose.Firehose;
@@ -45,6 +46,10 @@ record Workload(Class<? extends Program> program, Input input, String options) {
 
     static Workload tangle(long seed) {
         return sized(Tangle.class, "seed=" + seed);
+    }
+
+    static Workload braid(long seed) {
+        return sized(Braid.class, "seed=" + seed);
     }
 
     /** Gives a program the rows of its {@code settings.csv}, each as {@code key=value}. */

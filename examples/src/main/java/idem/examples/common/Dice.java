@@ -1,40 +1,39 @@
-package idem.examples.tangle;
+package idem.examples.common;
 
-import idem.examples.common.Scramble;
 import java.util.List;
 
 /** Chance that is a function of a seed and of all that has been stirred in since. */
-final class Dice {
+public final class Dice {
     private long state;
 
-    Dice(long seed) {
+    public Dice(long seed) {
         state = seed;
     }
 
-    void stir(long value) {
+    public void stir(long value) {
         state = Scramble.mix(state ^ value);
     }
 
-    long next() {
+    public long next() {
         state = Scramble.mix(state + 1);
         return state;
     }
 
-    int below(int bound) {
+    public int below(int bound) {
         return Math.floorMod(next(), bound);
     }
 
     /** Odds of zero mean never. */
-    boolean oneIn(int odds) {
+    public boolean oneIn(int odds) {
         return odds > 0 && below(odds) == 0;
     }
 
-    <T> T pick(List<T> choices) {
+    public <T> T pick(List<T> choices) {
         return choices.get(below(choices.size()));
     }
 
     /** Adds an item to a list, in place of a random one if the list has {@code most} already. */
-    <T> void keep(T item, List<T> kept, int most) {
+    public <T> void keep(T item, List<T> kept, int most) {
         if (kept.size() < most) {
             kept.add(item);
         } else {
