@@ -62,6 +62,9 @@ public final class Relay {
 
         int nodeOf(int shard);
 
+        /** Says whether a node owns any shard. One that has failed soon doesn't. */
+        boolean isOwner(int node);
+
         void deliver(Parcel parcel, BitSet shards);
     }
 
@@ -146,6 +149,10 @@ public final class Relay {
         return node == self;
     }
 
+    boolean isOwner(int node) {
+        return surroundings.isOwner(node);
+    }
+
     /** Has {@code parent} pass a large value on to {@code node}. */
     void refer(int parent, int node, FutureName name) {
         var out = new WordBuffer().putInt(PacketKind.REFERRAL.code()).putInt(node);
@@ -166,20 +173,34 @@ public final class Relay {
         List<Integer> nodes = subscribers.stream().filter(node -> node != self).toList();
         int branches = Math.min(nodes.size(), parcel.words() <= SMALL_WORDS ? SMALL_FAN_OUT : LARGE_FAN_OUT);
         for (int branch = 0; branch < branches; branch++) {
-            List<Integer> subtree =
-                    nodes.subList(branch * nodes.size() / branches, (branch + 1) * nodes.size() / branches);
-            var out = new WordBuffer().putInt(PacketKind.VALUES.code()).putInt(subtree.size() - 1);
-            subtree.subList(1, subtree.size()).forEach(out::putInt);
-            parcel.write(out);
-            var sent = new Sent(subtree.getFirst(), out.toBytes());
-            if (parcel.words() <= RECENT_WORDS / RECENT_SENDS) {
-                remember(sent);
-            }
-            network.toHost(sent.node, sent.packet);
+            sendDown(parcel, nodes.subList(branch * nodes.size() / branches, (branch + 1) * nodes.size() / branches));
         }
         if (nodes.size() < subscribers.size()) {
             deliver(parcel);
         }
+    }
+
+    /** A node may have subscribed long before it failed, so only one that still owns shards is trusted to pass a value on. */
+    private void sendDown(Parcel parcel, List<Integer> subtree) {
+        for (int i = 0; i < subtree.size(); i++) {
+            int node = subtree.get(i);
+            if (isOwner(node)) {
+                send(parcel, node, subtree.subList(i + 1, subtree.size()));
+                return;
+            }
+            send(parcel, node, List.of());
+        }
+    }
+
+    private void send(Parcel parcel, int node, List<Integer> below) {
+        var out = new WordBuffer().putInt(PacketKind.VALUES.code()).putInt(below.size());
+        below.forEach(out::putInt);
+        parcel.write(out);
+        var sent = new Sent(node, out.toBytes());
+        if (parcel.words() <= RECENT_WORDS / RECENT_SENDS) {
+            remember(sent);
+        }
+        network.toHost(node, sent.packet);
     }
 
     /** Returns the parcel, if it can be passed on now. */

@@ -99,7 +99,7 @@ public final class Subscriptions implements FutureTable.Listener {
         OptionalInt parent = cell.large && !relay.isOn(node)
                 ? audienceOf(cell).admit(node, nanoClock.getAsLong())
                 : OptionalInt.empty();
-        if (parent.isPresent()) {
+        if (parent.isPresent() && relay.isOwner(parent.getAsInt())) {
             relay.refer(parent.getAsInt(), node, name);
         } else {
             due.computeIfAbsent(Set.of(node), _ -> new ArrayList<>()).add(cell);

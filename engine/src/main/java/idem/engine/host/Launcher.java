@@ -25,6 +25,7 @@ final class Launcher {
     private final CompletableFuture<Surroundings> world;
     private final Blobs blobs;
     private final LongSupplier nanoClock;
+    private final Prefetches prefetches;
     private final Map<Integer, Fetch> fetches = new HashMap<>();
     private final Map<BlobRef, CompletableFuture<byte[]>> packFetches = new HashMap<>();
     private long fetchedBytes;
@@ -47,11 +48,16 @@ final class Launcher {
         this.world = world;
         this.blobs = blobs;
         this.nanoClock = nanoClock;
+        prefetches = new Prefetches(blobs, nanoClock);
+    }
+
+    /** Fetches a checkpoint that a shard will probably start from here. The future completes when that could be at once. */
+    CompletableFuture<?> prefetch(int index, List<Layer> checkpoint) {
+        return CompletableFuture.allOf(world, prefetches.begin(index, checkpoint));
     }
 
     void restore(int index, ShardRunner runner, Outlook outlook, List<Layer> checkpoint) {
-        List<CompletableFuture<byte[]>> layers =
-                checkpoint.stream().map(layer -> blobs.get(layer.blob())).toList();
+        List<CompletableFuture<byte[]>> layers = prefetches.take(index, checkpoint);
         fetches.put(index, new Fetch(runner.incarnation(), nanoClock.getAsLong() + PATIENCE_NS, layers));
         var _ = world.thenAcceptBoth(
                 CompletableFuture.allOf(layers.toArray(CompletableFuture<?>[]::new)),
@@ -93,7 +99,12 @@ final class Launcher {
         }
     }
 
+    void tick() {
+        prefetches.dropStale();
+    }
+
     void cancelAll() {
+        prefetches.dropAll();
         List.copyOf(fetches.keySet()).forEach(this::cancel);
         List<CompletableFuture<byte[]>> pending;
         synchronized (packFetches) {

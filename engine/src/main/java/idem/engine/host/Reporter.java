@@ -3,6 +3,7 @@ package idem.engine.host;
 import idem.engine.ports.Network;
 import idem.engine.run.Direction;
 import idem.engine.run.Exposure;
+import idem.engine.run.Interim;
 import idem.engine.run.Progress;
 import idem.engine.run.Report;
 import java.util.Collection;
@@ -31,6 +32,7 @@ final class Reporter {
     private final LongSupplier nanoClock;
     private final long backlogLimitBytes;
     private final Map<Integer, Report.Checkpoint> checkpoints = new TreeMap<>();
+    private final Map<Integer, Interim> interims = new TreeMap<>();
     private Direction.Standing standing = Direction.Standing.UNKNOWN;
     private long reportedNs;
     private boolean reportedIdle;
@@ -56,7 +58,13 @@ final class Reporter {
             reportedIdle = false;
             reportedCrowded = false;
         }
+        interims.values().removeIf(interim -> interim.committed() < next.committed());
         standing = next;
+    }
+
+    void stored(Interim interim) {
+        interims.put(interim.shard(), interim);
+        network.toCoordinator(new Report.Stored(List.of(interim)).toPacket());
     }
 
     /** Notes a stored checkpoint, and says whether it is the last of {@code shards} that the open epoch needs. */
@@ -88,6 +96,9 @@ final class Reporter {
     }
 
     void report(Collection<ShardRunner> runners, boolean crowded, List<Integer> unreachable) {
+        if (doubted && !interims.isEmpty()) {
+            network.toCoordinator(new Report.Stored(List.copyOf(interims.values())).toPacket());
+        }
         doubted = false;
         gaps = Math.min(gaps + 1, MOST_GAPS_BETWEEN_REPORTS);
         reportedUnreachable = unreachable;

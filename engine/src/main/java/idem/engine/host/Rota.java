@@ -4,6 +4,7 @@ import idem.engine.futures.FutureName;
 import idem.engine.ports.Threads;
 import java.util.PriorityQueue;
 import java.util.Queue;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BooleanSupplier;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
@@ -19,6 +20,11 @@ import org.jspecify.annotations.Nullable;
 final class Rota {
     /** Phases are only a guess from the futures that requests carry, so a shard gives way no more often in a row. */
     private static final int MOST_TURNS_GIVEN = 32;
+
+    /** A shard that replays is charged so many times less. Its neighbours may have work for long, but nobody waits for that. */
+    private static final int REPLAY_WEIGHT = 16;
+    /** About what checkpoints leave to replay. */
+    private static final long REPLAY_NS = 1_000_000_000;
 
     private final Threads workers;
     private final LongSupplier nanoClock;
@@ -69,7 +75,7 @@ final class Rota {
         }
         long startNs = nanoClock.getAsLong();
         turn.job.task.run();
-        account.charge(nanoClock.getAsLong() - startNs);
+        account.charge(turn.job.seat.priceOf(nanoClock.getAsLong() - startNs));
     }
 
     private void giveWay(Turn turn) {
@@ -97,6 +103,7 @@ final class Rota {
     final class Seat {
         private FairShares.Account account = shares.new Account();
         private final BooleanSupplier hasMail;
+        private final AtomicLong favouredNs = new AtomicLong();
         private int turnsGiven;
 
         private Seat(BooleanSupplier hasMail) {
@@ -115,6 +122,10 @@ final class Rota {
             workers.execute(serveNext);
         }
 
+        void favour() {
+            favouredNs.set(REPLAY_NS);
+        }
+
         /** Says whether the running task is ahead of others, and has been given a worker only to see to its mail. */
         boolean isOnlyForMail() {
             return turnsGiven > 0;
@@ -126,6 +137,10 @@ final class Rota {
 
         boolean areUrgentlyWanted() {
             return workers.areUrgentlyWanted();
+        }
+
+        private long priceOf(long tookNs) {
+            return favouredNs.get() > 0 && favouredNs.getAndAdd(-tookNs) > 0 ? tookNs / REPLAY_WEIGHT : tookNs;
         }
 
         /** The time used goes with the place in the queue, so that a swap changes nobody else's share. */

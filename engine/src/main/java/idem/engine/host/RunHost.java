@@ -11,8 +11,11 @@ import idem.engine.ports.Blobs;
 import idem.engine.ports.Network;
 import idem.engine.ports.Threads;
 import idem.engine.run.Direction;
+import idem.engine.run.Interim;
+import idem.engine.run.Layer;
 import idem.engine.run.Owner;
 import idem.engine.run.Report;
+import idem.engine.run.RunCommand;
 import idem.engine.shard.Bundler;
 import idem.engine.shard.Outlook;
 import idem.engine.shard.Surroundings;
@@ -23,10 +26,12 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Function;
 import java.util.function.LongSupplier;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** One node's part in one run. It is thread-safe and never blocks. */
@@ -54,6 +59,7 @@ public final class RunHost implements AutoCloseable {
     private final Backlog backlog;
     private volatile Outlook outlook = Outlook.UNKNOWN;
 
+    private volatile BitSet ownerNodes = new BitSet();
     private @Nullable String failure;
 
     /** The last epoch with shards gathered here by choice. Until a later one commits, they may still take up memory. */
@@ -126,6 +132,7 @@ public final class RunHost implements AutoCloseable {
         }
         waves.advance();
         silences.tick();
+        launcher.tick();
         boolean full = backlog.isFull();
         for (ShardRunner runner : runners.values()) {
             runner.tick();
@@ -214,6 +221,8 @@ public final class RunHost implements AutoCloseable {
                 }
             }
             case Direction.SendFindings wanted -> sendFindings(wanted.shards());
+            case Direction.HandOver handOver -> handOver.moves().forEach(this::handOver);
+            case Direction.Prefetch prefetch -> prefetch(prefetch.shard(), prefetch.checkpoint());
             case Direction.Saved saved -> {
                 ShardRunner runner = runners.get(saved.shard());
                 if (runner != null && runner.incarnation() == saved.incarnation()) {
@@ -223,10 +232,28 @@ public final class RunHost implements AutoCloseable {
         }
     }
 
+    private void handOver(RunCommand.Move move) {
+        ShardRunner runner = runners.get(move.shard());
+        if (runner != null) {
+            runner.send(shard -> shard.handOver(move.node()));
+        }
+    }
+
+    private void prefetch(int shard, List<Layer> checkpoint) {
+        if (!runners.containsKey(shard)) {
+            var _ = launcher.prefetch(shard, checkpoint).whenComplete((_, thrown) -> {
+                if (thrown == null) {
+                    network.toCoordinator(new Report.Prefetched(shard).toPacket());
+                }
+            });
+        }
+    }
+
     private void adopt(Direction.View view) {
         int known = outlook.standing().epoch();
         Map<Integer, Owner> changes = view.owners().after(known);
         var next = new Outlook(view.standing(), changes.isEmpty() ? outlook.owners() : ownersAfter(changes));
+        BitSet emptied = changes.isEmpty() ? new BitSet() : followOwners(next.owners());
         changes.keySet().forEach(this::dismiss);
         List<Direction.Start> mine = view.starts().stream()
                 .filter(start -> changes.containsKey(start.shard()) && !withdrawn)
@@ -238,7 +265,12 @@ public final class RunHost implements AutoCloseable {
         runners.values().forEach(runner -> runner.send(shard -> shard.see(next)));
         for (Direction.Start start : mine) {
             int incarnation = next.owners().get(start.shard()).incarnation();
-            runners.put(start.shard(), new ShardRunner(incarnation, rota, oversight));
+            var runner = new ShardRunner(incarnation, rota, oversight);
+            if (!emptied.isEmpty()
+                    && emptied.get(outlook.owners().get(start.shard()).node())) {
+                runner.favourReplay();
+            }
+            runners.put(start.shard(), runner);
         }
         outlook = next;
         backlog.see(next.standing());
@@ -251,12 +283,24 @@ public final class RunHost implements AutoCloseable {
         reporter.see(view.standing());
         mine.forEach(start -> launch(start, next, view.packs()));
         if (!changes.isEmpty()) {
-            relay.resubscribe(_ -> true);
+            // A node that was lost may have been in any value's tree.
+            Set<Integer> newHomes = changes.values().stream().map(Owner::node).collect(Collectors.toSet());
+            relay.resubscribe(home -> !emptied.isEmpty() || newHomes.contains(home));
         }
-        if (view.standing().epoch() > known) {
+        if (known <= view.standing().committed()) {
             blobs.retainCheckpoints(view.retention());
             slabs.dropIdle();
         }
+    }
+
+    /** Notes which nodes own shards now, and returns those that no longer do. */
+    private BitSet followOwners(List<Owner> owners) {
+        var emptied = (BitSet) ownerNodes.clone();
+        var nodes = new BitSet();
+        owners.stream().mapToInt(Owner::node).forEach(nodes::set);
+        ownerNodes = nodes;
+        emptied.andNot(nodes);
+        return emptied;
     }
 
     private List<Owner> ownersAfter(Map<Integer, Owner> changes) {
@@ -358,6 +402,13 @@ public final class RunHost implements AutoCloseable {
         }
 
         @Override
+        public void stored(Interim interim) {
+            synchronized (RunHost.this) {
+                reporter.stored(interim);
+            }
+        }
+
+        @Override
         public void wrote(long imageBytes, long batchBytes, long snapshotNs) {
             expenses.wrote(imageBytes, batchBytes, snapshotNs);
         }
@@ -381,6 +432,11 @@ public final class RunHost implements AutoCloseable {
         @Override
         public int nodeOf(int shard) {
             return outlook.owners().get(shard).node();
+        }
+
+        @Override
+        public boolean isOwner(int node) {
+            return ownerNodes.get(node);
         }
 
         @Override

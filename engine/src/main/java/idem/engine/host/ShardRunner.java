@@ -3,6 +3,7 @@ package idem.engine.host;
 import idem.engine.futures.FutureName;
 import idem.engine.insight.Occupation;
 import idem.engine.insight.Silence;
+import idem.engine.run.Interim;
 import idem.engine.run.Progress;
 import idem.engine.run.Report;
 import idem.engine.shard.Dismissal;
@@ -67,6 +68,8 @@ final class ShardRunner implements Driver {
 
         void checkpointed(int epoch, Report.Checkpoint checkpoint);
 
+        void stored(Interim interim);
+
         void wrote(long imageBytes, long batchBytes, long snapshotNs);
 
         void fail(String why, Throwable cause);
@@ -80,6 +83,11 @@ final class ShardRunner implements Driver {
 
     int incarnation() {
         return incarnation;
+    }
+
+    /** Says that the shard has lost work, which others are waiting for it to do again. */
+    void favourReplay() {
+        workers.favour();
     }
 
     /** Has a worker build the shard, and then run it. */
@@ -172,6 +180,11 @@ final class ShardRunner implements Driver {
     @Override
     public void checkpointed(int epoch, Report.Checkpoint checkpoint) {
         overseer.checkpointed(epoch, checkpoint);
+    }
+
+    @Override
+    public void stored(Interim interim) {
+        overseer.stored(interim);
     }
 
     @Override

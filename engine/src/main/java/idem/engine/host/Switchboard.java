@@ -43,8 +43,9 @@ final class Switchboard implements Network {
     /** Goes by new owners. The runners must have been told first, and any new ones must be in the map. */
     synchronized void follow(List<Owner> next) {
         owners = next;
-        early.forEach(packet -> route(packet.fromNode(), packet.packet()));
-        early.clear();
+        // A subscription names no incarnation, so one that is still not for this node may never be.
+        early.removeIf(packet ->
+                route(packet.fromNode(), packet.packet()) || PacketKind.of(packet.packet()) == PacketKind.SUBSCRIPTION);
     }
 
     @Override

@@ -12,16 +12,22 @@ final class InLink {
     private long taken;
     private long takenAtCheckpoint;
     private long unackedBytes;
+    private boolean heard;
     private int round;
     private int roundOfLastGap = -1;
 
-    InLink(Burst burst, Header.Route route) {
+    InLink(Burst burst, Header.Route route, long taken) {
+        this.taken = taken;
         this.burst = burst;
         this.route = route;
     }
 
     int senderIncarnation() {
         return route.peerOwner().incarnation();
+    }
+
+    long taken() {
+        return taken;
     }
 
     /** Takes a batch or probe, answers if need be, and says whether it is the next batch in order. */
@@ -38,9 +44,11 @@ final class InLink {
         }
         unackedBytes += packet.length;
         if (probe || (gap ? round != roundOfLastGap : unackedBytes >= ACK_EVERY_BYTES)) {
-            acknowledge(checkpointed, gap, probe && !gap ? Links.UPKEEP_LINGER_NS : 0);
+            // A sender whose receiver has a new owner sends nothing until its first probe is answered.
+            acknowledge(checkpointed, gap, probe && !gap && heard ? Links.UPKEEP_LINGER_NS : 0);
             roundOfLastGap = gap ? round : roundOfLastGap;
         }
+        heard = true;
         return next;
     }
 

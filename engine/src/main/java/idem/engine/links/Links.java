@@ -12,7 +12,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.Function;
 import java.util.function.LongSupplier;
+import java.util.stream.LongStream;
 
 /** All the links of one incarnation of one shard. Each opens when it is first used. */
 public final class Links {
@@ -127,7 +129,7 @@ public final class Links {
             to(peer).acknowledge(packet, nanoClock.getAsLong());
             return false;
         }
-        return incoming.computeIfAbsent(peer, _ -> new InLink(burst, routeTo(peer)))
+        return incoming.computeIfAbsent(peer, _ -> new InLink(burst, routeTo(peer), 0))
                 .take(packet, checkpointed);
     }
 
@@ -144,7 +146,7 @@ public final class Links {
     /** Asks at once what arrived, since packets to {@code node} may have been lost. */
     public void connectionReset(int node) {
         long nowNs = nanoClock.getAsLong();
-        outgoing.values().stream().filter(link -> link.node() == node).forEach(link -> link.probe(nowNs));
+        outgoing.values().stream().filter(link -> link.node() == node).forEach(link -> link.probe(0, nowNs));
     }
 
     public void tick() {
@@ -181,14 +183,32 @@ public final class Links {
     }
 
     public List<InFlight> seal() {
-        List<InFlight> inFlight = new ArrayList<>();
-        outgoing.forEach((peer, link) -> {
-            List<Batch> batches = link.seal(checkpointed);
-            if (!batches.isEmpty()) {
-                inFlight.add(new InFlight(peer, batches));
+        return gather(link -> link.seal(checkpointed));
+    }
+
+    /** Returns every batch that is in no committed checkpoint of its receiver's. */
+    public List<InFlight> logs() {
+        return gather(OutLink::log);
+    }
+
+    /** Returns each sender, its incarnation, and how many of its batches have been taken. */
+    public long[] positions() {
+        return incoming.entrySet().stream()
+                .flatMapToLong(link -> LongStream.of(
+                        link.getKey(),
+                        link.getValue().senderIncarnation(),
+                        link.getValue().taken()))
+                .toArray();
+    }
+
+    /** Goes on from the {@link #positions} of a checkpoint, so that senders need not repeat what it holds. */
+    public void resume(long[] positions) {
+        for (int i = 0; i < positions.length; i += 3) {
+            int peer = (int) positions[i];
+            if (owners.get(peer).incarnation() == positions[i + 1]) {
+                incoming.put(peer, new InLink(burst, routeTo(peer), positions[i + 2]));
             }
-        });
-        return inFlight;
+        }
     }
 
     /** Trims the logs, now that the sealed checkpoint has been committed. */
@@ -201,6 +221,17 @@ public final class Links {
 
     public long logBytes() {
         return logBytes;
+    }
+
+    private List<InFlight> gather(Function<OutLink, List<Batch>> batchesOf) {
+        List<InFlight> inFlight = new ArrayList<>();
+        outgoing.forEach((peer, link) -> {
+            List<Batch> batches = batchesOf.apply(link);
+            if (!batches.isEmpty()) {
+                inFlight.add(new InFlight(peer, batches));
+            }
+        });
+        return inFlight;
     }
 
     private OutLink to(int peer) {

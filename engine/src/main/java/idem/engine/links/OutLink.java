@@ -117,7 +117,7 @@ final class OutLink {
         long before = sent;
         pump();
         if (before < endAtCheckpoint && sent >= endAtCheckpoint) {
-            probe(nowNs);
+            probe(Links.UPKEEP_LINGER_NS, nowNs);
         }
     }
 
@@ -125,21 +125,21 @@ final class OutLink {
         long gapNs = Math.max(backoffNs, isUrgent() ? URGENT_PROBE_NS : QUIET_PROBE_NS + QUIET_LINGERS * lingerNs);
         if (!isAcked() && nowNs - probedNs >= gapNs) {
             backoffNs = Math.min(2 * gapNs, LONGEST_PROBE_GAP_NS);
-            probe(nowNs);
+            probe(Links.UPKEEP_LINGER_NS, nowNs);
         }
     }
 
-    void probe(long nowNs) {
+    void probe(long probeLingerNs, long nowNs) {
         if (!isAcked()) {
             probedNs = nowNs;
             burst.add(
                     node(),
                     route.stamp(new byte[Header.PROBE_BYTES], PacketKind.PROBE, round, sent, logStart),
-                    Links.UPKEEP_LINGER_NS);
+                    probeLingerNs);
         }
     }
 
-    /** Starts again from the receiver's committed checkpoint, if it has a new owner. */
+    /** Asks a receiver that has a new owner where to go on from. It may have far more than its committed checkpoint did. */
     void follow(Owner owner, long nowNs) {
         if (!owner.equals(route.peerOwner())) {
             route = new Header.Route(route.shard(), route.incarnation(), route.peer(), owner);
@@ -150,7 +150,7 @@ final class OutLink {
             lingerNs = 0;
             probedNs = nowNs;
             goBack();
-            pump();
+            probe(0, nowNs);
         }
     }
 
@@ -161,7 +161,7 @@ final class OutLink {
 
     void checkpoint(long nowNs) {
         endAtCheckpoint = end();
-        probe(nowNs);
+        probe(Links.UPKEEP_LINGER_NS, nowNs);
     }
 
     boolean canSeal() {
@@ -171,9 +171,11 @@ final class OutLink {
     /** Returns the batches that the sender's checkpoint must hold, because the receiver's doesn't. */
     List<Batch> seal(int epoch) {
         coveredAtSeal = covered(epoch);
-        return uncovered(epoch, Math.max(endAtCheckpoint, logStart)).stream()
-                .map(batch -> new Batch(packetOf(batch), batch.unsettled()))
-                .toList();
+        return read(uncovered(epoch, Math.max(endAtCheckpoint, logStart)));
+    }
+
+    List<Batch> log() {
+        return read(log);
     }
 
     void commit() {
@@ -215,6 +217,12 @@ final class OutLink {
     private void transmit(byte[] packet, long packetLingerNs) {
         burst.add(node(), route.stamp(packet, PacketKind.BATCH, round, sent++, logStart), packetLingerNs);
         unackedBytes += packet.length;
+    }
+
+    private List<Batch> read(List<Logged> batches) {
+        return batches.stream()
+                .map(batch -> new Batch(packetOf(batch), batch.unsettled()))
+                .toList();
     }
 
     private byte[] packetOf(Logged batch) {

@@ -6,7 +6,7 @@
  * after the receiver's. Acks tell the sender which those are, and it stores them with its own. Hence every batch is in
  * its receiver's checkpoint, or in its sender's, or will be made again from its sender's.
  *
- * <p>Batch numbers belong to one incarnation of the sender, and are not checkpointed. A replay makes different batches,
- * so it is the channels inside them that drop repeats.
+ * <p>Batch numbers belong to one incarnation of the sender. A restored receiver tells the senders that have survived how
+ * many it has. But a replay makes different batches, so it is the channels inside them that drop repeats.
  */
 package idem.engine.links;

@@ -3,10 +3,10 @@ package idem.engine.ports;
 import java.util.Arrays;
 
 /**
- * What one disk must keep of a run's checkpoints. A layer that is not in use when an epoch opens never will be, so it
+ * What one disk must keep of a run's checkpoints. A layer that is not in use when its epoch, or a later one, commits never will be, so it
  * does no harm to act on a retention late, twice, or out of order.
  *
- * @param openEpoch whatever was put for this epoch or a later one may yet be committed
+ * @param openEpoch the one that the last commit opened; whatever was put for it or a later one may yet be used
  * @param inUse the {@link #key}s of the disk's layers that committed checkpoints need, in ascending order
  */
 public record Retention(int openEpoch, long[] inUse) {

@@ -17,6 +17,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -46,6 +47,8 @@ public final class Coordinator {
     private final Quarantine quarantine = new Quarantine();
     private final Cadence cadence;
     private final Steward steward;
+    private final Handovers handovers;
+    private final Map<Integer, Interim> interims = new HashMap<>();
     private final Ending ending = new Ending();
     private List<Member> live = List.of();
     private int liveCores;
@@ -68,6 +71,7 @@ public final class Coordinator {
         this.blobs = blobs;
         this.propose = propose;
         this.nanoClock = nanoClock;
+        handovers = new Handovers(network);
         cadence = new Cadence(nanoClock.getAsLong());
         steward = new Steward(cadence, nanoClock.getAsLong());
     }
@@ -113,6 +117,8 @@ public final class Coordinator {
         switch (Report.CODEC.decode(packet)) {
             case Report.Status status -> hear(known, node, status);
             case Report.Published published -> save(node, published);
+            case Report.Stored stored -> hear(known, stored);
+            case Report.Prefetched prefetched -> handovers.hear(node, prefetched, nanoClock.getAsLong());
             case Report.Ended ended -> ending.hear(ended);
             case Report.CheckpointLost lost -> startAfresh(known, lost);
             case Report.Failed failed -> attempt(() -> propose.apply(new RunCommand.Fail(failed.why())));
@@ -151,6 +157,12 @@ public final class Coordinator {
         if (now.epoch.isComplete()) {
             decide(now);
         }
+    }
+
+    private void hear(Known now, Report.Stored stored) {
+        stored.interims().stream()
+                .filter(interim -> interim.isCurrentIn(now.state.course()))
+                .forEach(interim -> interims.put(interim.shard(), interim));
     }
 
     /** A lone node must replay its own shards, once it is back. */
@@ -200,20 +212,27 @@ public final class Coordinator {
             }
         } else if (now.epoch.isComplete()) {
             commit(now);
-        } else if (!checkpointWanted && unreviewed != null) {
-            Pulse pulse = unreviewed;
-            unreviewed = null;
-            reviewPlacement(now, pulse);
-        } else if (!checkpointWanted && (now.epoch.isUrgent() || cadence.isDue(nanoClock.getAsLong()))) {
-            callForCheckpoints(now);
+        } else if (!checkpointWanted) {
+            moveOrCall(now);
         }
     }
 
-    private void reviewPlacement(Known now, Pulse pulse) {
-        List<RunCommand.Move> moves =
-                steward.review(now.state.course(), now.loads, pulse, admitted(), nanoClock.getAsLong());
-        if (!moves.isEmpty()) {
-            move(now.state.course(), RunCommand.Cause.PLACEMENT, moves);
+    /** Shards move only between a commit and the next call, so no move costs a checkpoint. */
+    private void moveOrCall(Known now) {
+        long nowNs = nanoClock.getAsLong();
+        Course course = now.state.course();
+        if (handovers.areUnderWay()) {
+            handovers.review(course, admitted().stream().map(Member::node).collect(Collectors.toSet()), nowNs);
+        }
+        List<RunCommand.Move> ready = handovers.due(nowNs);
+        if (!ready.isEmpty()) {
+            move(course, RunCommand.Cause.PLACEMENT, ready);
+        } else if (unreviewed != null && !handovers.areUnderWay()) {
+            Pulse pulse = unreviewed;
+            unreviewed = null;
+            handovers.begin(steward.review(course, now.loads, pulse, admitted(), nowNs), course, nowNs);
+        } else if (!handovers.areImminent(nowNs) && (now.epoch.isUrgent() || cadence.isDue(nowNs))) {
+            callForCheckpoints(now);
         }
     }
 
@@ -277,13 +296,18 @@ public final class Coordinator {
         Course course = now.state.course();
         if (cause == RunCommand.Cause.LOST_NODE) {
             cadence.lost(nanoClock.getAsLong());
+            handovers.abandon();
         }
         move(course, cause, Placement.place(shards, course, now.loads, admitted()));
     }
 
     private void move(Course course, RunCommand.Cause cause, List<RunCommand.Move> moves) {
         LOG.log(Level.DEBUG, () -> "epoch " + course.epoch() + " moves " + moves.size() + " shards: " + cause);
-        attempt(() -> propose.apply(new RunCommand.Reassign(course.epoch(), cause, moves)));
+        List<Interim> newer = moves.stream()
+                .map(move -> interims.get(move.shard()))
+                .filter(interim -> interim != null && interim.isCurrentIn(course))
+                .toList();
+        attempt(() -> propose.apply(new RunCommand.Reassign(course.epoch(), cause, moves, newer)));
     }
 
     private void save(int node, Report.Published published) {

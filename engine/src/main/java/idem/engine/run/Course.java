@@ -3,7 +3,9 @@ package idem.engine.run;
 import idem.engine.snapshot.Image;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.IntStream;
 
 /**
@@ -44,9 +46,16 @@ public record Course(
             return this;
         }
         List<ShardRecord> next = new ArrayList<>(shards);
+        Map<Integer, List<Layer>> newer = new HashMap<>();
+        for (Interim interim : command.interims()) {
+            if (interim.isCurrentIn(this)) {
+                newer.put(interim.shard(), stack(shards.get(interim.shard()).checkpoint(), interim.layer()));
+            }
+        }
         for (RunCommand.Move move : command.moves()) {
-            List<Layer> checkpoint =
-                    afresh ? List.of() : shards.get(move.shard()).checkpoint();
+            List<Layer> checkpoint = afresh
+                    ? List.of()
+                    : newer.getOrDefault(move.shard(), shards.get(move.shard()).checkpoint());
             next.set(move.shard(), new ShardRecord(new Owner(move.node(), epoch + 1), checkpoint));
         }
         boolean loss = command.cause() != RunCommand.Cause.PLACEMENT;

@@ -34,6 +34,12 @@ public sealed interface Direction {
     /** The run has ended, and the coordinator lacks these shards' parts of the outcome. */
     record SendFindings(List<Integer> shards) implements Direction {}
 
+    /** These shards of the host's are about to move. */
+    record HandOver(List<RunCommand.Move> moves) implements Direction {}
+
+    /** A shard is about to move to this host, and will probably start from that checkpoint. Its owner passes this on. */
+    record Prefetch(int shard, List<Layer> checkpoint) implements Direction {}
+
     /** The results of a shard are saved, up to and including the one named. */
     record Saved(int shard, int incarnation, String last) implements Direction {}
 

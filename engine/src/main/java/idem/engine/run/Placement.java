@@ -102,7 +102,8 @@ final class Placement {
 
     /** Says whether no node would have enough to do after {@code moves} for {@link #improve} to relieve it. */
     static boolean staysCalm(List<RunCommand.Move> moves, Course course, Loads loads, List<Member> live) {
-        Course moved = course.reassign(new RunCommand.Reassign(course.epoch(), RunCommand.Cause.PLACEMENT, moves));
+        Course moved =
+                course.reassign(new RunCommand.Reassign(course.epoch(), RunCommand.Cause.PLACEMENT, moves, List.of()));
         return new Placement(moved, loads, live, Set.of()).isCalm();
     }
 

@@ -45,6 +45,12 @@ public sealed interface Report {
     /** A shard's part of the outcome, when it is asked for; {@code ids} are those of its histories. */
     record Ended(int shard, int[] ids, Outcome part) implements Report {}
 
+    /** The latest interim checkpoints of some of the host's shards. */
+    record Stored(List<Interim> interims) implements Report {}
+
+    /** The host has what it needs to start a shard that is to move there. */
+    record Prefetched(int shard) implements Report {}
+
     record CheckpointLost(int shard, int incarnation) implements Report {}
 
     record Failed(String why) implements Report {}

@@ -5,8 +5,8 @@ import java.util.List;
 
 /** An entry in the control group's log. One that names an epoch has no effect in any other, so repeats are harmless. */
 public sealed interface RunCommand {
-    /** Gives shards new owners, who start them from their committed checkpoints. */
-    record Reassign(int epoch, Cause cause, List<Move> moves) implements RunCommand {}
+    /** Gives shards new owners. Any {@code interims} of theirs take the place of their committed checkpoints. */
+    record Reassign(int epoch, Cause cause, List<Move> moves, List<Interim> interims) implements RunCommand {}
 
     /** Commits a checkpoint of every shard, in shard order. */
     record Commit(int epoch, List<NewLayer> layers, Verdict verdict) implements RunCommand {}

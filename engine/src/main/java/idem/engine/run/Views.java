@@ -16,7 +16,10 @@ final class Views {
     private static final long LEAST_REPORT_GAP_NS = 20_000_000;
 
     private final RunState state;
+    private final List<Member> hosts;
+    /** Filled when it is first needed, which it is not for a change of owners. */
     private final Map<Integer, Retention> retentionsByNode = new HashMap<>();
+
     private final long reportGapNs;
     private final boolean huddled;
     private final boolean linedUp;
@@ -28,14 +31,7 @@ final class Views {
         this.state = state;
         this.linedUp = linedUp;
         huddled = Huddle.holds(state.course(), hosts);
-        Map<Integer, List<Long>> layersByDisk = layersByDisk(state.course());
-        for (Member host : hosts) {
-            long[] inUse = layersByDisk.getOrDefault(host.disk(), List.of()).stream()
-                    .mapToLong(key -> key)
-                    .sorted()
-                    .toArray();
-            retentionsByNode.put(host.node(), new Retention(state.course().epoch(), inUse));
-        }
+        this.hosts = hosts;
         reportGapNs = Math.max(LEAST_REPORT_GAP_NS, hosts.size() * 1_000_000_000L / REPORTS_PER_SECOND);
     }
 
@@ -54,11 +50,23 @@ final class Views {
                 huddled,
                 linedUp,
                 reportGapNs);
-        // A host that joined during this epoch tidies its disk in the next.
-        Retention retention = since < course.epoch()
-                ? retentionsByNode.getOrDefault(node, Retention.EVERYTHING)
-                : Retention.EVERYTHING;
+        Retention retention = since <= course.committed() ? retentionOf(node) : Retention.EVERYTHING;
         return new Direction.View(since, standing, changes.owners, starts, packs, retention);
+    }
+
+    /** Any layer since the last commit may be an interim's. A host that joined during this epoch tidies its disk later. */
+    private Retention retentionOf(int node) {
+        if (retentionsByNode.isEmpty()) {
+            Map<Integer, List<Long>> layersByDisk = layersByDisk(state.course());
+            for (Member host : hosts) {
+                long[] inUse = layersByDisk.getOrDefault(host.disk(), List.of()).stream()
+                        .mapToLong(key -> key)
+                        .sorted()
+                        .toArray();
+                retentionsByNode.put(host.node(), new Retention(state.course().committed() + 1, inUse));
+            }
+        }
+        return retentionsByNode.getOrDefault(node, Retention.EVERYTHING);
     }
 
     private static Map<Integer, List<Long>> layersByDisk(Course course) {

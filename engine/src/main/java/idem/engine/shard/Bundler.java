@@ -25,7 +25,13 @@ public final class Bundler {
     private int openEpoch;
     private int shardsAwaited;
 
-    private record Part(byte[] content, CompletableFuture<Layer> stored) {}
+    private record Part(byte[] content, CompletableFuture<Layer> stored) {
+        static List<Part> of(List<byte[]> contents) {
+            return contents.stream()
+                    .map(content -> new Part(content, new CompletableFuture<>()))
+                    .toList();
+        }
+    }
 
     public Bundler(Blobs blobs) {
         this.blobs = blobs;
@@ -44,9 +50,7 @@ public final class Bundler {
      * that has yet to hear of the epoch's end would take that for a failure.
      */
     synchronized List<CompletableFuture<Layer>> store(int epoch, List<byte[]> contents) {
-        List<Part> parts = contents.stream()
-                .map(content -> new Part(content, new CompletableFuture<>()))
-                .toList();
+        List<Part> parts = Part.of(contents);
         if (epoch == openEpoch) {
             parts.forEach(this::add);
             if (--shardsAwaited == 0) {
@@ -56,9 +60,16 @@ public final class Bundler {
         return parts.stream().map(Part::stored).toList();
     }
 
+    /** Stores the layers of an interim checkpoint, for which no other shard's will come. */
+    List<CompletableFuture<Layer>> storeApart(int epoch, List<byte[]> contents) {
+        List<Part> parts = Part.of(contents);
+        parts.forEach(part -> put(epoch, part.content, List.of(part)));
+        return parts.stream().map(Part::stored).toList();
+    }
+
     private void add(Part part) {
         if (part.content.length > MOST_SMALL_BYTES) {
-            put(part.content, List.of(part));
+            put(openEpoch, part.content, List.of(part));
             return;
         }
         if (waitingBytes + part.content.length > MOST_BUNDLE_BYTES) {
@@ -72,14 +83,13 @@ public final class Bundler {
         if (!waiting.isEmpty()) {
             ByteBuffer bundle = ByteBuffer.allocate(waitingBytes);
             waiting.forEach(part -> bundle.put(part.content));
-            put(bundle.array(), waiting);
+            put(openEpoch, bundle.array(), waiting);
             waiting.clear();
             waitingBytes = 0;
         }
     }
 
-    private void put(byte[] content, List<Part> parts) {
-        int epoch = openEpoch;
+    private void put(int epoch, byte[] content, List<Part> parts) {
         CompletableFuture<BlobRef> put = blobs.putCheckpoint(epoch, content);
         var awaited = new AtomicInteger(parts.size());
         int endBytes = 0;

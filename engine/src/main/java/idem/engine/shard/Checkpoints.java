@@ -3,6 +3,7 @@ package idem.engine.shard;
 import idem.engine.links.Links;
 import idem.engine.run.Census;
 import idem.engine.run.Course;
+import idem.engine.run.Direction;
 import idem.engine.run.Layer;
 import idem.engine.run.Report;
 import idem.engine.run.RunCommand;
@@ -46,15 +47,26 @@ final class Checkpoints {
         chain = restored;
     }
 
-    /** Returns what the image of {@code epoch} may build on. Storing anew what a layer holds repairs a lost copy. */
-    ImageChain foundation(int epoch) {
+    List<Layer> committed() {
+        return committed;
+    }
+
+    /**
+     * Returns what an image may build on. Storing anew what a layer holds repairs a lost copy, and sheds the batches
+     * that fill an interim's.
+     */
+    ImageChain foundation(Direction.Standing standing) {
+        int epoch = standing.epoch();
         ImageChain usable = chain;
         for (int position = 0; position < chain.length(); position++) {
             Layer layer = committed.get(position);
             // Shards take turns, to spread the cost.
             boolean old = epoch - layer.epoch() > LEAST_LAYER_EPOCHS + shard % LEAST_LAYER_EPOCHS;
+            boolean interim = layer.epoch() > standing.committed();
             usable = usable.stored(
-                    position, layer.lengthBytes(), !old && world.blobs().isFullyHeld(layer.epoch(), layer.blob()));
+                    position,
+                    layer.lengthBytes(),
+                    !old && !interim && world.blobs().isFullyHeld(layer.epoch(), layer.blob()));
         }
         return usable;
     }
@@ -72,15 +84,7 @@ final class Checkpoints {
         ImageChain next = unsealed.image().chain();
         Census census = unsealed.census();
         Report.Usage usage = unsealed.usage();
-        byte[] survivors = unsealed.image().survivors();
-        byte[] image = unsealed.image().blob();
-        List<byte[]> contents = new ArrayList<>(LayerBlob.of(image, links.seal()));
-        long batchBytes = contents.stream().mapToLong(content -> content.length).sum() - image.length;
-        driver.wrote((long) image.length + (survivors == null ? 0 : survivors.length), batchBytes, usage.snapshotNs());
-        if (survivors != null) {
-            contents.addFirst(survivors);
-        }
-        storing = world.bundler().store(epoch, contents);
+        storing = world.bundler().store(epoch, layersOf(unsealed.image(), links.seal(), usage.snapshotNs()));
         unsealed = null;
         var _ = CompletableFuture.allOf(storing.toArray(CompletableFuture<?>[]::new))
                 .whenComplete((_, failure) -> driver.post(() -> {
@@ -100,6 +104,17 @@ final class Checkpoints {
                     stored = new Stored(epoch, new RunCommand.NewLayer(layers, kept), next);
                     driver.checkpointed(epoch, new Report.Checkpoint(shard, stored.layer(), census, usage));
                 }));
+    }
+
+    /** Returns the content of the new layers of a checkpoint, and accounts for them. */
+    List<byte[]> layersOf(Image image, List<Links.InFlight> batches, long snapshotNs) {
+        List<byte[]> contents = new ArrayList<>(LayerBlob.of(image.blob(), batches));
+        if (image.survivors() != null) {
+            contents.addFirst(image.survivors());
+        }
+        long bytes = contents.stream().mapToLong(content -> content.length).sum();
+        driver.wrote(image.newBytes(), bytes - image.newBytes(), snapshotNs);
+        return contents;
     }
 
     /** Ends the open epoch, and says whether it did so by committing this shard's checkpoint. */

@@ -1,5 +1,6 @@
 package idem.engine.shard;
 
+import idem.engine.run.Interim;
 import idem.engine.run.Report;
 
 /** Whoever runs a shard. */
@@ -15,6 +16,8 @@ public interface Driver {
 
     /** The shard's checkpoint of {@code epoch} is stored. */
     void checkpointed(int epoch, Report.Checkpoint checkpoint);
+
+    void stored(Interim interim);
 
     /** The shard is storing a checkpoint, whose image kept it from running for {@code snapshotNs}. */
     void wrote(long imageBytes, long batchBytes, long snapshotNs);

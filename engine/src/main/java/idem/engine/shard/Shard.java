@@ -64,6 +64,7 @@ public final class Shard {
     private final Services services;
     private final Server server;
     private final Checkpoints checkpoints;
+    private final Interims interims;
     private final Meter meter = new Meter();
 
     private volatile Occupation.Stage stage = Occupation.Stage.MESSAGES;
@@ -72,6 +73,8 @@ public final class Shard {
     private long sliceEndNs;
     private long packetsReceived;
     private long computingSlices;
+
+    private record Snapshot(Image image, Set<FutureName> largeInUse) {}
 
     /** Makes an empty shard, which must then be given a state by {@link #start} or {@link #restore}. */
     public Shard(int index, Outlook outlook, Surroundings world, Driver driver) {
@@ -91,11 +94,13 @@ public final class Shard {
         sweeper = new Sweeper(post, links);
         population = new Population(program, post, futures);
         post.tell(population);
-        results = new Results(index, outlook.owners().get(index).incarnation(), world, driver);
+        int incarnation = outlook.owners().get(index).incarnation();
+        results = new Results(index, incarnation, world, driver);
         services = new Services(population, results::add);
         server = new Server(
                 population, services, this::isSliceOver, world.tuning().roundTrips());
         checkpoints = new Checkpoints(index, world, driver, links);
+        interims = new Interims(index, incarnation, world, driver, checkpoints);
     }
 
     public void start(byte[] initialImage) {
@@ -115,7 +120,9 @@ public final class Shard {
         PopulationImage.read(population, services, in);
         futures.restore(in);
         results.read(in);
+        links.resume(in.readLongs());
         checkpoints.startFrom(layers, in.chain());
+        interims.observe(0, layers.getLast().lengthBytes());
         begin();
     }
 
@@ -157,6 +164,7 @@ public final class Shard {
                 sweeper.commit();
                 population.commit();
                 meter.commit();
+                interims.discard();
             }
             links.follow(outlook.owners());
             post.allowSlack(next.slackWords());
@@ -166,6 +174,11 @@ public final class Shard {
 
     public void saved(String lastResult) {
         results.saved(lastResult);
+    }
+
+    /** Has {@code node} fetch what it needs to take this shard over. */
+    public void handOver(int node) {
+        interims.handOver(node);
     }
 
     public void connectionReset(int node) {
@@ -186,7 +199,11 @@ public final class Shard {
         if (standing.checkpointWanted() && links.checkpointed() < standing.epoch()) {
             stage = Occupation.Stage.CHECKPOINT;
             checkpoint(standing.epoch());
+        } else if (interims.isDue(exposureNs(), links.logBytes())) {
+            stage = Occupation.Stage.CHECKPOINT;
+            takeInterim();
         }
+        interims.offerIfOwed();
         if (mayRun && isRunnable()) {
             // Whole nodes may be waiting for a value that has just come, so it doesn't wait for the slice.
             subscriptions.flush(links.checkpointed());
@@ -214,6 +231,7 @@ public final class Shard {
     /** Gives up whatever is being stored. */
     public void dismiss() {
         results.cancel();
+        interims.discard();
         var _ = checkpoints.close(-1);
     }
 
@@ -249,9 +267,9 @@ public final class Shard {
         return links.logBytes() + subscriptions.backlogBytes() + population.backlogBytes() + results.backlogBytes();
     }
 
-    /** Estimates how long a replay from the committed checkpoint would take. */
+    /** Estimates how long a replay from the latest stored checkpoint would take. */
     public long exposureNs() {
-        return meter.exposureNs(remotePackets());
+        return meter.exposureNs(remotePackets()) - interims.savedReplayNs();
     }
 
     public Progress progress() {
@@ -290,14 +308,9 @@ public final class Shard {
         links.flush();
         subscriptions.checkpoint(futures);
 
-        var out = new ImageWriter(world.program().statics(), checkpoints.foundation(epoch));
-        var held = CellWriter.forCheckpointOf(futures);
-        PostImage.write(post, held, out);
-        PopulationImage.write(population, services, held, out);
-        Set<FutureName> largeInUse = futures.save(out, held);
-        results.write(out);
-        Image image = out.finish();
-        pin(epoch, largeInUse);
+        Snapshot snapshot = snapshot();
+        Image image = snapshot.image();
+        pin(epoch, snapshot.largeInUse());
         dispatch.flush();
         links.checkpoint(epoch);
         links.flush();
@@ -309,7 +322,31 @@ public final class Shard {
         Report.Usage usage = meter.checkpoint(
                 endNs, endNs - startNs, image.heapBytes(), links.mainReceiver(), server.steps(), remotePackets());
         enteredNs = endNs;
+        interims.observe(endNs - startNs, image.newBytes());
         checkpoints.taken(new Checkpoints.Taken(epoch, image, census, usage));
+    }
+
+    /** It needs no pins: homes forget nothing until the next commit, and then it is no longer used. */
+    private void takeInterim() {
+        long startNs = world.nanoClock().getAsLong();
+        dispatch.flush();
+        links.flush();
+        Image image = snapshot().image();
+        long snapshotNs = world.nanoClock().getAsLong() - startNs;
+        enteredNs = startNs + snapshotNs;
+        interims.observe(snapshotNs, image.newBytes());
+        interims.store(standing, checkpoints.layersOf(image, links.logs(), snapshotNs), image.kept(), exposureNs());
+    }
+
+    private Snapshot snapshot() {
+        var out = new ImageWriter(world.program().statics(), checkpoints.foundation(standing));
+        var held = CellWriter.forCheckpointOf(futures);
+        PostImage.write(post, held, out);
+        PopulationImage.write(population, services, held, out);
+        Set<FutureName> largeInUse = futures.save(out, held);
+        results.write(out);
+        out.writeLongs(links.positions());
+        return new Snapshot(out.finish(), largeInUse);
     }
 
     private long remotePackets() {

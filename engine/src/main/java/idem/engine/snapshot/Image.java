@@ -14,6 +14,11 @@ import org.jspecify.annotations.Nullable;
  * @param heapBytes a generous guess at the memory that it takes once it is read, zeros and repeats included
  */
 public record Image(byte @Nullable [] survivors, byte[] blob, int kept, ImageChain chain, long heapBytes) {
+    /** Counts the bytes that must be stored. */
+    public long newBytes() {
+        return (long) blob.length + (survivors == null ? 0 : survivors.length);
+    }
+
     /** Picks the {@code kept} ones from a list that has an element for each blob of the previous chain. */
     public static <T> List<T> select(List<T> oldestFirst, int kept) {
         List<T> selected = new ArrayList<>();

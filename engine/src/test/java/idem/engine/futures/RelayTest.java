@@ -24,6 +24,7 @@ class RelayTest {
     private static final int MIDDLE = 1;
 
     private final Queue<Packet> inFlight = new ArrayDeque<>();
+    private final List<Integer> lostNodes = new ArrayList<>();
     private final List<Delivery> deliveries = new ArrayList<>();
     private final List<Relay> relays = IntStream.range(0, NODES)
             .mapToObj(Node::new)
@@ -33,6 +34,13 @@ class RelayTest {
     private record Packet(int from, int to, byte[] bytes) {}
 
     private record Delivery(int shard, List<FutureName> names, int firstWord) {}
+
+    @Test
+    void aSubscriberThatHasSinceBeenLostCutsNobodyOff() {
+        lostNodes.add(MIDDLE);
+        spreadToAll(packet -> packet.to() == MIDDLE);
+        assertThat(deliveries).hasSize(NODES - 2).noneMatch(delivery -> delivery.shard() == MIDDLE);
+    }
 
     @Test
     void aValueThatIsLostBelowTheHomeIsSentAgainToThatNodeAlone() {
@@ -162,6 +170,11 @@ class RelayTest {
         @Override
         public int nodeOf(int shard) {
             return shard;
+        }
+
+        @Override
+        public boolean isOwner(int node) {
+            return !lostNodes.contains(node);
         }
 
         @Override

@@ -73,6 +73,17 @@ class RotaTest {
         assertThat(ahead.slices).isEqualTo(slices);
     }
 
+    @Test
+    void aShardThatReplaysGetsNearlyAllTheTurnsForASecond() {
+        var replaying = new BusyShard(null);
+        replaying.seat.favour();
+        var other = new BusyShard(null);
+        work(250);
+        assertThat(other.slices).isBetween(5, 25);
+        work(1000);
+        assertThat(other.slices).isBetween(480, 540);
+    }
+
     private void work(int turns) {
         for (int i = 0; i < turns; i++) {
             tasks.remove().run();

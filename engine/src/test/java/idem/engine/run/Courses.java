@@ -14,7 +14,7 @@ final class Courses {
     }
 
     static Course moved(Course course, List<RunCommand.Move> moves) {
-        return course.reassign(new RunCommand.Reassign(course.epoch(), RunCommand.Cause.PLACEMENT, moves));
+        return course.reassign(new RunCommand.Reassign(course.epoch(), RunCommand.Cause.PLACEMENT, moves, List.of()));
     }
 
     static List<Member> members(int count) {

@@ -64,23 +64,23 @@ final class NodeBlobs implements Blobs {
             byte[] content = machine.disk.read(blob.sha256());
             exists |= content != null;
             if (content != null && cluster.wires.canAsk(node.machine, machine)) {
-                noteIfLate(startNs);
+                noteIfLate(blob, startNs);
                 done.complete(content);
                 return;
             }
         }
-        noteIfLate(startNs);
+        noteIfLate(blob, startNs);
         if (!exists) {
-            cluster.storage.missCheckpoint();
+            cluster.storage.miss(blob);
             done.completeExceptionally(new BlobGoneException("no disk has " + blob.sha256()));
         } else if (!done.isDone()) {
             node.post(RETRY_NS, () -> fetch(blob, done, startNs));
         }
     }
 
-    private void noteIfLate(long startNs) {
+    private void noteIfLate(BlobRef blob, long startNs) {
         if (cluster.timeline.nowNs() - startNs > OUT_OF_REACH_NS) {
-            cluster.storage.missCheckpoint();
+            cluster.storage.miss(blob);
         }
     }
 

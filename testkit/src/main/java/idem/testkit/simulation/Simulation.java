@@ -109,6 +109,13 @@ public final class Simulation {
         checkers.forEach((promise, checker) -> checker.committed(before, entry.command, entry.state, breach(promise)));
         if (entry.command != null && seen.course().epoch() != before.course().epoch()) {
             cluster.coverage.count(describe(entry.command));
+            if (entry.command instanceof RunCommand.Reassign reassign) {
+                cluster.coverage.add(
+                        reassign.cause() == RunCommand.Cause.PLACEMENT
+                                ? "shards moved with an interim checkpoint"
+                                : "shards recovered with an interim checkpoint",
+                        reassign.interims().size());
+            }
             faults.epochEnded();
         }
     }

@@ -96,9 +96,11 @@ final class Storage {
                 droppedFrom.getOrDefault(copy, Set.of()), layer.blob().holders());
     }
 
-    /** Notes that a fault has put a checkpoint beyond a node's reach, for good or for very long. */
-    void missCheckpoint() {
-        checkpointMissed = true;
+    /** Notes that a blob is beyond a node's reach, for good or for very long. That is no fault's doing if it is outdated. */
+    void miss(BlobRef blob) {
+        checkpointMissed |= cluster.log.state().course().shards().stream()
+                .flatMap(shard -> shard.checkpoint().stream())
+                .anyMatch(layer -> layer.blob().equals(blob));
     }
 
     boolean hasMissedCheckpoint() {

@@ -1,0 +1,72 @@
+package idem.engine.host;
+
+import idem.engine.ports.BlobRef;
+import idem.engine.ports.Blobs;
+import idem.engine.run.Layer;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.LongSupplier;
+
+/** The checkpoints of shards that are about to move to this node. The host calls it under its own lock. */
+final class Prefetches {
+    /** Nobody says that a move has been called off. */
+    private static final long KEPT_NS = 10_000_000_000L;
+
+    private final Blobs blobs;
+    private final LongSupplier nanoClock;
+    private final Map<Integer, Prefetch> byShard = new TreeMap<>();
+
+    private record Prefetch(Map<BlobRef, CompletableFuture<byte[]>> fetches, long sinceNs) {}
+
+    Prefetches(Blobs blobs, LongSupplier nanoClock) {
+        this.blobs = blobs;
+        this.nanoClock = nanoClock;
+    }
+
+    /** Returns a future that completes once all is here. It fails if a commit has deleted a layer meanwhile. */
+    CompletableFuture<?> begin(int shard, List<Layer> checkpoint) {
+        Map<BlobRef, CompletableFuture<byte[]>> fetches = fetch(shard, checkpoint);
+        byShard.put(shard, new Prefetch(fetches, nanoClock.getAsLong()));
+        return CompletableFuture.allOf(fetches.values().toArray(CompletableFuture<?>[]::new));
+    }
+
+    /** Returns the content of each layer's blob, fetching only what has not been, and keeps nothing for the shard. */
+    List<CompletableFuture<byte[]>> take(int shard, List<Layer> checkpoint) {
+        Map<BlobRef, CompletableFuture<byte[]>> fetches = fetch(shard, checkpoint);
+        return checkpoint.stream().map(Layer::blob).map(fetches::get).toList();
+    }
+
+    void dropStale() {
+        long nowNs = nanoClock.getAsLong();
+        for (int shard : List.copyOf(byShard.keySet())) {
+            if (byShard.get(shard) instanceof Prefetch prefetch && nowNs - prefetch.sinceNs > KEPT_NS) {
+                drop(shard);
+            }
+        }
+    }
+
+    void dropAll() {
+        List.copyOf(byShard.keySet()).forEach(this::drop);
+    }
+
+    private void drop(int shard) {
+        var _ = fetch(shard, List.of());
+    }
+
+    private Map<BlobRef, CompletableFuture<byte[]>> fetch(int shard, List<Layer> checkpoint) {
+        Prefetch earlier = byShard.remove(shard);
+        Map<BlobRef, CompletableFuture<byte[]>> spare = earlier == null ? new LinkedHashMap<>() : earlier.fetches;
+        Map<BlobRef, CompletableFuture<byte[]>> fetches = new LinkedHashMap<>();
+        for (Layer layer : checkpoint) {
+            fetches.computeIfAbsent(layer.blob(), blob -> {
+                CompletableFuture<byte[]> begun = spare.remove(blob);
+                return begun == null || begun.isCompletedExceptionally() ? blobs.get(blob) : begun;
+            });
+        }
+        spare.values().forEach(unwanted -> unwanted.cancel(false));
+        return fetches;
+    }
+}

@@ -1,0 +1,112 @@
+package idem.engine.run;
+
+import idem.engine.ports.Network;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+
+/**
+ * Prepares voluntary moves, so that a shard stops only for as long as it takes to restore it from memory.
+ *
+ * <pre>
+ * coordinator --HandOver--&gt; owner         stores an interim checkpoint, unless a replay would be cheaper, and runs on
+ *       owner --Prefetch--&gt; successor     fetches the layers
+ *   successor --Prefetched--&gt; coordinator
+ * </pre>
+ *
+ * Then one entry switches all the shards that are ready. All before it only saves time, so a new leader can do without.
+ */
+final class Handovers {
+    /** Each switch is announced to every host, so shards that are ready wait this long for the rest. */
+    private static final long GATHER_NS = 250_000_000;
+
+    private static final long ASK_AGAIN_NS = 1_000_000_000;
+    /** A shard that can't be copied ahead is moved all the same. */
+    private static final long PATIENCE_NS = 8_000_000_000L;
+
+    private final Network network;
+    private final Map<Integer, Handover> byShard = new TreeMap<>();
+    private long beganNs;
+    private long askedNs;
+
+    private static final class Handover {
+        final RunCommand.Move move;
+        final Owner from;
+        boolean ready;
+        long readyNs;
+
+        Handover(RunCommand.Move move, Owner from) {
+            this.move = move;
+            this.from = from;
+        }
+    }
+
+    Handovers(Network network) {
+        this.network = network;
+    }
+
+    void begin(List<RunCommand.Move> moves, Course course, long nowNs) {
+        for (RunCommand.Move move : moves) {
+            byShard.put(
+                    move.shard(),
+                    new Handover(move, course.shards().get(move.shard()).owner()));
+        }
+        beganNs = nowNs;
+        ask(nowNs);
+    }
+
+    boolean areUnderWay() {
+        return !byShard.isEmpty();
+    }
+
+    /** Says whether a call for checkpoints should wait, since its commit would outdate what is being copied. */
+    boolean areImminent(long nowNs) {
+        return areUnderWay() && nowNs - beganNs < ASK_AGAIN_NS;
+    }
+
+    void hear(int node, Report.Prefetched prefetched, long nowNs) {
+        Handover handover = byShard.get(prefetched.shard());
+        if (handover != null && handover.move.node() == node && !handover.ready) {
+            handover.ready = true;
+            handover.readyNs = nowNs;
+        }
+    }
+
+    /** Forgets those that are done, or whose successor is no longer {@code able}, and repeats what may have been lost. */
+    void review(Course course, Set<Integer> able, long nowNs) {
+        byShard.values()
+                .removeIf(handover -> !able.contains(handover.move.node())
+                        || !course.shards().get(handover.move.shard()).owner().equals(handover.from));
+        if (nowNs - askedNs >= ASK_AGAIN_NS) {
+            ask(nowNs);
+        }
+    }
+
+    void abandon() {
+        byShard.clear();
+    }
+
+    /** Lists the moves to make now. */
+    List<RunCommand.Move> due(long nowNs) {
+        List<Handover> ready = byShard.values().stream()
+                .filter(handover -> handover.ready || nowNs - beganNs >= PATIENCE_NS)
+                .toList();
+        boolean gathered = ready.size() == byShard.size()
+                || ready.stream().anyMatch(handover -> nowNs - handover.readyNs >= GATHER_NS);
+        return gathered ? ready.stream().map(handover -> handover.move).toList() : List.of();
+    }
+
+    private void ask(long nowNs) {
+        askedNs = nowNs;
+        Map<Integer, List<RunCommand.Move>> byOwner = new TreeMap<>();
+        for (Handover handover : byShard.values()) {
+            if (!handover.ready) {
+                byOwner.computeIfAbsent(handover.from.node(), _ -> new ArrayList<>())
+                        .add(handover.move);
+            }
+        }
+        byOwner.forEach((owner, moves) -> network.toHost(owner, new Direction.HandOver(moves).toPacket()));
+    }
+}

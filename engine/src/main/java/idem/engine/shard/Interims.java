@@ -1,0 +1,117 @@
+package idem.engine.shard;
+
+import idem.engine.run.Course;
+import idem.engine.run.Direction;
+import idem.engine.run.Interim;
+import idem.engine.run.Layer;
+import idem.engine.run.Owner;
+import idem.engine.run.RunCommand;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Decides when a shard takes an {@link Interim} checkpoint, and stores it. It does so when it is about to move, or has
+ * worked so long since the last commit that its loss would hold the run up, but only if that costs far less than the
+ * replay that it saves. So a hub, which takes much and sends little, keeps its own replay short.
+ */
+final class Interims {
+    /** A loss is rare, so guarding against one may take only a twentieth of a shard's time. A move is certain. */
+    private static final int REPLAYS_PER_COST_FOR_A_LOSS = 20;
+
+    private static final int REPLAYS_PER_COST_FOR_A_MOVE = 2;
+    /** A shorter replay is small beside the time that it takes to find a loss. */
+    private static final long LEAST_REPLAY_FOR_A_LOSS_NS = 600_000_000;
+    /** About what small machines spend on hashing, sending and syncing three copies. */
+    private static final long STORING_NS = 10_000_000;
+
+    private static final long STORING_NS_PER_BYTE = 20;
+
+    private final int shard;
+    private final int incarnation;
+    private final Surroundings world;
+    private final Driver driver;
+    private final Checkpoints checkpoints;
+
+    /** What the last image cost. Until there has been one, the state may be of any size. */
+    private long imageCostNs = Long.MAX_VALUE / REPLAYS_PER_COST_FOR_A_LOSS / 2;
+
+    private List<CompletableFuture<Layer>> storing = List.of();
+    private RunCommand.@Nullable NewLayer stored;
+    private long savedReplayNs;
+    private int successor = Owner.NOBODY.node();
+    private boolean newSuccessor;
+    private boolean offerOwed;
+
+    Interims(int shard, int incarnation, Surroundings world, Driver driver, Checkpoints checkpoints) {
+        this.shard = shard;
+        this.incarnation = incarnation;
+        this.world = world;
+        this.driver = driver;
+        this.checkpoints = checkpoints;
+    }
+
+    /** Hears what an image of either kind cost, and expects the next to cost the same. */
+    void observe(long snapshotNs, long bytes) {
+        imageCostNs = snapshotNs + STORING_NS_PER_BYTE * bytes;
+    }
+
+    /** Hears that the shard is to move to {@code node}. A repeat takes no further image, which the successor would chase. */
+    void handOver(int node) {
+        newSuccessor |= node != successor;
+        successor = node;
+        offerOwed = true;
+    }
+
+    /** Returns how much of the work since the last commit a replay is spared. */
+    long savedReplayNs() {
+        return savedReplayNs;
+    }
+
+    /** Says whether to take one now, given how long a replay would take and how much the logs hold. */
+    boolean isDue(long replayNs, long logBytes) {
+        long costNs = STORING_NS + imageCostNs + STORING_NS_PER_BYTE * logBytes;
+        long worthwhileNs = newSuccessor
+                ? REPLAYS_PER_COST_FOR_A_MOVE * costNs
+                : Math.max(LEAST_REPLAY_FOR_A_LOSS_NS, REPLAYS_PER_COST_FOR_A_LOSS * costNs);
+        return storing.isEmpty() && replayNs > worthwhileNs;
+    }
+
+    /** Stores the layers of one that spares a further {@code replayNs}. */
+    @SuppressWarnings("ReferenceEquality") // It is this very attempt that must not have been cancelled.
+    void store(Direction.Standing standing, List<byte[]> contents, int kept, long replayNs) {
+        int epoch = standing.epoch();
+        List<CompletableFuture<Layer>> puts = world.bundler().storeApart(epoch, contents);
+        storing = puts;
+        var _ = CompletableFuture.allOf(puts.toArray(CompletableFuture<?>[]::new))
+                .whenComplete((_, failure) -> driver.post(() -> {
+                    // After a failure there are no more until the next commit, whose checkpoint reports it.
+                    if (storing == puts && failure == null) {
+                        storing = List.of();
+                        savedReplayNs += replayNs;
+                        stored = new RunCommand.NewLayer(
+                                puts.stream().map(CompletableFuture::join).toList(), kept);
+                        driver.stored(new Interim(shard, incarnation, standing.committed(), stored));
+                    }
+                }));
+    }
+
+    /** Tells a successor what to fetch, once that is stored. */
+    void offerIfOwed() {
+        newSuccessor = false;
+        if (offerOwed && storing.isEmpty()) {
+            offerOwed = false;
+            List<Layer> committed = checkpoints.committed();
+            List<Layer> layers = stored == null ? committed : Course.stack(committed, stored);
+            world.network().toHost(successor, new Direction.Prefetch(shard, layers).toPacket());
+        }
+    }
+
+    /** Gives up what is stored or being stored, since an epoch has committed or the shard is no longer wanted. */
+    void discard() {
+        storing.forEach(put -> put.cancel(false));
+        storing = List.of();
+        stored = null;
+        savedReplayNs = 0;
+    }
+}
