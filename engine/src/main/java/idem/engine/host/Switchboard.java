@@ -58,7 +58,7 @@ final class Switchboard implements Network {
         if (to != node && PacketKind.of(packet) == PacketKind.PROBE) {
             silences.asked(to);
         }
-        if (to != node || !route(node, packet)) {
+        if (to != node || PacketKind.of(packet) == PacketKind.DIRECTION || !route(node, packet)) {
             network.toHostLingering(to, packet, lingerNs);
         }
     }

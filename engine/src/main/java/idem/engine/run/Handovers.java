@@ -19,7 +19,7 @@ import java.util.TreeMap;
  * Then one entry switches all the shards that are ready. All before it only saves time, so a new leader can do without.
  */
 final class Handovers {
-    /** Each switch is announced to every host, so shards that are ready wait this long for the rest. */
+    /** Each switch is announced to every host, so shards that are ready wait for the rest: as long again, or this. */
     private static final long GATHER_NS = 250_000_000;
 
     private static final long ASK_AGAIN_NS = 1_000_000_000;
@@ -37,9 +37,11 @@ final class Handovers {
         boolean ready;
         long readyNs;
 
-        Handover(RunCommand.Move move, Owner from) {
+        Handover(RunCommand.Move move, Owner from, long nowNs) {
+            readyNs = nowNs + PATIENCE_NS;
             this.move = move;
             this.from = from;
+            ready = move.node() == from.node();
         }
     }
 
@@ -51,7 +53,7 @@ final class Handovers {
         for (RunCommand.Move move : moves) {
             byShard.put(
                     move.shard(),
-                    new Handover(move, course.shards().get(move.shard()).owner()));
+                    new Handover(move, course.shards().get(move.shard()).owner(), nowNs));
         }
         beganNs = nowNs;
         ask(nowNs);
@@ -94,7 +96,9 @@ final class Handovers {
                 .filter(handover -> handover.ready || nowNs - beganNs >= PATIENCE_NS)
                 .toList();
         boolean gathered = ready.size() == byShard.size()
-                || ready.stream().anyMatch(handover -> nowNs - handover.readyNs >= GATHER_NS);
+                || ready.stream()
+                        .anyMatch(handover ->
+                                nowNs - handover.readyNs >= Math.max(GATHER_NS, handover.readyNs - beganNs));
         return gathered ? ready.stream().map(handover -> handover.move).toList() : List.of();
     }
 

@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Decides when a shard takes an {@link Interim} checkpoint, and stores it. It does so when it is about to move, or has
  * worked so long since the last commit that its loss would hold the run up, but only if that costs far less than the
- * replay that it saves. So a hub, which takes much and sends little, keeps its own replay short.
+ * replay that it saves. So where epochs are slow, a hub, which takes much and sends little, keeps its own replay short.
  */
 final class Interims {
     /** A loss is rare, so guarding against one may take only a twentieth of a shard's time. A move is certain. */
@@ -22,6 +22,8 @@ final class Interims {
     private static final int REPLAYS_PER_COST_FOR_A_MOVE = 2;
     /** A shorter replay is small beside the time that it takes to find a loss. */
     private static final long LEAST_REPLAY_FOR_A_LOSS_NS = 600_000_000;
+    /** Quicker epochs can come often enough for any shard, and leave less on the disks. */
+    private static final long SLOW_COMMIT_NS = 250_000_000;
     /** About what small machines spend on hashing, sending and syncing three copies. */
     private static final long STORING_NS = 10_000_000;
 
@@ -39,6 +41,9 @@ final class Interims {
     private List<CompletableFuture<Layer>> storing = List.of();
     private RunCommand.@Nullable NewLayer stored;
     private long savedReplayNs;
+    private long imagedActivity;
+    private long checkpointedNs;
+    private boolean commitsAreSlow;
     private int successor = Owner.NOBODY.node();
     private boolean newSuccessor;
     private boolean offerOwed;
@@ -56,6 +61,15 @@ final class Interims {
         imageCostNs = snapshotNs + STORING_NS_PER_BYTE * bytes;
     }
 
+    void checkpointed(long nowNs) {
+        checkpointedNs = nowNs;
+    }
+
+    void committed(long nowNs) {
+        commitsAreSlow = nowNs - checkpointedNs > SLOW_COMMIT_NS;
+        discard();
+    }
+
     /** Hears that the shard is to move to {@code node}. A repeat takes no further image, which the successor would chase. */
     void handOver(int node) {
         newSuccessor |= node != successor;
@@ -68,18 +82,25 @@ final class Interims {
         return savedReplayNs;
     }
 
-    /** Says whether to take one now, given how long a replay would take and how much the logs hold. */
-    boolean isDue(long replayNs, long logBytes) {
+    /** Says whether to take one now, given how long a replay would take, what the logs hold, and how much has happened. */
+    boolean isDue(long replayNs, long logBytes, long activity) {
+        if (!storing.isEmpty()) {
+            return false;
+        }
+        if (world.tuning().eagerInterims()) {
+            return activity != imagedActivity;
+        }
         long costNs = STORING_NS + imageCostNs + STORING_NS_PER_BYTE * logBytes;
-        long worthwhileNs = newSuccessor
-                ? REPLAYS_PER_COST_FOR_A_MOVE * costNs
-                : Math.max(LEAST_REPLAY_FOR_A_LOSS_NS, REPLAYS_PER_COST_FOR_A_LOSS * costNs);
-        return storing.isEmpty() && replayNs > worthwhileNs;
+        return newSuccessor
+                ? replayNs > REPLAYS_PER_COST_FOR_A_MOVE * costNs
+                : commitsAreSlow
+                        && replayNs > Math.max(LEAST_REPLAY_FOR_A_LOSS_NS, REPLAYS_PER_COST_FOR_A_LOSS * costNs);
     }
 
     /** Stores the layers of one that spares a further {@code replayNs}. */
     @SuppressWarnings("ReferenceEquality") // It is this very attempt that must not have been cancelled.
-    void store(Direction.Standing standing, List<byte[]> contents, int kept, long replayNs) {
+    void store(Direction.Standing standing, List<byte[]> contents, int kept, long replayNs, long activity) {
+        imagedActivity = activity;
         int epoch = standing.epoch();
         List<CompletableFuture<Layer>> puts = world.bundler().storeApart(epoch, contents);
         storing = puts;
@@ -107,7 +128,7 @@ final class Interims {
         }
     }
 
-    /** Gives up what is stored or being stored, since an epoch has committed or the shard is no longer wanted. */
+    /** Gives up what is stored or being stored. */
     void discard() {
         storing.forEach(put -> put.cancel(false));
         storing = List.of();

@@ -164,7 +164,7 @@ public final class Shard {
                 sweeper.commit();
                 population.commit();
                 meter.commit();
-                interims.discard();
+                interims.committed(enteredNs);
             }
             links.follow(outlook.owners());
             post.allowSlack(next.slackWords());
@@ -199,7 +199,7 @@ public final class Shard {
         if (standing.checkpointWanted() && links.checkpointed() < standing.epoch()) {
             stage = Occupation.Stage.CHECKPOINT;
             checkpoint(standing.epoch());
-        } else if (interims.isDue(exposureNs(), links.logBytes())) {
+        } else if (interims.isDue(exposureNs(), links.logBytes(), activity())) {
             stage = Occupation.Stage.CHECKPOINT;
             takeInterim();
         }
@@ -323,6 +323,7 @@ public final class Shard {
                 endNs, endNs - startNs, image.heapBytes(), links.mainReceiver(), server.steps(), remotePackets());
         enteredNs = endNs;
         interims.observe(endNs - startNs, image.newBytes());
+        interims.checkpointed(endNs);
         checkpoints.taken(new Checkpoints.Taken(epoch, image, census, usage));
     }
 
@@ -335,7 +336,12 @@ public final class Shard {
         long snapshotNs = world.nanoClock().getAsLong() - startNs;
         enteredNs = startNs + snapshotNs;
         interims.observe(snapshotNs, image.newBytes());
-        interims.store(standing, checkpoints.layersOf(image, links.logs(), snapshotNs), image.kept(), exposureNs());
+        interims.store(
+                standing,
+                checkpoints.layersOf(image, links.logs(), snapshotNs),
+                image.kept(),
+                exposureNs(),
+                activity());
     }
 
     private Snapshot snapshot() {

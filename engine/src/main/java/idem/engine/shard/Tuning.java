@@ -7,5 +7,14 @@ package idem.engine.shard;
  * @param pollQuantum how many loop iterations pass between looks at the clock
  * @param queueBytes about how much one shard invites its senders to queue
  * @param roundTrips whether every object is replaced by a snapshot of itself whenever it is suspended, as a test
+ * @param eagerInterims whether interim checkpoints are taken far more often than they pay, as a test
  */
-public record Tuning(long sliceNs, int pollQuantum, long queueBytes, boolean roundTrips) {}
+public record Tuning(long sliceNs, int pollQuantum, long queueBytes, boolean roundTrips, boolean eagerInterims) {
+    public Tuning(long sliceNs, int pollQuantum, long queueBytes, boolean roundTrips) {
+        this(sliceNs, pollQuantum, queueBytes, roundTrips, false);
+    }
+
+    public Tuning withEagerInterims() {
+        return new Tuning(sliceNs, pollQuantum, queueBytes, roundTrips, true);
+    }
+}

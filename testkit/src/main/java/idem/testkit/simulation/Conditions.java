@@ -39,7 +39,7 @@ record Conditions(
                 dice.scale(1 << 10, 1 << 24),
                 dice.oneIn(32));
         long backlogBytes = dice.oneIn(3) ? 1 << 30 : dice.scale(4 << 10, 1 << 20);
-        return new Conditions(
+        var drawn = new Conditions(
                 dice.oneIn(16) ? dice.between(1, 2) : dice.between(3, 7),
                 dice.pick(SHARD_COUNTS),
                 new HostSettings(1, backlogBytes, tuning),
@@ -50,6 +50,23 @@ record Conditions(
                 dice.scale(100 * MS, SECOND),
                 dice.between(1, 24),
                 dice.scale(500 * MS, 8 * SECOND));
+        return dice.oneIn(3) ? drawn.withEagerInterims() : drawn;
+    }
+
+    Conditions withEagerInterims() {
+        var eager = new HostSettings(
+                settings.cores(), settings.backlogBytes(), settings.tuning().withEagerInterims());
+        return new Conditions(
+                machines,
+                shards,
+                eager,
+                clockStepNs,
+                workerDelayNs,
+                latencyNs,
+                syncNs,
+                suspicionNs,
+                faults,
+                faultGapNs);
     }
 
     /** A steady cluster in which no fault strikes unless it is called for. */

@@ -48,6 +48,8 @@ class SchedulesTest {
         assertThat(TOTAL.of("epochs committed")).isGreaterThan(6 * runs);
         assertThat(TOTAL.of("recoveries from a lost node")).isGreaterThan(runs);
         assertThat(TOTAL.of("shards restored from a checkpoint")).isGreaterThan(2 * runs);
+        assertThat(TOTAL.of("shards recovered with an interim checkpoint")).isGreaterThan(runs / 5);
+        assertThat(TOTAL.of("shards moved with an interim checkpoint")).isGreaterThan(runs / 20);
         assertThat(TOTAL.counts())
                 .containsKeys("epochs committed, widening a stall", "recoveries from a lost checkpoint", "runs failed");
     }
