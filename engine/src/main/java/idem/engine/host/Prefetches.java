@@ -9,6 +9,7 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.LongSupplier;
+import java.util.function.Predicate;
 
 /** The checkpoints of shards that are about to move to this node. The host calls it under its own lock. */
 final class Prefetches {
@@ -41,19 +42,19 @@ final class Prefetches {
 
     void dropStale() {
         long nowNs = nanoClock.getAsLong();
-        for (int shard : List.copyOf(byShard.keySet())) {
-            if (byShard.get(shard) instanceof Prefetch prefetch && nowNs - prefetch.sinceNs > KEPT_NS) {
-                drop(shard);
-            }
-        }
+        drop(prefetch -> nowNs - prefetch.sinceNs > KEPT_NS);
     }
 
     void dropAll() {
-        List.copyOf(byShard.keySet()).forEach(this::drop);
+        drop(_ -> true);
     }
 
-    private void drop(int shard) {
-        var _ = fetch(shard, List.of());
+    private void drop(Predicate<Prefetch> which) {
+        byShard.values().stream()
+                .filter(which)
+                .flatMap(prefetch -> prefetch.fetches.values().stream())
+                .forEach(fetch -> fetch.cancel(false));
+        byShard.values().removeIf(which);
     }
 
     private Map<BlobRef, CompletableFuture<byte[]>> fetch(int shard, List<Layer> checkpoint) {

@@ -60,6 +60,8 @@ public final class Coordinator {
 
     private boolean checkpointWanted;
     private boolean deciding;
+    /** Whether the last epoch suggests that the run is over, which only further ones can confirm. */
+    private boolean seemsOver;
 
     /** The latest state, and what is derived from it for as long as its epoch is open. */
     private record Known(RunState state, OpenEpoch epoch, Views views, Loads loads) {}
@@ -231,7 +233,7 @@ public final class Coordinator {
             Pulse pulse = unreviewed;
             unreviewed = null;
             handovers.begin(steward.review(course, now.loads, pulse, admitted(), nowNs), course, nowNs);
-        } else if (!handovers.areImminent(nowNs) && (now.epoch.isUrgent() || cadence.isDue(nowNs))) {
+        } else if (!handovers.areImminent(nowNs) && (seemsOver || now.epoch.isUrgent() || cadence.isDue(nowNs))) {
             callForCheckpoints(now);
         }
     }
@@ -267,6 +269,7 @@ public final class Coordinator {
         List<Report.Checkpoint> checkpoints = now.epoch.checkpoints();
         if (stillness.epoch() != epoch) {
             stillness = stillness.then(epoch, now.epoch.census());
+            seemsOver = stillness.streak() > (now.epoch.isIdle() ? 0 : 1);
             now.loads.measure(checkpoints, now.state.course());
             DoubleSummaryStatistics busy = now.epoch.busyShares(coresByNode);
             unreviewed = now.epoch.pulse(busy.getMax(), stillness.streak() < 2);

@@ -19,8 +19,8 @@ import java.util.TreeMap;
  * Then one entry switches all the shards that are ready. All before it only saves time, so a new leader can do without.
  */
 final class Handovers {
-    /** Each switch is announced to every host, so shards that are ready wait for the rest: as long again, or this. */
-    private static final long GATHER_NS = 250_000_000;
+    /** Moves are planned together, and each switch is announced to every host, so shards that are ready wait for the rest: as long again, or this. */
+    private static final long GATHER_NS = 500_000_000;
 
     private static final long ASK_AGAIN_NS = 1_000_000_000;
     /** A shard that can't be copied ahead is moved all the same. */

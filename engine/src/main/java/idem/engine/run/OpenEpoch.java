@@ -48,7 +48,11 @@ final class OpenEpoch {
 
     /** Says whether waiting for the usual time between checkpoints would only hold the run up. */
     boolean isUrgent() {
-        return crowded || idle.size() == owners.size();
+        return crowded || isIdle();
+    }
+
+    boolean isIdle() {
+        return idle.size() == owners.size();
     }
 
     boolean isComplete() {
