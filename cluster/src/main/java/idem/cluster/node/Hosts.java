@@ -142,7 +142,7 @@ final class Hosts implements AutoCloseable {
         HostSettings settings =
                 HostSettings.of(workers.cores(), Runtime.getRuntime().maxMemory());
         RunHost host = new RunHost(node, plan, ports.network(), ports.blobs(), share, System::nanoTime, settings);
-        workers.watch(share, host::tick, host::outOfMemory);
+        workers.watch(run, share, host::tick, host::outOfMemory);
         return new Hosted(host, share);
     }
 

@@ -114,7 +114,8 @@ public final class Node implements AutoCloseable {
                 Crowding.isCrowded(),
                 events);
         this.workers = new Workers(settings.cores(), System::nanoTime);
-        this.watchdog = new Watchdog(settings, data.probe(), transport, this::breakdown, System::nanoTime);
+        this.watchdog =
+                new Watchdog(settings, data.probe(), transport, this::breakdown, workers.suspects(), System::nanoTime);
         calls.serve(this::answer);
         transport.onMessage(Service.HOST, (_, label, packet) -> toHost(label, packet));
 

@@ -36,6 +36,13 @@ final class Restart {
     /** Gives the calling thread a table of descriptors of its own, so that the others can't add to it meanwhile. */
     private static final int CLOSE_RANGE_UNSHARE = 2;
 
+    private static final String NOTE_PROPERTY = "idem.lastLife";
+    private static final String NOTE_OPTION = "-D" + NOTE_PROPERTY + "=";
+    private static final int NOTE_DIGITS = 19;
+
+    /** An option for the next JVM, with room for a sign and the digits. It is made before the command that points to it. */
+    private final MemorySegment noteOption = Arena.global().allocateFrom(NOTE_OPTION + "+" + "0".repeat(NOTE_DIGITS));
+
     private final FileOutputStream log = new FileOutputStream(FileDescriptor.err);
     private final @Nullable Exec exec = prepare();
 
@@ -47,12 +54,18 @@ final class Restart {
         }
     }
 
+    /** Returns the number that this process left for itself when it restarted, or else 0. */
+    static long lastNote() {
+        return Long.parseLong(System.getProperty(NOTE_PROPERTY, "0"));
+    }
+
     static byte[] lastWords(String why) {
         return ("the node restarts, since " + why + "\n").getBytes(StandardCharsets.UTF_8);
     }
 
     /** Does not return. */
-    void now(byte[] lastWords) {
+    void now(byte[] lastWords, long note) {
+        leave(note);
         try {
             log.write(lastWords);
         } catch (IOException _) {
@@ -68,7 +81,15 @@ final class Restart {
         Runtime.getRuntime().halt(EXIT_CODE);
     }
 
-    private static @Nullable Exec prepare() {
+    private void leave(long note) {
+        noteOption.set(JAVA_BYTE, NOTE_OPTION.length(), (byte) (note < 0 ? '-' : '+'));
+        long rest = Math.abs(note);
+        for (int place = NOTE_DIGITS; place > 0; place--, rest /= 10) {
+            noteOption.set(JAVA_BYTE, (long) NOTE_OPTION.length() + place, (byte) ('0' + rest % 10));
+        }
+    }
+
+    private @Nullable Exec prepare() {
         try {
             Exec exec = new Exec(
                     function("close_range", JAVA_INT, JAVA_INT, JAVA_INT),
@@ -79,6 +100,7 @@ final class Restart {
                     arguments(Files.readAllBytes(Path.of("/proc/self/cmdline"))));
             // A call allocates the first time, so both are rehearsed: no descriptor is that high, and no file unnamed.
             exec.run(LAST_DESCRIPTOR, 0, Arena.global().allocateFrom(""));
+            leave(0);
             return exec;
         } catch (IOException | NoSuchElementException unsupported) {
             return null;
@@ -94,13 +116,15 @@ final class Restart {
                 linker.defaultLookup().findOrThrow(name), FunctionDescriptor.of(JAVA_INT, parameters));
     }
 
-    /** Each word of the command line ends with a zero. The list of pointers to them does too. */
-    private static MemorySegment arguments(byte[] commandLine) {
+    /** Each word of the command line ends with a zero, and so does the list of pointers. The note is the first option. */
+    private MemorySegment arguments(byte[] commandLine) {
         MemorySegment words = Arena.global().allocateFrom(JAVA_BYTE, commandLine);
-        MemorySegment pointers = Arena.global().allocate(ADDRESS, commandLine.length + 1L);
-        int count = 0;
-        for (int i = 0; i < commandLine.length; i++) {
-            if (i == 0 || commandLine[i - 1] == 0) {
+        MemorySegment pointers = Arena.global().allocate(ADDRESS, commandLine.length + 2L);
+        pointers.setAtIndex(ADDRESS, 0, words);
+        pointers.setAtIndex(ADDRESS, 1, noteOption);
+        int count = 2;
+        for (int i = 1; i < commandLine.length; i++) {
+            if (commandLine[i - 1] == 0 && !words.getString(i).startsWith(NOTE_OPTION)) {
                 pointers.setAtIndex(ADDRESS, count++, words.asSlice(i));
             }
         }

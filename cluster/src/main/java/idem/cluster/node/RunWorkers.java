@@ -72,6 +72,11 @@ final class RunWorkers implements Threads {
         return starved;
     }
 
+    /** For a run that ran out of memory in an earlier life of the node. */
+    void markStarved() {
+        starved = true;
+    }
+
     /** Starts no more of the run's tasks until {@link #release}. */
     synchronized void hold() {
         held = !free;

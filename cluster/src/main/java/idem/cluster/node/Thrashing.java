@@ -16,7 +16,7 @@ final class Thrashing {
     private static final long WINDOW_MS = 15_000;
 
     /** One collection of a large heap can last a whole window. */
-    private static final int LEAST_COLLECTIONS = 10;
+    private static final int LEAST_COLLECTIONS = 5;
 
     /** A concurrent collector also reports its cycles, during which the program runs. */
     private final GarbageCollectorMXBean[] pauses = ManagementFactory.getGarbageCollectorMXBeans().stream()
@@ -32,22 +32,25 @@ final class Thrashing {
         this.nanoClock = nanoClock;
         beginWindow();
         // Linking a call allocates, so each is made once now.
-        var _ = tick();
+        var _ = tick() || hasLasted();
     }
 
-    /** Says whether the process is thrashing. */
+    /** Says whether the process is thrashing just now. */
     boolean tick() {
-        long elapsedMs = TimeUnit.NANOSECONDS.toMillis(nanoClock.getAsLong() - sinceNs);
-        if (isFull()) {
-            if (elapsedMs < WINDOW_MS || collections() - collectionsThen < LEAST_COLLECTIONS) {
-                return false;
-            }
-            if (pausedMs() - pausedMsThen > COLLECTING * elapsedMs) {
-                return true;
-            }
+        boolean thrashes = isFull() && pausedMs() - pausedMsThen > COLLECTING * elapsedMs();
+        if (!thrashes) {
+            beginWindow();
         }
-        beginWindow();
-        return false;
+        return thrashes;
+    }
+
+    /** Says whether it has done so for too long. */
+    boolean hasLasted() {
+        return elapsedMs() >= WINDOW_MS && collections() - collectionsThen >= LEAST_COLLECTIONS;
+    }
+
+    private long elapsedMs() {
+        return TimeUnit.NANOSECONDS.toMillis(nanoClock.getAsLong() - sinceNs);
     }
 
     private static boolean isFull() {

@@ -25,6 +25,7 @@ final class Watchdog implements AutoCloseable {
     private final NodeSettings settings;
     private final Transport transport;
     private final Supplier<Optional<String>> breakdown;
+    private final Suspects suspects;
     private final DiskProbe disk;
     private final Thread thread = Thread.ofPlatform().name("watchdog").daemon().unstarted(this::run);
     private final byte[] outOfHeap = Restart.lastWords("its heap stays full, and it does little but collect garbage");
@@ -40,7 +41,9 @@ final class Watchdog implements AutoCloseable {
             Path probe,
             Transport transport,
             Supplier<Optional<String>> breakdown,
+            Suspects suspects,
             LongSupplier nanoClock) {
+        this.suspects = suspects;
         this.settings = settings;
         this.transport = transport;
         this.breakdown = breakdown;
@@ -62,8 +65,13 @@ final class Watchdog implements AutoCloseable {
         while (true) {
             try {
                 Thread.sleep(TICK);
-                watchProcess();
-                watchDisk();
+                // On a full heap each allocation costs a whole collection, so the other checks wait.
+                if (!thrashing.tick()) {
+                    breakdown.get().ifPresent(why -> restart(Restart.lastWords(why), 0));
+                    watchDisk();
+                } else if (thrashing.hasLasted()) {
+                    restart(outOfHeap, suspects.noteForNextLife());
+                }
             } catch (OutOfMemoryError e) {
                 // Watching the heap needs no memory, and comes first in the next round.
             } catch (InterruptedException e) {
@@ -72,13 +80,9 @@ final class Watchdog implements AutoCloseable {
         }
     }
 
-    private void watchProcess() {
-        if (restart != null && thrashing.tick()) {
-            restart.now(outOfHeap);
-        }
-        Optional<String> why = breakdown.get();
-        if (restart != null && why.isPresent()) {
-            restart.now(Restart.lastWords(why.get()));
+    private void restart(byte[] lastWords, long note) {
+        if (restart != null) {
+            restart.now(lastWords, note);
         }
     }
 

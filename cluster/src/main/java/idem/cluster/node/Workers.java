@@ -28,6 +28,7 @@ final class Workers implements AutoCloseable {
             Thread.ofPlatform().name("ticker").daemon().factory());
     private final Map<RunWorkers, Runnable> ticks = new ConcurrentHashMap<>();
     private final Map<Long, RunWorkers.Stragglers> stopping = new ConcurrentHashMap<>();
+    private final Suspects suspects = new Suspects(Restart.lastNote());
     private final MemoryGuard guard;
 
     /** One for all runs, since waking the thread costs more than a tick does, and none while there is no run. */
@@ -42,12 +43,20 @@ final class Workers implements AutoCloseable {
         return pool.threads();
     }
 
+    Suspects suspects() {
+        return suspects;
+    }
+
     RunWorkers share() {
         return new RunWorkers(pool);
     }
 
     /** Ticks a run until it is forgotten, and fails it if it takes too much memory. */
-    synchronized void watch(RunWorkers run, Runnable tick, Consumer<String> fail) {
+    synchronized void watch(long id, RunWorkers run, Runnable tick, Consumer<String> fail) {
+        if (suspects.hasFilledTheHeapTwice(id)) {
+            run.markStarved();
+        }
+        suspects.add(id, run);
         guard.watch(run, fail);
         ticks.put(run, tick);
         if (timer == null) {
@@ -58,6 +67,7 @@ final class Workers implements AutoCloseable {
 
     synchronized void forget(long id, RunWorkers run) {
         stopping.put(id, run.new Stragglers());
+        suspects.remove(id);
         guard.forget(run);
         ticks.remove(run);
         if (ticks.isEmpty() && timer != null) {

@@ -18,11 +18,15 @@ import idem.verifier.program.CheckedProgram;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.LinkedList;
 import java.util.List;
 import java.util.Map;
+import java.util.Queue;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
 
-/** One node process with a small heap, which is the cluster's only voter, and hosts a harmless run throughout. */
+/** One node process with a small heap, which is the cluster's only voter. */
 class MemoryGuardTest {
     public interface Task {
         void start();
@@ -67,6 +71,35 @@ class MemoryGuardTest {
             Publisher results = wiring.publisher("size");
             wiring.create("gulper", Task.class, () -> results.publish("size", Arrays.toString(new long[1 << 28])))
                     .start();
+        }
+    }
+
+    /** It can't be stopped, since its loop is in the JDK. */
+    @SuppressWarnings("JdkObsolete") // Its many small objects make each collection slow, and none fail outright.
+    public static final class StreamHoarder implements Program {
+        @Override
+        public void wire(Wiring wiring) {
+            wiring.create("hoarder", Task.class, () -> {
+                        Queue<String> hoard = new LinkedList<>();
+                        LongStream.range(0, Long.MAX_VALUE)
+                                .mapToObj(Long::toString)
+                                .forEach(hoard::add);
+                    })
+                    .start();
+        }
+    }
+
+    /** It takes about a minute. */
+    @Test
+    @EnabledIfSystemProperty(named = "idem.thrash", matches = "true")
+    void aRunThatCannotBeStoppedRestartsItsNodeAtMostTwice() throws Exception {
+        try (var cluster = LocalCluster.start(
+                        1, NodeOptions.sharing(1).withCores(1).withHeapMiB(512));
+                var client = ClusterClient.connect(cluster.config())) {
+            RunStatus end = client.await(submit(client, StreamHoarder.class), _ -> {}, _ -> {});
+
+            assertThat(end.error()).contains("out of memory");
+            assertThat(client.status().nodes()).singleElement().matches(node -> node.node() <= 2);
         }
     }
 

@@ -1,0 +1,34 @@
+package idem.cluster.node;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+
+class SuspectsTest {
+    @Test
+    void onlyARunThatWasOnTheCoresInTwoLivesInARowIsBlamed() {
+        long once = noteLeftDuring(7, 0);
+        assertThat(new Suspects(once).hasFilledTheHeapTwice(7)).isFalse();
+
+        Suspects afterTheSame = new Suspects(noteLeftDuring(7, once));
+        assertThat(afterTheSame.hasFilledTheHeapTwice(7)).isTrue();
+        assertThat(afterTheSame.hasFilledTheHeapTwice(1)).isFalse();
+
+        Suspects afterAnother = new Suspects(noteLeftDuring(8, once));
+        assertThat(afterAnother.hasFilledTheHeapTwice(7)).isFalse();
+        assertThat(afterAnother.hasFilledTheHeapTwice(8)).isFalse();
+    }
+
+    /** Run 1 is hosted too, and is at rest. */
+    private static long noteLeftDuring(long run, long lastNote) {
+        try (var pool = new FairPool(1)) {
+            Suspects suspects = new Suspects(lastNote);
+            RunWorkers busy = new RunWorkers(pool);
+            suspects.add(1, new RunWorkers(pool));
+            suspects.add(run, busy);
+            return CompletableFuture.supplyAsync(suspects::noteForNextLife, busy)
+                    .join();
+        }
+    }
+}
