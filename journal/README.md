@@ -52,6 +52,8 @@ describes the code as it was then. For how it is now, read [ARCHITECTURE.md](../
 - [disks-that-fail](disks-that-fail.md): full disks, torn and flipped files, and a sweep of every write.
 - [recovering-a-lost-group](recovering-a-lost-group.md): results that outlive the control group, and fencing off the old one.
 - [a-seat-that-logged-nothing](a-seat-that-logged-nothing.md): two faults of Ratis that an audit led to.
+- [nodes-that-half-work](nodes-that-half-work.md): seven defects seen on real processes, and why a node cuts itself off or restarts.
+- [leaning-on-ratis](leaning-on-ratis.md): what still depends on Ratis's internals, and what pins it.
 - [build-identity](build-identity.md): keeping different builds out of one run.
 - [draining](draining.md): when a node can safely be stopped.
 - [memory-guard](memory-guard.md): failing the greedy run, and not its neighbour.
