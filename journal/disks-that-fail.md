@@ -56,6 +56,7 @@ A fault on one node of three is hidden by the other two, so most faults strike e
 | the sweep | With one node of three dead, a failed write closed the other two seats until the dead one returned. | A process knows what its own seat had synced (`Promises`), so it needs no survey. |
 | the sweep | A new seat that reopened before it had logged its own admission never voted, and the group had no majority. | `Newcomer`. This was also why a group of one could be stuck on its way to two. |
 | the sweep | A power cut took the names of results that had just been saved, and damage to every log took the other record of them. | A name is synced beside its bytes. |
+| the sweep | A write that failed while a seat was closing left Ratis spinning, and the seat never closed. | `LedgerMachine` records the failure, and does not throw it. |
 | the sweep | A node that had closed still wrote its ballast. | It does not. |
 
 Two mistakes were the sweep's own. It left a stopped node down after a power cut, which a group of three is not meant to

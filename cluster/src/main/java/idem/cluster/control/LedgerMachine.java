@@ -5,7 +5,6 @@ import idem.cluster.ledger.Ledger;
 import idem.engine.wire.RecordCodec;
 import java.io.File;
 import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import org.apache.ratis.io.MD5Hash;
@@ -26,7 +25,12 @@ import org.apache.ratis.util.LifeCycle;
 import org.apache.ratis.util.MD5FileUtil;
 import org.jspecify.annotations.Nullable;
 
-/** Applies the Raft log to a {@link Ledger}, and keeps snapshots of it so that the log can be trimmed. */
+/**
+ * Applies the Raft log to a {@link Ledger}, and keeps snapshots of it so that the log can be trimmed.
+ *
+ * <p>A failed write must never reach Ratis as an unchecked exception. If the server is closing just then, the thread that
+ * applies the log spins for ever, and the closing waits for it.
+ */
 final class LedgerMachine extends BaseStateMachine {
     /** An entry counts only in the term it was proposed for, so nothing left over from an earlier leadership does. */
     record Proposal(long term, Entry entry) {}
@@ -103,10 +107,14 @@ final class LedgerMachine extends BaseStateMachine {
 
     @Override
     public long takeSnapshot() throws IOException {
+        if (files.failure().isPresent()) {
+            throw new IOException("a write has failed, so the log may be the only record of who the voters are");
+        }
         TermIndex applied = getLastAppliedTermIndex();
         File file = snapshots.getSnapshotFile(applied.getTerm(), applied.getIndex());
         SealedFile.write(file.toPath(), LEDGERS.encode(ledger));
-        MD5Hash digest = MD5FileUtil.computeAndSaveMd5ForFile(file);
+        MD5Hash digest = MD5FileUtil.computeMd5ForFile(file);
+        MD5FileUtil.saveMD5File(file, digest);
         snapshots.updateLatestSnapshot(new SingleFileSnapshotInfo(new FileInfo(file.toPath(), digest), applied));
         return applied.getIndex();
     }
@@ -133,7 +141,6 @@ final class LedgerMachine extends BaseStateMachine {
             files.keepVoters(term, index, configuration);
         } catch (IOException e) {
             files.failed(e);
-            throw new UncheckedIOException(e);
         }
     }
 

@@ -38,11 +38,11 @@ final class LoneFollower implements AutoCloseable {
     private final Transport transport;
 
     LoneFollower(Path folder) throws IOException {
-        this(folder, true);
+        this(folder, true, () -> {});
     }
 
     /** @param isFounder if not, it is a new seat, which knows of no voters yet */
-    LoneFollower(Path folder, boolean isFounder) throws IOException {
+    LoneFollower(Path folder, boolean isFounder, Runnable onChange) throws IOException {
         ClusterConfig config = ClusterConfig.onLoopback(FreePorts.onLoopback(3));
         seats = Seat.founding(config);
         transport = Transport.client(config);
@@ -53,7 +53,7 @@ final class LoneFollower implements AutoCloseable {
                 3,
                 Fence.open(),
                 new Calls(transport),
-                () -> {});
+                onChange);
     }
 
     /** Keeps the seats that are made from now on from writing their logs. */
@@ -105,6 +105,12 @@ final class LoneFollower implements AutoCloseable {
 
     /** Sends a new seat the start of the log, in which only the other two are voters. */
     CompletableFuture<Boolean> beginCatchingUp() {
+        AppendEntriesRequestProto.Builder request = firstEntry(1).setInitializing(true);
+        request.getEntriesBuilder(0).setConfigurationEntry(theOtherTwo());
+        return send(request);
+    }
+
+    RaftConfigurationProto.Builder theOtherTwo() {
         RaftConfigurationProto.Builder voters = RaftConfigurationProto.newBuilder();
         for (Seat other : seats.subList(1, 3)) {
             voters.addPeersBuilder()
@@ -112,9 +118,7 @@ final class LoneFollower implements AutoCloseable {
                     .setAddress(other.address().toString())
                     .setStartupRole(RaftPeerRole.FOLLOWER);
         }
-        AppendEntriesRequestProto.Builder request = firstEntry(1).setInitializing(true);
-        request.getEntriesBuilder(0).setConfigurationEntry(voters);
-        return send(request);
+        return voters;
     }
 
     /** Asks for its vote for a candidate whose log is ahead of its own. */

@@ -10,7 +10,7 @@ import org.junit.jupiter.api.io.TempDir;
 class NewcomerTest {
     @Test
     void aSeatThatHasNotYetLoggedItsOwnAdmissionVotesOnceInATerm(@TempDir Path folder) throws IOException {
-        try (var seat = new LoneFollower(folder, false)) {
+        try (var seat = new LoneFollower(folder, false, () -> {})) {
             assertThat(seat.beginCatchingUp().join()).isTrue();
             assertThat(seat.votesFor(2, 2)).isTrue();
             assertThat(seat.votesFor(1, 2)).isFalse();

@@ -10,9 +10,12 @@ import java.util.Map;
 import java.util.Random;
 import java.util.TreeMap;
 import java.util.concurrent.Callable;
+import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.concurrent.FutureTask;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.condition.EnabledOnOs;
@@ -26,6 +29,7 @@ import org.junit.jupiter.api.io.TempDir;
 @EnabledOnOs(OS.LINUX)
 public class SweepTest {
     private static final int SAMPLE = 8;
+    private static final int MOST_MINUTES = 4;
 
     /** A step that depends on a race may not come in every trial. One that came and did harm is never tried again. */
     private static final int MOST_TRIES_TO_REACH = 3;
@@ -109,14 +113,22 @@ public class SweepTest {
                         .toList();
     }
 
+    /** A node that never closes must fail its trial, and not hold up the sweep. */
+    private static boolean callWithinLimit(Trial trial)
+            throws InterruptedException, ExecutionException, TimeoutException {
+        FutureTask<Boolean> task = new FutureTask<>(trial.body());
+        Thread.ofPlatform().name(trial.name()).daemon().start(task);
+        return task.get(MOST_MINUTES, TimeUnit.MINUTES);
+    }
+
     private static Outcome run(Trial trial) {
         Outcome outcome = Outcome.NOT_REACHED;
         String why = "";
         try {
             for (int tries = 0; tries < MOST_TRIES_TO_REACH && outcome == Outcome.NOT_REACHED; tries++) {
-                outcome = trial.body().call() ? Outcome.SURVIVED : Outcome.NOT_REACHED;
+                outcome = callWithinLimit(trial) ? Outcome.SURVIVED : Outcome.NOT_REACHED;
             }
-        } catch (Exception | AssertionError e) {
+        } catch (InterruptedException | ExecutionException | TimeoutException e) {
             outcome = Outcome.FAILED;
             why = "; give that name as -Didem.sweep to try it again: " + e;
             e.printStackTrace();
