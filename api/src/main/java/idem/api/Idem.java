@@ -38,4 +38,21 @@ public final class Idem {
     public static <T, A> T spawn(Class<T> type, Function<A, ? extends T> constructor, A argument) {
         return type.cast(Activity.current().spawn(type, constructor, argument));
     }
+
+    /**
+     * Starts a computation that need not be done yet, and returns its future at once. Until somebody waits for that
+     * future, or it is sent to another object, the task gets only the time that the caller's machine has nothing else to
+     * do with. Every task is finished before the run ends, whether or not its result is read.
+     *
+     * <p>A task only computes. It sees its argument and the static state as the initializers left it, and can't wait,
+     * send, spawn or start another task. If it throws, its future fails as a request's does.
+     *
+     * @param function a method reference or a lambda that captures nothing, and returns a value
+     * @param argument a value, which is copied
+     * @throws IllegalArgumentException if the argument holds the future of a request or of a task
+     */
+    @SuppressWarnings("unchecked") // The future is filled with what the function returns.
+    public static <A, R> Future<R> task(Function<A, R> function, A argument) {
+        return (Future<R>) Activity.current().task(function, argument);
+    }
 }

@@ -5,6 +5,8 @@ import idem.bench.jobs.Answers;
 import idem.bench.jobs.Job;
 import idem.bench.jobs.Variant;
 import idem.bench.jobs.Workload;
+import idem.examples.catloss.CatLoss;
+import idem.examples.catloss.EagerCatLoss;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.LinkedHashMap;
@@ -23,12 +25,18 @@ final class JobOptions {
     @Option(names = "--every", paramLabel = "N", description = "Keep only every Nth of the main job's policies.")
     private int everyNth = 1;
 
+    @Option(names = "--eager", description = "Run the main job as it is written without tasks.")
+    private boolean eager;
+
     long seed() {
         return seed;
     }
 
     Job prepare(Workload workload, Path folder) throws IOException {
-        return workload.prepare(new Variant(seed, changes, everyNth), folder.resolve("input"));
+        Job job = workload.prepare(new Variant(seed, changes, everyNth), folder.resolve("input"));
+        return eager && job.program() == CatLoss.class
+                ? new Job(EagerCatLoss.class, job.input(), job.busyObject(), job.publisher())
+                : job;
     }
 
     Answer answer(Workload workload, Job job) throws IOException {

@@ -3,6 +3,7 @@ package idem.cli;
 import idem.api.Program;
 import idem.examples.braid.Braid;
 import idem.examples.catloss.CatLoss;
+import idem.examples.catloss.EagerCatLoss;
 import idem.examples.fanout.Fanout;
 import idem.examples.firehose.Firehose;
 import idem.examples.hello.Hello;
@@ -22,6 +23,7 @@ final class Examples implements Iterable<String> {
     private static final List<Class<? extends Program>> PROGRAMS = List.of(
             Hello.class,
             CatLoss.class,
+            EagerCatLoss.class,
             Oasis.class,
             Fanout.class,
             Tally.class,

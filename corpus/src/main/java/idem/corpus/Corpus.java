@@ -46,6 +46,7 @@ public final class Corpus {
                 TravellingKeys.class,
                 HiddenWaits.class,
                 Overflows.class,
+                Tasks.class,
                 UnseenStatics.class,
                 JdkInsides.class);
     }

@@ -1,5 +1,6 @@
 package idem.reference;
 
+import idem.api.Future;
 import idem.api.Merged;
 import idem.api.RequestFailedException;
 import idem.api.Selective;
@@ -16,7 +17,6 @@ import idem.verifier.program.WiredActivity;
 import idem.verifier.program.WiredReference;
 import idem.verifier.program.WiringFuture;
 import idem.verifier.runtime.Exceptions;
-import idem.verifier.runtime.MachineFailures;
 import java.lang.reflect.InvocationTargetException;
 import java.lang.reflect.Method;
 import java.util.ArrayList;
@@ -160,7 +160,7 @@ final class ActiveObject extends WiredActivity {
             if (promise == null) {
                 throw halt(method.getName(), thrown);
             }
-            reply = Encoder.failure(summarise(thrown));
+            reply = Encoder.failure(Exceptions.summary(thrown));
         }
         chronicle.replied(reply);
         promise.fill(reply);
@@ -201,7 +201,7 @@ final class ActiveObject extends WiredActivity {
         }
         boolean keyed = receiver.mailbox.isMerged();
         Promise<?> promise = requestType.hasFuture()
-                ? new Promise<>(address.id(), futuresAsked, receiver.name(), requestType)
+                ? new Promise<>(address.id(), futuresAsked, receiver.name(), method.getName())
                 : null;
         Request request = new Request(address.id(), name(), requestType, keyed ? keyIn(arguments) : 0, words, promise);
         if (lane == null) {
@@ -276,6 +276,19 @@ final class ActiveObject extends WiredActivity {
     }
 
     @Override
+    @SuppressWarnings("unchecked") // Idem.task ties the argument's type to the function's.
+    public Future<?> task(Function<?, ?> function, @Nullable Object argument) {
+        step();
+        Words words = Encoder.value(argument);
+        if (words.named().stream().anyMatch(NamedFuture.class::isInstance)) {
+            throw Misuse.futureForTask();
+        }
+        Promise<?> promise = new Promise<>(address.id(), futuresAsked++, "Idem", "task");
+        new Task((Function<@Nullable Object, ?>) function, words, promise).start(run.motion, name());
+        return promise;
+    }
+
+    @Override
     public int nextIdentity() {
         return ++identitiesGiven;
     }
@@ -331,18 +344,11 @@ final class ActiveObject extends WiredActivity {
 
     /** Never returns, so that no handler or {@code finally} block of a method further out runs. */
     private IllegalStateException halt(String during, Throwable thrown) {
-        String exception = String.valueOf(summarise(thrown).getMessage());
+        String exception = String.valueOf(Exceptions.summary(thrown).getMessage());
         failure = new Failure(address.id(), name(), during, exception, Exceptions.location(thrown));
         mailbox.lanes().forEach(Lane::discard);
         sleep(Wait::nobody);
         return new IllegalStateException(name() + " was woken after it halted");
-    }
-
-    private RequestFailedException summarise(Throwable thrown) {
-        MachineFailures.rethrowAnyIn(thrown);
-        return thrown instanceof RequestFailedException passedOn
-                ? passedOn
-                : new RequestFailedException(thrown.getClass().getName(), Exceptions.message(thrown));
     }
 
     // What the run asks

@@ -7,17 +7,17 @@ import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** The future of a request. It is filled with the words of what the request returned, which may be another future. */
+/** The future of a request or a task. It is filled with the words of what the request returned, which may be another future. */
 final class Promise<T> extends NamedFuture<T> {
     private final String callee;
-    private final RequestType type;
+    private final String method;
     private final List<Runnable> waiters = new ArrayList<>();
     private volatile @Nullable Words reply;
 
-    Promise(long caller, long number, String callee, RequestType type) {
+    Promise(long caller, long number, String callee, String method) {
         super(caller, number);
         this.callee = callee;
-        this.type = type;
+        this.method = method;
     }
 
     @Override
@@ -47,6 +47,6 @@ final class Promise<T> extends NamedFuture<T> {
     }
 
     String describeWait() {
-        return Wait.replyOf(callee, type.method().getName());
+        return Wait.replyOf(callee, method);
     }
 }

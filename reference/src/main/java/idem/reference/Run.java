@@ -101,7 +101,11 @@ final class Run {
         WiringFuture<?> future = request.future();
         Promise<?> promise = null;
         if (future != null) {
-            promise = new Promise<>(ObjectIds.WIRING, future.number(), receiver.name(), type);
+            promise = new Promise<>(
+                    ObjectIds.WIRING,
+                    future.number(),
+                    receiver.name(),
+                    request.method().getName());
             wiringPromises.put(future.number(), promise);
         }
         receiver.mailbox.addFromWiring(new Request(

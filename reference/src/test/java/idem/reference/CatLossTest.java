@@ -3,7 +3,9 @@ package idem.reference;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import idem.api.Program;
 import idem.examples.catloss.CatLoss;
+import idem.examples.catloss.EagerCatLoss;
 import idem.verifier.FolderInput;
 import idem.verifier.outcome.Outcome;
 import idem.workloads.Expected;
@@ -30,6 +32,9 @@ import org.junit.jupiter.params.provider.CsvSource;
 
 @Timeout(300)
 class CatLossTest {
+    private static final int FEW_SAMPLES = 2;
+    private static final int SAMPLES_FOR_BURSTS = 10_000;
+
     @TempDir
     Path input;
 
@@ -45,12 +50,29 @@ class CatLossTest {
 
     /** With so few events and policies, most of these have empty regions, books, perils, years and periods. */
     @ParameterizedTest(name = "{0} periods, {1} regions, {2} books, {3} policies, {4} events")
-    @CsvSource({"1,1,0,0,0", "1,1,1,1,1", "2,3,2,0,9", "3,3,2,5,0", "5,2,0,0,7", "40,30,12,9,25", "9,4,3,40,300"})
+    @CsvSource({
+        "1,1,0,0,0",
+        "1,1,1,1,1",
+        "2,3,2,0,9",
+        "3,3,2,5,0",
+        "5,2,0,0,7",
+        "40,30,12,9,25",
+        "9,4,3,40,300",
+        "200,4,3,9,900",
+        "500,2,1,2,3"
+    })
     void sparseInputsAgreeWithThePlainLoop(int periods, int regions, int books, int policies, int events)
             throws IOException {
-        writeInput(periods, regions, books, policies, events);
+        writeInput(periods, regions, books, policies, events, FEW_SAMPLES);
+        assertAgreesWithThePlainLoop(CatLoss.class);
+        writeInput(periods, regions, books, policies, events, SAMPLES_FOR_BURSTS);
+        assertAgreesWithThePlainLoop(CatLoss.class);
+        assertAgreesWithThePlainLoop(EagerCatLoss.class);
+    }
+
+    private void assertAgreesWithThePlainLoop(Class<? extends Program> program) throws IOException {
         PlainLoop.Answer expected = PlainLoop.run(input, false);
-        Ran ran = Ran.of(Ran.reference(CatLoss.class, new FolderInput(input)));
+        Ran ran = Ran.of(Ran.reference(program, new FolderInput(input)));
 
         assertThat(ran.report()).isEmpty();
         assertThat(ran.results()).containsOnlyKeys(expected.results().keySet());
@@ -62,8 +84,10 @@ class CatLossTest {
 
     @Test
     void aPerturbedScheduleChangesNothing() throws IOException {
-        writeInput(9, 4, 3, 40, 300);
-        ExamplesTest.assertSameWhenPerturbed(CatLoss.class, new FolderInput(input));
+        for (int samples : new int[] {FEW_SAMPLES, SAMPLES_FOR_BURSTS}) {
+            writeInput(9, 4, 3, 40, 300, samples);
+            ExamplesTest.assertSameWhenPerturbed(CatLoss.class, new FolderInput(input));
+        }
     }
 
     private static LongStream counted(Outcome outcome) {
@@ -71,13 +95,14 @@ class CatLossTest {
                 .mapToLong(method -> outcome.requestsByMethod().getOrDefault(method, 0L));
     }
 
-    private void writeInput(int periods, int regions, int books, int policies, int events) throws IOException {
+    private void writeInput(int periods, int regions, int books, int policies, int events, int samples)
+            throws IOException {
         Random random = new Random(periods);
         List<String> settings = List.of(
                 "seed," + Long.MIN_VALUE,
                 "years," + 3 * periods,
                 "years_per_period,3",
-                "samples,2",
+                "samples," + samples,
                 "perils,3",
                 "regions," + regions,
                 "surge_scale,2.5e3");

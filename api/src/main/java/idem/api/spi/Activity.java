@@ -1,5 +1,6 @@
 package idem.api.spi;
 
+import idem.api.Future;
 import idem.api.Sender;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -41,6 +42,9 @@ public abstract class Activity {
 
     /** Implements {@link idem.api.Idem#spawn}. */
     public abstract Object spawn(Class<?> type, Function<?, ?> constructor, @Nullable Object argument);
+
+    /** Implements {@link idem.api.Idem#task}. */
+    public abstract Future<?> task(Function<?, ?> function, @Nullable Object argument);
 
     /**
      * Returns a number that this object has not been given before: 1, then 2, and so on. The rewrites use it in place

@@ -28,6 +28,16 @@ public final class Misuse {
                 + " constructor or nextSender; use a for loop, or wait beforehand");
     }
 
+    /** {@return the exception for a task that asks for what only an object has} */
+    public static RuntimeException impureTask() {
+        return new IllegalStateException("a task only computes, and can't call self, spawn or task");
+    }
+
+    /** {@return the exception for a task's argument that holds a future which might have to be waited for} */
+    public static RuntimeException futureForTask() {
+        return new IllegalArgumentException("a task can't wait, so give it a future's value rather than the future");
+    }
+
     /**
      * {@return the error for a call through another object's reference} It ends the run, since objects that have shared
      * a reference may have shared anything.

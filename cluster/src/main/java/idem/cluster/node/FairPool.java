@@ -1,7 +1,7 @@
 package idem.cluster.node;
 
 import idem.engine.frames.StrandThread;
-import idem.engine.host.FairShares;
+import idem.engine.scheduling.FairShares;
 import java.util.concurrent.Executor;
 import java.util.concurrent.PriorityBlockingQueue;
 import java.util.concurrent.ThreadPoolExecutor;

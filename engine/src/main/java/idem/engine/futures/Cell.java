@@ -7,6 +7,7 @@ import idem.engine.calls.WordReader;
 import idem.verifier.outcome.Wait;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -14,7 +15,7 @@ import org.jspecify.annotations.Nullable;
  * forwarded to the other future that the request returned.
  */
 public final class Cell extends NamedFuture<Object> {
-    static final Cell[] NONE = {};
+    public static final Cell[] NONE = {};
 
     /** A longer value costs more to copy into every batch that mentions it than to fetch. */
     private static final int MOST_INLINE_WORDS = 256;
@@ -50,6 +51,16 @@ public final class Cell extends NamedFuture<Object> {
 
     long settledNs;
 
+    /** Null unless it is the future of a task of this shard's. */
+    @Nullable
+    Producer producer;
+
+    /** What computes a future's value within its own shard. */
+    public interface Producer {
+        /** Hears that somebody waits for the value, or may do so where this shard can't see it. */
+        void hurry();
+    }
+
     Cell(FutureTable table, FutureName name) {
         super(name.caller(), name.number());
         this.table = table;
@@ -71,6 +82,15 @@ public final class Cell extends NamedFuture<Object> {
         return Wait.replyOf(callee, method);
     }
 
+    public void producedBy(Producer task) {
+        producer = task;
+    }
+
+    /** Returns the words that it was filled with. */
+    public int[] reply() {
+        return Objects.requireNonNull(words);
+    }
+
     public boolean hasValue() {
         return end().words != null;
     }
@@ -79,6 +99,7 @@ public final class Cell extends NamedFuture<Object> {
     public void whenChanged(Runnable waiter) {
         Cell end = end();
         table.fetch(end);
+        end.hurry();
         if (end.waiters == null) {
             end.waiters = new ArrayList<>(2);
         }
@@ -89,6 +110,17 @@ public final class Cell extends NamedFuture<Object> {
         words = reply;
         nested = mentioned;
         large = reply.length > MOST_INLINE_WORDS;
+    }
+
+    void hurry() {
+        if (producer != null) {
+            producer.hurry();
+        }
+    }
+
+    /** Says whether only its caller knows of it, so that its producer alone can save and restore it. */
+    boolean isPrivate() {
+        return producer != null && !escaped;
     }
 
     boolean isSettled() {

@@ -5,6 +5,7 @@ import java.util.ArrayList;
 import java.util.IdentityHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import java.util.function.ToIntFunction;
 
@@ -32,6 +33,7 @@ public final class CellWriter {
     private final List<Cell> cells = new ArrayList<>(2);
     private final IdentityHashMap<Cell, Integer> indexes = new IdentityHashMap<>(2);
     private final Set<FutureName> largeInUse = new LinkedHashSet<>(0);
+    private final List<Cell.Producer> producers = new ArrayList<>(0);
 
     private CellWriter(ToIntFunction<Cell> kindIfLarge, boolean wholeHeap) {
         this.kindIfLarge = kindIfLarge;
@@ -51,6 +53,20 @@ public final class CellWriter {
     /** Makes a writer for a checkpoint, which holds a large value only at its home. */
     public static CellWriter forCheckpointOf(FutureTable table) {
         return new CellWriter(cell -> table.isHomeOf(cell) && cell.isSettled() ? VALUE : AT_HOME, true);
+    }
+
+    /** Includes a cell that an object's state refers to, unless it is left to its producer. */
+    public void addHeld(Cell cell) {
+        if (cell.isPrivate()) {
+            producers.add(Objects.requireNonNull(cell.producer));
+        } else {
+            add(cell);
+        }
+    }
+
+    /** Lists the producers that {@link #addHeld} has left cells to. */
+    public List<Cell.Producer> producers() {
+        return producers;
     }
 
     /** Includes a cell that something refers to, and returns its index among those that will be read. */

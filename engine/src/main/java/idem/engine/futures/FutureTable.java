@@ -75,6 +75,7 @@ public final class FutureTable {
 
     /** Notes that a future is being put in a message. A replay does so at the same point, however early it is filled. */
     public void escape(Cell cell) {
+        cell.hurry();
         if (cell.escaped) {
             return;
         }
@@ -165,6 +166,9 @@ public final class FutureTable {
     public Set<FutureName> save(ImageWriter out, CellWriter held) {
         var flags = new WordBuffer();
         cells.forEach((name, cell) -> {
+            if (cell.isPrivate()) {
+                return;
+            }
             if (isHome.test(name.caller())) {
                 flags.putInt(held.include(cell)).putInt(cell.unanswered).putInt(cell.escaped ? 1 : 0);
             } else if (!cell.large || isWanted(name)) {

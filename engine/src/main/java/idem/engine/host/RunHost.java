@@ -16,6 +16,7 @@ import idem.engine.run.Layer;
 import idem.engine.run.Owner;
 import idem.engine.run.Report;
 import idem.engine.run.RunCommand;
+import idem.engine.scheduling.ShardScheduler;
 import idem.engine.shard.Bundler;
 import idem.engine.shard.Outlook;
 import idem.engine.shard.Surroundings;
@@ -40,7 +41,7 @@ public final class RunHost implements AutoCloseable {
 
     private final Network network;
     private final Blobs blobs;
-    private final Rota rota;
+    private final ShardScheduler scheduler;
     private final Waves waves;
     private final Silences silences;
     private final Switchboard switchboard;
@@ -93,7 +94,7 @@ public final class RunHost implements AutoCloseable {
             Function<byte[], LoadedProgram> loader) {
         this.network = network;
         this.blobs = blobs;
-        rota = new Rota(workers, nanoClock);
+        scheduler = new ShardScheduler(workers, nanoClock);
         waves = new Waves(settings.cores(), nanoClock);
         silences = new Silences(network, nanoClock);
         switchboard = new Switchboard(node, network, silences, runners);
@@ -265,7 +266,7 @@ public final class RunHost implements AutoCloseable {
         runners.values().forEach(runner -> runner.send(shard -> shard.see(next)));
         for (Direction.Start start : mine) {
             int incarnation = next.owners().get(start.shard()).incarnation();
-            var runner = new ShardRunner(incarnation, rota, oversight);
+            var runner = new ShardRunner(incarnation, scheduler, oversight);
             if (!emptied.isEmpty()
                     && emptied.get(outlook.owners().get(start.shard()).node())) {
                 runner.favourReplay();

@@ -1,11 +1,13 @@
 package idem.engine.host;
 
-import idem.engine.futures.FutureName;
 import idem.engine.insight.Occupation;
 import idem.engine.insight.Silence;
 import idem.engine.run.Interim;
 import idem.engine.run.Progress;
 import idem.engine.run.Report;
+import idem.engine.scheduling.Demand;
+import idem.engine.scheduling.ShardScheduler;
+import idem.engine.scheduling.Work;
 import idem.engine.shard.Dismissal;
 import idem.engine.shard.Driver;
 import idem.engine.shard.Shard;
@@ -34,7 +36,7 @@ final class ShardRunner implements Driver {
     private static final int SLICES_BETWEEN_COUNTS = 8;
 
     private final int incarnation;
-    private final Rota.Seat workers;
+    private final ShardScheduler.Seat workers;
     private final Overseer overseer;
     private final Queue<Consumer<Shard>> events = new ConcurrentLinkedQueue<>();
 
@@ -75,9 +77,9 @@ final class ShardRunner implements Driver {
         void fail(String why, Throwable cause);
     }
 
-    ShardRunner(int incarnation, Rota rota, Overseer overseer) {
+    ShardRunner(int incarnation, ShardScheduler scheduler, Overseer overseer) {
         this.incarnation = incarnation;
-        workers = rota.newSeat(() -> !events.isEmpty());
+        workers = scheduler.newSeat(() -> dismissed || !events.isEmpty());
         this.overseer = overseer;
     }
 
@@ -97,7 +99,7 @@ final class ShardRunner implements Driver {
                     guarded(() -> shard = dismissed ? null : builder.get());
                     slice();
                 },
-                null);
+                Demand.ONLY_MAIL);
     }
 
     void send(Consumer<Shard> event) {
@@ -116,7 +118,7 @@ final class ShardRunner implements Driver {
 
     void resumeIfPaused() {
         if (paused) {
-            schedule();
+            send(_ -> {});
         }
     }
 
@@ -201,12 +203,10 @@ final class ShardRunner implements Driver {
     }
 
     private void schedule() {
-        schedule(null);
-    }
-
-    private void schedule(@Nullable FutureName phase) {
         if (!scheduled.get() && scheduled.compareAndSet(false, true)) {
-            workers.execute(slice, phase);
+            workers.execute(slice, Demand.ONLY_MAIL);
+        } else {
+            workers.expedite();
         }
     }
 
@@ -222,13 +222,17 @@ final class ShardRunner implements Driver {
             discard();
             return;
         }
-        boolean runnable = running.isRunnable() && !paused;
-        FutureName phase = runnable ? running.phase() : null;
-        scheduled.set(false);
-        if (runnable || dismissed || !events.isEmpty()) {
-            schedule(phase);
+        Demand demand = running.demand(!paused);
+        if (demand.objects() || demand.task() != null) {
+            // It stays marked as scheduled, or mail could queue a turn that knew nothing of the tasks.
+            workers.execute(slice, demand);
         } else {
+            scheduled.set(false);
+        }
+        if (!demand.objects() && events.isEmpty() && !dismissed) {
             overseer.quiet(this);
+        } else if (!demand.objects() && demand.task() == null) {
+            schedule();
         }
     }
 
@@ -257,7 +261,8 @@ final class ShardRunner implements Driver {
         exposureNs = running.exposureNs();
         accountedEpoch = running.epoch();
         paused = overseer.isBacklogFull();
-        running.advance(!paused && !workers.isOnlyForMail());
+        Work work = workers.work();
+        running.advance(paused && work == Work.OBJECTS ? Work.NOTHING : work);
         account(running.backlogBytes());
         wantsTick = running.hasTimers();
         idle = running.isIdle();

@@ -2,6 +2,7 @@ package idem.engine.serving;
 
 import static java.util.Objects.requireNonNull;
 
+import idem.api.Future;
 import idem.api.Publisher;
 import idem.api.Sender;
 import idem.api.spi.Activity;
@@ -14,8 +15,11 @@ import idem.engine.channels.Channel;
 import idem.engine.channels.Outbox;
 import idem.engine.frames.Strand;
 import idem.engine.futures.Cell;
+import idem.engine.futures.FutureName;
+import idem.engine.tasks.TaskQueue;
 import idem.verifier.program.ObjectIds;
 import idem.verifier.program.WiredPublisher;
+import java.util.Arrays;
 import java.util.function.BiConsumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -25,6 +29,7 @@ public final class Services extends Activity {
     private static final long PUBLICATION = -3;
 
     private final Population population;
+    private final TaskQueue tasks;
     private final BiConsumer<String, byte[]> results;
     private @Nullable ActiveObject running;
 
@@ -67,8 +72,9 @@ public final class Services extends Activity {
         }
     }
 
-    public Services(Population population, BiConsumer<String, byte[]> results) {
+    public Services(Population population, TaskQueue tasks, BiConsumer<String, byte[]> results) {
         this.population = population;
+        this.tasks = tasks;
         this.results = results;
     }
 
@@ -114,6 +120,19 @@ public final class Services extends Activity {
                 ObjectIds.childName(parent.name, k));
         ((Outbox) child.outlet()).spawn(constructor.getClass().getName(), words);
         return child;
+    }
+
+    @Override
+    public Future<?> task(Function<?, ?> function, @Nullable Object argument) {
+        ActiveObject caller = running();
+        WordList words = encode(argument);
+        if (!words.futures().isEmpty()) {
+            throw Misuse.futureForTask();
+        }
+        return tasks.start(
+                new FutureName(caller.id, caller.futures++),
+                function.getClass(),
+                Arrays.copyOf(words.array(), words.size()));
     }
 
     @Override

@@ -28,7 +28,7 @@ record ShardExternals(Population population, Services services, CellWriter held)
             String childName = ObjectIds.isChild(outbox.receiver()) ? outbox.receiverName() : "";
             new External.Reference(outbox.receiver(), outbox.protocol().type().getName(), childName).write(out);
         } else if (external instanceof Cell cell) {
-            held.add(cell);
+            held.addHeld(cell);
             new External.Future(cell.caller(), cell.number()).write(out);
         } else {
             new External.Publisher(((Services.ShardPublisher) external).wired().patterns()).write(out);

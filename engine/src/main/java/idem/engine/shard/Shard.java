@@ -23,6 +23,8 @@ import idem.engine.run.Direction;
 import idem.engine.run.Layer;
 import idem.engine.run.Progress;
 import idem.engine.run.Report;
+import idem.engine.scheduling.Demand;
+import idem.engine.scheduling.Work;
 import idem.engine.serving.Findings;
 import idem.engine.serving.Glances;
 import idem.engine.serving.InitialState;
@@ -33,20 +35,22 @@ import idem.engine.serving.Services;
 import idem.engine.snapshot.Image;
 import idem.engine.snapshot.ImageReader;
 import idem.engine.snapshot.ImageWriter;
+import idem.engine.tasks.TaskImage;
+import idem.engine.tasks.TaskQueue;
+import idem.engine.tasks.TaskRunner;
 import idem.engine.wire.PacketKind;
 import idem.engine.wire.WordCursor;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.stream.IntStream;
-import org.jspecify.annotations.Nullable;
 
 /**
  * One incarnation of one shard, as a state machine. Its driver calls {@link #enter}, then any of the methods that take
  * events, then {@link #advance}, all on one thread.
  */
 public final class Shard {
-    /** The share of a slice that another run may cut off. With all of it, a shard might get nothing done. */
+    /** The share of a slice that others may cut off. With all of it, a shard might get nothing done. */
     private static final double MOST_GIVEN_UP = 0.95;
 
     private final int index;
@@ -63,12 +67,15 @@ public final class Shard {
     private final Results results;
     private final Services services;
     private final Server server;
+    private final TaskQueue tasks;
+    private final TaskRunner taskRunner;
     private final Checkpoints checkpoints;
     private final Interims interims;
     private final Meter meter = new Meter();
 
     private volatile Occupation.Stage stage = Occupation.Stage.MESSAGES;
     private Direction.Standing standing;
+    private boolean inTasks;
     private long enteredNs;
     private long sliceEndNs;
     private long packetsReceived;
@@ -96,7 +103,16 @@ public final class Shard {
         post.tell(population);
         int incarnation = outlook.owners().get(index).incarnation();
         results = new Results(index, incarnation, world, driver);
-        services = new Services(population, results::add);
+        tasks = new TaskQueue(futures);
+        taskRunner = new TaskRunner(
+                program,
+                tasks,
+                this::isSliceOver,
+                world.nanoClock(),
+                world.tuning().sliceNs(),
+                world.tuning().pollQuantum(),
+                world.tuning().roundTrips());
+        services = new Services(population, tasks, results::add);
         server = new Server(
                 population, services, this::isSliceOver, world.tuning().roundTrips());
         checkpoints = new Checkpoints(index, world, driver, links);
@@ -118,6 +134,7 @@ public final class Shard {
         LayerBlob.resend(contents.getLast(), links);
         PostImage.read(post, links, in);
         PopulationImage.read(population, services, in);
+        TaskImage.read(tasks, world.program(), in);
         futures.restore(in);
         results.read(in);
         links.resume(in.readLongs());
@@ -194,8 +211,8 @@ public final class Shard {
         return links.hasTimers() || results.unsaved() > 0;
     }
 
-    /** Takes a checkpoint if one is wanted, runs objects for a slice if it may, and sends what there is to send. */
-    public void advance(boolean mayRun) {
+    /** Takes a checkpoint if one is wanted, does a slice of that work, and sends what there is to send. */
+    public void advance(Work work) {
         if (standing.checkpointWanted() && links.checkpointed() < standing.epoch()) {
             stage = Occupation.Stage.CHECKPOINT;
             checkpoint(standing.epoch());
@@ -204,20 +221,21 @@ public final class Shard {
             takeInterim();
         }
         interims.offerIfOwed();
-        if (mayRun && isRunnable()) {
-            // Whole nodes may be waiting for a value that has just come, so it doesn't wait for the slice.
-            subscriptions.flush(links.checkpointed());
-            links.flush();
-            sliceEndNs = world.nanoClock().getAsLong() + world.tuning().sliceNs();
-            stage = Occupation.Stage.OBJECTS;
+        if (work == Work.TASKS && tasks.size() > 0) {
+            beginSlice(work);
+            int tasksBefore = tasks.size();
+            taskRunner.runSlice();
+            computingSlices = tasks.size() == tasksBefore && !hasAwakeObjects() ? computingSlices + 1 : 0;
+        } else if (work == Work.OBJECTS && hasAwakeObjects()) {
+            beginSlice(work);
             long stepsBefore = server.steps();
             server.runSlice(world.tuning().pollQuantum());
-            boolean onlyComputed = server.steps() == stepsBefore + 1 && isRunnable() && dispatch.isEmpty();
+            boolean onlyComputed = server.steps() == stepsBefore + 1 && hasAwakeObjects() && dispatch.isEmpty();
             computingSlices = onlyComputed ? computingSlices + 1 : 0;
         }
         stage = Occupation.Stage.MESSAGES;
         dispatch.flush();
-        if (mayRun && isRunnable()) {
+        if (work != Work.NOTHING && (hasAwakeObjects() || tasks.hasAwaited())) {
             links.flushWhileBusy();
         } else {
             links.flush();
@@ -240,12 +258,13 @@ public final class Shard {
     }
 
     public boolean isRunnable() {
-        return population.awake() > 0;
+        return hasAwakeObjects() || tasks.size() > 0;
     }
 
-    /** Guesses the earliest future that the requests which can be served now carry, or returns null if it finds none. */
-    public @Nullable FutureName phase() {
-        return population.phase();
+    /** Says what it could do with a worker. Tasks add nothing to the backlog, so they go on when objects may not. */
+    public Demand demand(boolean objectsMayRun) {
+        boolean objects = objectsMayRun && hasAwakeObjects();
+        return new Demand(objects, objects ? population.phase() : null, tasks.next());
     }
 
     public boolean isIdle() {
@@ -254,10 +273,10 @@ public final class Shard {
 
     /** Returns a count that grows whenever anything happens. */
     public long activity() {
-        return server.steps() + arrivals.segments() + subscriptions.activity();
+        return server.steps() + taskRunner.steps() + arrivals.segments() + subscriptions.activity();
     }
 
-    /** Counts the latest slices that each went wholly on one unfinished method, and sent nothing. */
+    /** Counts the latest slices that each went wholly on one unfinished method or task, and sent nothing. */
     public long computingSlices() {
         return computingSlices;
     }
@@ -288,18 +307,34 @@ public final class Shard {
     /** Says what the shard is doing, if it has a thread. Unlike all else here, any thread may call it. */
     public Occupation occupation() {
         Occupation.Stage now = stage;
-        return now == Occupation.Stage.OBJECTS ? Glances.running(services) : new Occupation(now, "", "");
+        if (now != Occupation.Stage.OBJECTS) {
+            return new Occupation(now, "", "");
+        }
+        return inTasks ? new Occupation(now, lastRunning(), "(tasks)") : Glances.running(services);
     }
 
     /** Names the object that ran last, which is the likely cause if the shard has failed. */
     public String lastRunning() {
-        return services.lastRunning();
+        return inTasks ? nameOf(taskRunner.latestCaller()) : services.lastRunning();
     }
 
     private void begin() {
         post.allowSlack(standing.slackWords());
         enter();
         meter.start(enteredNs);
+    }
+
+    private boolean hasAwakeObjects() {
+        return population.awake() > 0;
+    }
+
+    private void beginSlice(Work work) {
+        // Whole nodes may be waiting for a value that has just come, so it doesn't wait for the slice.
+        subscriptions.flush(links.checkpointed());
+        links.flush();
+        sliceEndNs = world.nanoClock().getAsLong() + world.tuning().sliceNs();
+        inTasks = work == Work.TASKS;
+        stage = Occupation.Stage.OBJECTS;
     }
 
     private void checkpoint(int epoch) {
@@ -316,8 +351,8 @@ public final class Shard {
         links.flush();
         sweeper.checkpoint(population::isAlive);
 
-        var census =
-                new Census(activity(), population.awake() + results.unsaved(), population.held(), post.imbalance());
+        var census = new Census(
+                activity(), population.awake() + tasks.size() + results.unsaved(), population.held(), post.imbalance());
         long endNs = world.nanoClock().getAsLong();
         Report.Usage usage = meter.checkpoint(
                 endNs, endNs - startNs, image.heapBytes(), links.mainReceiver(), server.steps(), remotePackets());
@@ -349,6 +384,7 @@ public final class Shard {
         var held = CellWriter.forCheckpointOf(futures);
         PostImage.write(post, held, out);
         PopulationImage.write(population, services, held, out);
+        TaskImage.write(tasks, held.producers(), out);
         Set<FutureName> largeInUse = futures.save(out, held);
         results.write(out);
         out.writeLongs(links.positions());

@@ -3,6 +3,7 @@ package idem.engine.frames;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import idem.api.Future;
 import idem.api.Sender;
 import idem.api.spi.Activity;
 import java.lang.reflect.Field;
@@ -51,6 +52,11 @@ class SuspensionTest {
 
         @Override
         public Object self() {
+            throw new UnsupportedOperationException();
+        }
+
+        @Override
+        public Future<?> task(Function<?, ?> function, @Nullable Object argument) {
             throw new UnsupportedOperationException();
         }
 

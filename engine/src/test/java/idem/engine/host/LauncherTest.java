@@ -7,6 +7,7 @@ import idem.engine.ports.Blobs;
 import idem.engine.ports.Retention;
 import idem.engine.run.Layer;
 import idem.engine.run.Report;
+import idem.engine.scheduling.ShardScheduler;
 import idem.engine.shard.Outlook;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -22,7 +23,8 @@ class LauncherTest {
     void aCheckpointIsGivenUpOnlyOnceItsBytesHaveStoppedComing() {
         var launcher = new Launcher(new CompletableFuture<>(), new Trickle(), () -> nowNs);
         var layer = new Layer(3, new BlobRef("0".repeat(64), 37 << 20, List.of(1, 2, 3)), 0, 37 << 20);
-        launcher.restore(7, new ShardRunner(4, new Rota(null, () -> nowNs), null), Outlook.UNKNOWN, List.of(layer));
+        launcher.restore(
+                7, new ShardRunner(4, new ShardScheduler(null, () -> nowNs), null), Outlook.UNKNOWN, List.of(layer));
         for (int second = 0; second < 100; second++) {
             nowNs += SECOND;
             fetchedBytes += 300_000;

@@ -12,6 +12,10 @@ public final class CatLoss implements Program {
     @Override
     public void wire(Wiring wiring) {
         Settings settings = Settings.read(wiring.input());
+        wire(wiring, settings, Lookahead.suitedTo(settings));
+    }
+
+    static void wire(Wiring wiring, Settings settings, Lookahead lookahead) {
         List<Treaty> treaties = Treaty.read(wiring.input());
         List<Cover> covers = Cover.read(wiring.input(), settings, treaties.size());
         Events events = Events.read(wiring.input(), settings);
@@ -39,12 +43,18 @@ public final class CatLoss implements Program {
         }
         for (int id = 0; id < policies.length; id++) {
             Cover cover = covers.get(id);
-            wiring.define(policies[id], new SampledPolicy(id, settings, cover, books[cover.book()]));
+            var sampler = new Sampler(settings.seed(), id, cover.fragility(), settings.samples());
+            var claimant = new Claimant(sampler, cover, books[cover.book()]);
+            wiring.define(
+                    policies[id],
+                    lookahead.lag() == 0
+                            ? new SampledPolicy(sampler, claimant)
+                            : new LaggingPolicy(sampler, claimant, lookahead));
         }
         for (Peril peril : perils) {
             wiring.define(peril, new CoastalPeril(regions));
         }
-        wiring.define(catalogue, new EventCatalogue(settings, events, perils, regions, books, group));
+        wiring.define(catalogue, new EventCatalogue(settings, lookahead, events, perils, regions, books, group));
         catalogue.run();
     }
 

@@ -5,26 +5,33 @@ import java.util.ArrayList;
 import java.util.List;
 
 /** Sends out the events period by period, each with the future of its period's index. */
-record EventCatalogue(Settings settings, Events events, Peril[] perils, Region[] regions, Book[] books, Group group)
+record EventCatalogue(
+        Settings settings,
+        Lookahead lookahead,
+        Events events,
+        Peril[] perils,
+        Region[] regions,
+        Book[] books,
+        Group group)
         implements Catalogue {
-    /**
-     * How many periods are sent beyond the last one whose index is known. Their assessments are then already queued at
-     * the policies when the index arrives, and yet the queues stay bounded.
-     */
-    private static final int LEAD_PERIODS = 1;
-
     @Override
     public void run() {
         List<Future<Double>> unawaited = new ArrayList<>();
+        int firstUnawaited = 0;
         int nextEvent = 0;
-        for (int period = 0; period < settings.periods(); period++) {
-            Future<Double> index = group.index(period);
-            unawaited.add(index);
-            if (unawaited.size() > LEAD_PERIODS) {
+        for (int sent = 0; sent < settings.periods(); ) {
+            int end = sent + lookahead.burstAfter(sent);
+            for (int period = sent; period < end; period++) {
+                unawaited.add(group.index(period));
+            }
+            for (; firstUnawaited <= lookahead.awaitedAfter(sent); firstUnawaited++) {
                 unawaited.remove(0).get();
             }
-            nextEvent = sendEvents(nextEvent, (period + 1) * settings.yearsPerPeriod(), index);
-            endPeriod(nextEvent);
+            for (; sent < end; sent++) {
+                Future<Double> index = unawaited.get(sent - firstUnawaited);
+                nextEvent = sendEvents(nextEvent, (sent + 1) * settings.yearsPerPeriod(), index);
+                endPeriod(nextEvent);
+            }
         }
         group.finish();
     }

@@ -9,6 +9,7 @@ import idem.examples.common.Scramble;
  * @param burstOdds that a round has enough requests to fill the windows of its edges
  * @param bulkOdds that a note is large
  * @param troubleOdds that an object does, late in the run, something that halts it or can deadlock
+ * @param taskOdds that a request starts a task
  */
 public record Habits(
         long seed,
@@ -18,11 +19,12 @@ public record Habits(
         int childOdds,
         int waitOdds,
         int publishOdds,
-        int troubleOdds) {
+        int troubleOdds,
+        int taskOdds) {
     static final int BURST = 12;
     private static final int RANKS_PER_ROUND = 64;
 
-    static Habits of(long seed) {
+    static Habits of(long seed, int taskOdds) {
         var dice = new Dice(seed);
         return new Habits(
                 seed,
@@ -32,7 +34,8 @@ public record Habits(
                 dice.oneIn(4) ? 0 : 3 + dice.below(20),
                 1 + dice.below(12),
                 2 + dice.below(80),
-                dice.oneIn(3) ? 20 + dice.below(150) : 0);
+                dice.oneIn(3) ? 20 + dice.below(150) : 0,
+                taskOdds);
     }
 
     static long rank(int round, int place) {

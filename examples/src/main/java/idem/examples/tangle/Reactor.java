@@ -89,6 +89,9 @@ class Reactor implements Peer {
         if (generation < MOST_GENERATIONS && dice.oneIn(habits.childOdds())) {
             useChild(round);
         }
+        if (dice.oneIn(habits.taskOdds())) {
+            startTask(round);
+        }
         if (dice.oneIn(20)) {
             Idem.self(Peer.class).tell(round, note(0, 0));
         }
@@ -175,6 +178,32 @@ class Reactor implements Peer {
         if (dice.oneIn(2)) {
             dice.keep(child, children, MOST_CHILDREN);
         }
+    }
+
+    /** A task depends on nothing, so its future is filed as one of the round before, which is safe to wait for. */
+    private void startTask(int round) {
+        int[] padding = new int[dice.oneIn(4) ? 1 << dice.below(12) : 0];
+        Future<Note> future = Idem.task(Reactor::ponder, new Note(id, 0, dice.next(), padding, List.of()));
+        if (dice.oneIn(6)) {
+            await(future);
+        } else if (!dice.oneIn(6)) {
+            hold(new Claim(round - 1, Long.MIN_VALUE, future));
+        }
+    }
+
+    private static Note ponder(Note note) {
+        var dice = new Dice(note.value());
+        int[] padding = note.padding();
+        for (long left = dice.below(600); left > 0; left--) {
+            dice.stir(left);
+        }
+        if (dice.oneIn(10)) {
+            throw new ArithmeticException("pondered " + dice.next());
+        }
+        if (padding.length > 0) {
+            padding[padding.length - 1] = (int) dice.next();
+        }
+        return new Note(note.from(), 0, dice.next(), padding, List.of());
     }
 
     private static Reactor bear(Birth birth) {

@@ -15,7 +15,8 @@ import java.util.List;
 public final class Tangle implements Program {
     @Override
     public void wire(Wiring wiring) {
-        Habits habits = Habits.of(new Sizes(wiring.input(), "seed").getLong("seed", 0, 1));
+        var sizes = new Sizes(wiring.input(), "seed", "task_odds");
+        Habits habits = Habits.of(sizes.getLong("seed", 0, 1), sizes.get("task_odds", 0, 0));
         var dice = new Dice(~habits.seed());
         int playerCount = 2 + dice.below(4);
         int sharedCount = playerCount + dice.below(3);

@@ -26,6 +26,8 @@ class SchedulesTest {
         return Stream.of(
                         Workload.examples().stream(),
                         LongStream.range(0, TANGLES).mapToObj(index -> Workload.tangle(10 + index)),
+                        Stream.of(Workload.laggingCatLoss()),
+                        LongStream.range(0, TANGLES / 4).mapToObj(index -> Workload.tangleWithTasks(10 + index)),
                         LongStream.range(0, BRAIDS).mapToObj(Workload::braid))
                 .flatMap(workloads -> workloads);
     }

@@ -52,6 +52,15 @@ record Workload(Class<? extends Program> program, Input input, String options) {
         return sized(Braid.class, "seed=" + seed);
     }
 
+    static Workload tangleWithTasks(long seed) {
+        return sized(Tangle.class, "seed=" + seed, "task_odds=3");
+    }
+
+    /** The main job with so many samples that its policies lag. */
+    static Workload laggingCatLoss() {
+        return inFolder(CatLoss.class, "lagging-catloss");
+    }
+
     /** Gives a program the rows of its {@code settings.csv}, each as {@code key=value}. */
     static Workload sized(Class<? extends Program> program, String... settings) {
         String rows =

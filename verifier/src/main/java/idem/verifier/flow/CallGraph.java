@@ -8,6 +8,7 @@ import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.objectweb.asm.Opcodes;
@@ -37,6 +38,7 @@ final class CallGraph {
     final Map<Site, Set<Method>> platformCallees = new LinkedHashMap<>();
     final Set<Callback> callbacks = new LinkedHashSet<>();
     final Set<Callback> childConstructors = new LinkedHashSet<>();
+    final Set<Callback> tasks = new LinkedHashSet<>();
     final Set<String> activeClasses = new LinkedHashSet<>();
 
     /** The calls whose receiver may be a reference. */
@@ -187,6 +189,9 @@ final class CallGraph {
             flow.watchOperand(site, 0, activeClasses::add);
         } else if (member.equals("idem/api/Idem.spawn")) {
             flow.watchOperand(site, 1, constructor -> spawn(site, constructor));
+        } else if (member.equals("idem/api/Idem.task")) {
+            flow.watchOperand(
+                    site, 1, function -> applyOf(function).ifPresent(apply -> tasks.add(new Callback(apply, site))));
         } else {
             List<Type> types = Body.operandTypes(call);
             for (int i = 0; i < types.size(); i++) {
@@ -230,9 +235,13 @@ final class CallGraph {
     }
 
     private void spawn(Site site, String constructor) {
-        Method apply = hierarchy.resolve(constructor, "apply", "(Ljava/lang/Object;)Ljava/lang/Object;");
-        if (apply != null && bodies.containsKey(apply) && childConstructors.add(new Callback(apply, site))) {
-            flow.watch(apply, activeClasses::add);
-        }
+        applyOf(constructor)
+                .filter(apply -> childConstructors.add(new Callback(apply, site)))
+                .ifPresent(apply -> flow.watch(apply, activeClasses::add));
+    }
+
+    private Optional<Method> applyOf(String function) {
+        return Optional.ofNullable(hierarchy.resolve(function, "apply", "(Ljava/lang/Object;)Ljava/lang/Object;"))
+                .filter(bodies::containsKey);
     }
 }

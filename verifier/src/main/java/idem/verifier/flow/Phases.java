@@ -37,6 +37,7 @@ final class Phases {
         roots.addAll(graph.methodsOf(entry.owner().name));
         graph.activeClasses.forEach(active -> roots.addAll(graph.methodsOf(active)));
         graph.childConstructors.forEach(constructor -> roots.add(constructor.method()));
+        graph.tasks.forEach(task -> roots.add(task.method()));
         running = closure(roots);
 
         // The JDK may call a comparator or an iterator for an initializer too, without any call that shows it.

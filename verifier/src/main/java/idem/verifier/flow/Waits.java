@@ -53,6 +53,9 @@ final class Waits {
         });
         graph.childConstructors.forEach(constructor ->
                 barriers.put(constructor.method(), constructing(constructor.handedAt(), "a child's constructor")));
+        graph.tasks.forEach(task -> barriers.put(
+                task.method(),
+                new Barrier(task.handedAt(), "a task", "wait first, and put the value in the task's argument.")));
         graph.callbacks.forEach(callback -> barriers.putIfAbsent(callback.method(), calledBack(callback)));
         graph.platformCallees.forEach((site, callees) -> {
             for (Method callee : callees) {

@@ -24,16 +24,20 @@ import org.objectweb.asm.tree.analysis.SourceInterpreter;
 import org.objectweb.asm.tree.analysis.SourceValue;
 
 /**
- * A use of {@link Idem#spawn}, with the instructions that may have produced each of its arguments. A method reference to
+ * A use of {@link Idem#spawn} or {@link Idem#task}, with the instructions that may have produced each of its arguments. A method reference to
  * it counts as its own producer, since its arguments could be anything.
+ *
+ * @param types a task has none
  */
 record SpawnSite(
+        boolean isTask,
         String location,
         List<AbstractInsnNode> types,
-        List<AbstractInsnNode> constructors,
+        List<AbstractInsnNode> functions,
         List<AbstractInsnNode> arguments) {
     private static final String IDEM = Type.getInternalName(Idem.class);
     private static final String SPAWN = "spawn";
+    private static final String TASK = "task";
 
     static List<SpawnSite> findIn(byte[] classFile) {
         ClassNode owner = new ClassNode();
@@ -45,28 +49,34 @@ record SpawnSite(
                     // A call that can't be reached has no frame.
                     Frame<SourceValue> frame = frames(owner, method)[method.instructions.indexOf(call)];
                     if (frame != null) {
+                        boolean isTask = call.name.equals(TASK);
                         sites.add(new SpawnSite(
+                                isTask,
                                 locationOf(owner, call),
-                                producers(method, frame, 3),
+                                isTask ? List.of() : producers(method, frame, 3),
                                 producers(method, frame, 2),
                                 producers(method, frame, 1)));
                     }
-                } else if (instruction instanceof InvokeDynamicInsnNode lambda && refersToSpawn(lambda)) {
-                    sites.add(new SpawnSite(locationOf(owner, lambda), List.of(lambda), List.of(), List.of()));
+                } else if (instruction instanceof InvokeDynamicInsnNode lambda && refersTo(SPAWN, lambda)) {
+                    sites.add(new SpawnSite(false, locationOf(owner, lambda), List.of(lambda), List.of(), List.of()));
+                } else if (instruction instanceof InvokeDynamicInsnNode lambda && refersTo(TASK, lambda)) {
+                    sites.add(new SpawnSite(
+                            true, locationOf(owner, lambda), List.of(), List.of(new LabelNode()), List.of()));
                 }
             }
         }
         return sites;
     }
 
-    private static boolean refersToSpawn(InvokeDynamicInsnNode lambda) {
+    private static boolean refersTo(String name, InvokeDynamicInsnNode lambda) {
         return Arrays.stream(lambda.bsmArgs)
-                .anyMatch(
-                        argument -> argument instanceof Handle handle && isSpawn(handle.getOwner(), handle.getName()));
+                .anyMatch(argument -> argument instanceof Handle handle
+                        && handle.getOwner().equals(IDEM)
+                        && handle.getName().equals(name));
     }
 
     private static boolean isSpawn(String owner, String name) {
-        return owner.equals(IDEM) && name.equals(SPAWN);
+        return owner.equals(IDEM) && (name.equals(SPAWN) || name.equals(TASK));
     }
 
     private static List<AbstractInsnNode> producers(MethodNode method, Frame<SourceValue> frame, int fromTop) {

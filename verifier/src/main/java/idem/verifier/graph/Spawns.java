@@ -15,8 +15,8 @@ import org.objectweb.asm.tree.InvokeDynamicInsnNode;
 import org.objectweb.asm.tree.LdcInsnNode;
 
 /**
- * The rules on children. They are not in the wired graph, so their interfaces are found where they are spawned. A child
- * gets no reference as long as its constructor captures nothing and its argument is a value.
+ * The rules on children and tasks. They are not in the wired graph, so their interfaces are found where they are spawned. A child
+ * gets no reference as long as its constructor captures nothing and its argument is a value, and nor does a task.
  */
 public final class Spawns {
     private static final String LAMBDAS = "java/lang/invoke/LambdaMetafactory";
@@ -31,11 +31,15 @@ public final class Spawns {
         this.interfaces = interfaces;
     }
 
-    /** Judges each spawn in a class file as the compiler wrote it. */
+    /** Judges each spawn and task in a class file as the compiler wrote it. */
     public void judge(byte[] classFile) {
         for (SpawnSite site : SpawnSite.findIn(classFile)) {
             try {
-                site.constructors().forEach(constructor -> judgeConstructor(site, constructor));
+                site.functions()
+                        .forEach(
+                                site.isTask()
+                                        ? function -> judgeTask(site, function)
+                                        : constructor -> judgeConstructor(site, constructor));
                 site.types().forEach(type -> judgeType(site, type));
             } catch (TypeNotPresentException _) {
                 // The check left the class out because the spawn is unreachable, or a spawn could not load it either.
@@ -61,7 +65,7 @@ public final class Spawns {
                     "put the child's requests in an interface that is not sealed");
             return;
         }
-        for (AbstractInsnNode constructor : site.constructors()) {
+        for (AbstractInsnNode constructor : site.functions()) {
             Class<?> behind = constructor instanceof InvokeDynamicInsnNode lambda && capturesNothing(lambda)
                     ? classMadeBy((Handle) lambda.bsmArgs[1])
                     : type;
@@ -77,9 +81,30 @@ public final class Spawns {
                     "a child's constructor may carry its parent's variables, and so its references and mutable data",
                     "write a constructor reference such as Worker::new, or a lambda that uses only its parameter, in"
                             + " the call of Idem.spawn; pass everything else in the argument");
-        } else if (!site.arguments().stream().allMatch(argument -> argument.getOpcode() == Opcodes.ACONST_NULL)) {
+        } else {
+            judgeArgument(site, lambda, "the argument of a child");
+        }
+    }
+
+    private void judgeTask(SpawnSite site, AbstractInsnNode producer) {
+        if (!(producer instanceof InvokeDynamicInsnNode lambda && capturesNothing(lambda))) {
+            interfaces.refuse(
+                    RefusalCode.LEAKED_REFERENCE,
+                    site.location(),
+                    "a task's function may carry its caller's variables, and so its references and mutable data",
+                    "write a method reference such as Job::run, or a lambda that uses only its parameter, in the call"
+                            + " of Idem.task; pass everything else in the argument");
+        } else {
+            judgeArgument(site, lambda, "the argument of a task");
+            flawOfErased(load(((Type) lambda.bsmArgs[2]).getReturnType()))
+                    .ifPresent(flaw -> interfaces.refuseValue("the result of a task", flaw, site.location()));
+        }
+    }
+
+    private void judgeArgument(SpawnSite site, InvokeDynamicInsnNode lambda, String role) {
+        if (!site.arguments().stream().allMatch(argument -> argument.getOpcode() == Opcodes.ACONST_NULL)) {
             flawOfArgument((Handle) lambda.bsmArgs[1], load(((Type) lambda.bsmArgs[2]).getArgumentTypes()[0]))
-                    .ifPresent(flaw -> interfaces.refuseValue("the argument of a child", flaw, site.location()));
+                    .ifPresent(flaw -> interfaces.refuseValue(role, flaw, site.location()));
         }
     }
 
@@ -95,6 +120,10 @@ public final class Spawns {
                 }
             }
         }
+        return flawOfErased(erased);
+    }
+
+    private static Optional<ValueTypes.Flaw> flawOfErased(Class<?> erased) {
         boolean collection = COLLECTIONS.stream().anyMatch(family -> family.isAssignableFrom(erased));
         return collection ? Optional.empty() : ValueTypes.flawOfErased(erased);
     }

@@ -1,5 +1,6 @@
 package idem.verifier.runtime;
 
+import idem.api.RequestFailedException;
 import java.util.List;
 import java.util.Objects;
 import java.util.regex.PatternSyntaxException;
@@ -35,6 +36,14 @@ public final class Exceptions {
             // The program's own getMessage threw, which must not cost the run its report.
             return "";
         }
+    }
+
+    /** {@return what travels of an exception, to whoever reads its future} A machine's failure is rethrown instead. */
+    public static RequestFailedException summary(Throwable thrown) {
+        MachineFailures.rethrowAnyIn(thrown);
+        return thrown instanceof RequestFailedException passedOn
+                ? passedOn
+                : new RequestFailedException(thrown.getClass().getName(), message(thrown));
     }
 
     /** {@return the innermost frame of program code, as {@code Book.java:12}, or the empty string} */

@@ -1,5 +1,6 @@
 package idem.verifier.wiring;
 
+import idem.api.Future;
 import idem.api.Merged;
 import idem.api.Sender;
 import idem.verifier.heap.StaticObjects;
@@ -98,6 +99,13 @@ final class WiringActivity extends WiredActivity {
         throw refuse(
                 "Idem.spawn is called during the wiring, when no object is active yet",
                 "call it in a request's method, or use Wiring.create");
+    }
+
+    @Override
+    public Future<?> task(Function<?, ?> function, @Nullable Object argument) {
+        throw refuse(
+                "Idem.task is called during the wiring, when no object is active yet",
+                "call it in a request's method, or call the function itself");
     }
 
     @Override

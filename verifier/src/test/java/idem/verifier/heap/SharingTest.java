@@ -2,6 +2,7 @@ package idem.verifier.heap;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import idem.api.Future;
 import idem.api.Program;
 import idem.api.Sender;
 import idem.api.Wiring;
@@ -178,6 +179,11 @@ class SharingTest {
 
         @Override
         public Object self() {
+            throw new UnsupportedOperationException();
+        }
+
+        @Override
+        public Future<?> task(Function<?, ?> function, @Nullable Object argument) {
             throw new UnsupportedOperationException();
         }
 

@@ -1,4 +1,4 @@
-package idem.engine.host;
+package idem.engine.scheduling;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -10,13 +10,13 @@ import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 
 /** Shards that always have more to do share one worker. */
-class RotaTest {
+class ShardSchedulerTest {
     private static final long SLICE_NS = 4_000_000;
 
     private final Queue<Runnable> tasks = new ArrayDeque<>();
     private long nowNs;
 
-    private final Rota rota = new Rota(
+    private final ShardScheduler scheduler = new ShardScheduler(
             new Threads() {
                 @Override
                 public void execute(Runnable task) {
@@ -94,21 +94,21 @@ class RotaTest {
         boolean mail;
         int slices;
 
-        private final Rota.Seat seat = rota.newSeat(() -> mail);
+        private final ShardScheduler.Seat seat = scheduler.newSeat(() -> mail);
         private final @Nullable FutureName phase;
 
         BusyShard(@Nullable FutureName phase) {
             this.phase = phase;
-            seat.execute(this::takeTurn, phase);
+            seat.execute(this::takeTurn, new Demand(true, phase, null));
         }
 
         private void takeTurn() {
             mail = false;
-            if (!seat.isOnlyForMail()) {
+            if (seat.work() == Work.OBJECTS) {
                 slices++;
                 nowNs += SLICE_NS;
             }
-            seat.execute(this::takeTurn, phase);
+            seat.execute(this::takeTurn, new Demand(true, phase, null));
         }
     }
 }

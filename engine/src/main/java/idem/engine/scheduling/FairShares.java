@@ -1,4 +1,4 @@
-package idem.engine.host;
+package idem.engine.scheduling;
 
 import java.util.concurrent.atomic.AtomicLong;
 
@@ -44,6 +44,11 @@ public final class FairShares {
         public Rank nextRank() {
             return new Rank(
                     usedNs.accumulateAndGet(levelNs.get() - MOST_CREDIT_NS, Math::max), tickets.getAndIncrement());
+        }
+
+        /** Ranks work that can wait behind every account that is light. */
+        Rank nextRankWithoutCredit() {
+            return new Rank(usedNs.accumulateAndGet(levelNs.get(), Math::max), tickets.getAndIncrement());
         }
 
         public void charge(long tookNs) {

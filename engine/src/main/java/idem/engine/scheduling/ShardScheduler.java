@@ -1,0 +1,277 @@
+package idem.engine.scheduling;
+
+import static java.util.Objects.requireNonNull;
+
+import idem.engine.futures.FutureName;
+import idem.engine.ports.Threads;
+import java.util.PriorityQueue;
+import java.util.Queue;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.BooleanSupplier;
+import java.util.function.LongSupplier;
+
+/**
+ * Hands a node's workers to the shard that has lately had the least of them. Shards that only collect and forward are
+ * light, and are what the rest of the cluster waits for, so they must not queue behind a slice of every heavy one.
+ *
+ * <p>But programs pipeline their phases with futures, and a phase ends only when its heaviest shard is through it. Equal
+ * shares would let the others run ahead at that one's expense, until the pipeline was full and they had to stop. So a
+ * shard gives its turn to one that is in an earlier phase, and takes that one's place in the queue.
+ *
+ * <p>Tasks have turns of their own, which end early when objects or mail need the worker. Those that somebody awaits are
+ * charged to a second account, so that their shard's objects stay light. The rest run only while no other turn is
+ * wanted anywhere on the node, oldest first.
+ */
+public final class ShardScheduler {
+    /** Phases are only a guess from the futures that requests carry, so a shard gives way no more often in a row. */
+    private static final int MOST_TURNS_GIVEN = 32;
+
+    /** A shard that replays is charged so many times less. Its neighbours may have work for long, but nobody waits for that. */
+    private static final int REPLAY_WEIGHT = 16;
+    /** About what checkpoints leave to replay. */
+    private static final long REPLAY_NS = 1_000_000_000;
+
+    private final Threads workers;
+    private final LongSupplier nanoClock;
+    private final Queue<Turn> waiting = new PriorityQueue<>();
+    private final Queue<Turn> background = new PriorityQueue<>();
+    private final Runnable serveNext = this::serveNext;
+    private final FairShares shares = new FairShares();
+
+    // Running tasks read these two, without the lock, to learn whether they are in the way.
+    private volatile int waitingTurns;
+    private volatile int waitingObjectTurns;
+
+    private enum Purpose {
+        OBJECTS,
+        AWAITED_TASKS,
+        BACKGROUND_TASKS
+    }
+
+    private record Job(Seat seat, Runnable action, Demand demand, Purpose purpose) {
+        boolean isBefore(Job other) {
+            if (purpose != other.purpose) {
+                return false;
+            }
+            if (purpose != Purpose.OBJECTS) {
+                return taskNumber() < other.taskNumber();
+            }
+            FutureName phase = demand.phase();
+            FutureName otherPhase = other.demand.phase();
+            return phase != null && otherPhase != null && phase.isBefore(otherPhase);
+        }
+
+        long taskNumber() {
+            return requireNonNull(demand.task()).number();
+        }
+    }
+
+    /** A place in a queue. */
+    private static final class Turn implements Comparable<Turn> {
+        final FairShares.Rank rank;
+        Job job;
+
+        Turn(FairShares.Rank rank, Job job) {
+            this.rank = rank;
+            this.job = job;
+        }
+
+        @Override
+        public int compareTo(Turn other) {
+            boolean byAge = job.purpose == Purpose.BACKGROUND_TASKS && job.taskNumber() != other.job.taskNumber();
+            return byAge ? Long.compare(job.taskNumber(), other.job.taskNumber()) : rank.compareTo(other.rank);
+        }
+    }
+
+    public ShardScheduler(Threads workers, LongSupplier nanoClock) {
+        this.nanoClock = nanoClock;
+        this.workers = workers;
+    }
+
+    /** Returns the workers as one shard sees them. While it {@code hasMail}, others may be waiting for its answers. */
+    public Seat newSeat(BooleanSupplier hasMail) {
+        return new Seat(hasMail);
+    }
+
+    private void serveNext() {
+        Job job;
+        FairShares.Account account;
+        synchronized (this) {
+            job = waiting.isEmpty() ? background.remove().job : takeWaiting();
+            job.seat.queuedForTasks = false;
+            job.seat.purpose = job.purpose;
+            account = job.purpose == Purpose.OBJECTS ? job.seat.objectAccount : job.seat.taskAccount;
+        }
+        long startNs = nanoClock.getAsLong();
+        job.action.run();
+        if (job.purpose != Purpose.BACKGROUND_TASKS) {
+            account.charge(job.seat.priceOf(nanoClock.getAsLong() - startNs));
+        }
+    }
+
+    private Job takeWaiting() {
+        Turn turn = waiting.remove();
+        count(turn.job, -1);
+        giveWay(turn);
+        shares.serve(turn.rank);
+        return turn.job;
+    }
+
+    @SuppressWarnings("NonAtomicVolatileUpdate") // They are written only under the lock.
+    private void count(Job job, int change) {
+        waitingTurns += change;
+        waitingObjectTurns += job.purpose == Purpose.OBJECTS ? change : 0;
+    }
+
+    private void giveWay(Turn turn) {
+        Job job = turn.job;
+        boolean inPhase = job.purpose != Purpose.OBJECTS || job.demand.phase() != null;
+        Turn earliest = inPhase && job.seat.turnsGiven < MOST_TURNS_GIVEN ? earliestBefore(turn) : turn;
+        job.seat.turnsGiven = earliest == turn ? 0 : job.seat.turnsGiven + 1;
+        if (earliest != turn && !job.seat.hasMail.getAsBoolean()) {
+            turn.job = earliest.job;
+            turn.job.seat.turnsGiven = 0;
+            earliest.job = job;
+            job.seat.swapAccountsWith(turn.job.seat, job.purpose);
+        }
+    }
+
+    private Turn earliestBefore(Turn turn) {
+        Turn earliest = turn;
+        for (Turn other : waiting) {
+            if (other.job.isBefore(earliest.job)) {
+                earliest = other;
+            }
+        }
+        return earliest;
+    }
+
+    /** One shard's claim on the workers. It has at most one turn queued or running. */
+    public final class Seat {
+        private final BooleanSupplier hasMail;
+        private FairShares.Account objectAccount = shares.new Account();
+        private FairShares.Account taskAccount = shares.new Account();
+        private final AtomicLong favouredNs = new AtomicLong();
+        private int turnsGiven;
+        private Purpose purpose = Purpose.OBJECTS;
+        private volatile boolean queuedForTasks;
+
+        private Seat(BooleanSupplier hasMail) {
+            this.hasMail = hasMail;
+        }
+
+        /** Queues a turn, in which {@code action} should ask what {@link #work} it is for. */
+        public void execute(Runnable action, Demand demand) {
+            synchronized (ShardScheduler.this) {
+                enqueue(action, demand);
+            }
+            workers.execute(serveNext);
+        }
+
+        /** Charges the shard little for about as long as a replay takes. */
+        public void favour() {
+            favouredNs.set(REPLAY_NS);
+        }
+
+        /** Hears that mail has come, which must not wait as long as the shard's tasks can. */
+        public void expedite() {
+            if (!queuedForTasks) {
+                return;
+            }
+            synchronized (ShardScheduler.this) {
+                if (queuedForTasks) {
+                    Job job = withdraw();
+                    enqueue(job.action, job.demand);
+                }
+            }
+        }
+
+        /** Says what the running turn is for. A shard that is ahead of others gets a worker only to see to its mail. */
+        public Work work() {
+            if (purpose == Purpose.BACKGROUND_TASKS) {
+                return Work.TASKS;
+            }
+            return turnsGiven > 0 ? Work.NOTHING : purpose == Purpose.OBJECTS ? Work.OBJECTS : Work.TASKS;
+        }
+
+        /** Says whether a turn that could go on past its slice should end. */
+        public boolean areWanted() {
+            return workers.areWanted() || (purpose != Purpose.OBJECTS && hasMail.getAsBoolean());
+        }
+
+        /** Says whether the running turn should end even before its slice is over. */
+        public boolean areUrgentlyWanted() {
+            return workers.areUrgentlyWanted()
+                    || switch (purpose) {
+                        case OBJECTS -> false;
+                        case AWAITED_TASKS -> waitingObjectTurns > 0 || hasMail.getAsBoolean();
+                        case BACKGROUND_TASKS -> waitingTurns > 0 || hasMail.getAsBoolean();
+                    };
+        }
+
+        private long priceOf(long tookNs) {
+            return favouredNs.get() > 0 && favouredNs.getAndAdd(-tookNs) > 0 ? tookNs / REPLAY_WEIGHT : tookNs;
+        }
+
+        private void enqueue(Runnable action, Demand demand) {
+            // The flag is raised before the look at the mail, so that either this or expedite sees what has just come.
+            queuedForTasks = demand.task() != null;
+            boolean objects = demand.task() == null || demand.objects() || hasMail.getAsBoolean();
+            boolean awaited = demand.task() != null && demand.task().awaited();
+            if (!objects && !awaited) {
+                var job = new Job(this, action, demand, Purpose.BACKGROUND_TASKS);
+                background.add(new Turn(taskAccount.nextRankWithoutCredit(), job));
+                return;
+            }
+            if (waiting.isEmpty() && !(objects && awaited)) {
+                // Or the shard that was last to finish a phase would be last to begin the next.
+                shares.forgive();
+            }
+            Turn turn = objects ? objectsTurn(action, demand) : tasksTurn(action, demand);
+            if (objects && awaited) {
+                Turn rival = tasksTurn(action, demand);
+                turn = rival.compareTo(turn) < 0 ? rival : turn;
+            }
+            queuedForTasks = turn.job.purpose != Purpose.OBJECTS;
+            waiting.add(turn);
+            count(turn.job, 1);
+        }
+
+        private Turn objectsTurn(Runnable action, Demand demand) {
+            return new Turn(objectAccount.nextRank(), new Job(this, action, demand, Purpose.OBJECTS));
+        }
+
+        private Turn tasksTurn(Runnable action, Demand demand) {
+            return new Turn(taskAccount.nextRankWithoutCredit(), new Job(this, action, demand, Purpose.AWAITED_TASKS));
+        }
+
+        private Job withdraw() {
+            for (Turn turn : waiting) {
+                if (turn.job.seat == this) {
+                    waiting.remove(turn);
+                    count(turn.job, -1);
+                    return turn.job;
+                }
+            }
+            Turn turn = background.stream()
+                    .filter(each -> each.job.seat == this)
+                    .findFirst()
+                    .orElseThrow();
+            background.remove(turn);
+            return turn.job;
+        }
+
+        /** The time used goes with the place in the queue, so that a swap changes nobody else's share. */
+        private void swapAccountsWith(Seat other, Purpose of) {
+            if (of == Purpose.OBJECTS) {
+                FairShares.Account own = objectAccount;
+                objectAccount = other.objectAccount;
+                other.objectAccount = own;
+            } else {
+                FairShares.Account own = taskAccount;
+                taskAccount = other.taskAccount;
+                other.taskAccount = own;
+            }
+        }
+    }
+}

@@ -1,0 +1,205 @@
+package idem.engine.tasks;
+
+import idem.api.Future;
+import idem.api.RequestFailedException;
+import idem.api.spi.Activity;
+import idem.engine.calls.WordList;
+import idem.engine.calls.WordReader;
+import idem.engine.frames.Continuation;
+import idem.engine.frames.Dispatcher;
+import idem.engine.frames.Strand;
+import idem.engine.plan.LoadedProgram;
+import idem.verifier.heap.RawFields;
+import idem.verifier.runtime.Exceptions;
+import java.util.Arrays;
+import java.util.function.BooleanSupplier;
+import java.util.function.Function;
+import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
+
+/** Runs a shard's tasks, a slice at a time. */
+public final class TaskRunner implements Dispatcher {
+    /** One turn of a task's loop may take nanoseconds or tens of microseconds, so polls are spaced by time. */
+    private static final int LOOKS_PER_SLICE = 32;
+
+    private static final int LEAST_QUANTUM = 8;
+    private static final int SLICES_PER_STINT = 8;
+
+    private final LoadedProgram program;
+    private final TaskQueue queue;
+    private final BooleanSupplier sliceOver;
+    private final LongSupplier nanoClock;
+    private final long sliceNs;
+    private final int mostQuantum;
+    private final int leastQuantum;
+    private final boolean roundTrips;
+    private final BooleanSupplier yieldTest = this::shouldYield;
+    private Strand strand = Strand.current();
+    private int quantum;
+    private long lookedNs;
+    private long steps;
+    private long latestCaller;
+
+    /**
+     * Makes a runner.
+     *
+     * @param sliceOver says when to give the thread back; it may throw an error to abandon the shard
+     * @param pollQuantum the most loop iterations that pass between looks at the clock
+     * @param roundTrips whether to replace a task with a snapshot of itself at every suspension, as a test
+     */
+    public TaskRunner(
+            LoadedProgram program,
+            TaskQueue queue,
+            BooleanSupplier sliceOver,
+            LongSupplier nanoClock,
+            long sliceNs,
+            int pollQuantum,
+            boolean roundTrips) {
+        this.program = program;
+        this.queue = queue;
+        this.sliceOver = sliceOver;
+        this.nanoClock = nanoClock;
+        this.sliceNs = sliceNs;
+        this.roundTrips = roundTrips;
+        mostQuantum = pollQuantum;
+        leastQuantum = Math.min(pollQuantum, LEAST_QUANTUM);
+        quantum = leastQuantum;
+    }
+
+    /** Counts the times that a task was started or resumed. */
+    public long steps() {
+        return steps;
+    }
+
+    /** Returns the id of the object whose task ran last. */
+    public long latestCaller() {
+        return latestCaller;
+    }
+
+    /** Runs tasks until the slice is over, or the next is less pressing. An error is the machine's failure. */
+    public void runSlice() {
+        strand = Strand.current();
+        strand.setYieldTest(yieldTest);
+        strand.setQuantum(quantum);
+        long startNs = nanoClock.getAsLong();
+        lookedNs = startNs;
+        try {
+            long endNs = startNs;
+            for (Task task = queue.first(); task != null; ) {
+                endNs = runAndTime(task, endNs);
+                Task next = queue.first();
+                if (!task.finished || next == null || next.awaited != task.awaited || sliceOver.getAsBoolean()) {
+                    return;
+                }
+                // Another shard may have an older one, but asking costs more than a few short tasks do.
+                if (next.future.number() > task.future.number() && endNs - startNs > sliceNs / LOOKS_PER_SLICE) {
+                    return;
+                }
+                task = next;
+            }
+        } finally {
+            Activity.enter(null);
+            strand.setYieldTest(() -> false);
+        }
+    }
+
+    private long runAndTime(Task task, long startNs) {
+        run(task);
+        long endNs = nanoClock.getAsLong();
+        task.stintNs += endNs - startNs;
+        if (task.awaited && !task.finished && task.stintNs >= SLICES_PER_STINT * sliceNs) {
+            task.stintNs = 0;
+            queue.rotate();
+        }
+        return endNs;
+    }
+
+    private boolean shouldYield() {
+        long nowNs = nanoClock.getAsLong();
+        boolean late = nowNs - lookedNs > sliceNs / LOOKS_PER_SLICE;
+        quantum = Math.clamp(late ? quantum / 2L : quantum * 2L, leastQuantum, mostQuantum);
+        lookedNs = nowNs;
+        strand.setQuantum(quantum);
+        return sliceOver.getAsBoolean();
+    }
+
+    @SuppressWarnings("unchecked") // The compiler matched the argument to the function at the call of Idem.task.
+    private void run(Task task) {
+        steps++;
+        latestCaller = task.future.caller();
+        Activity.enter(task);
+        Continuation frames = task.frames;
+        task.frames = null;
+        Object result = null;
+        Throwable failure = null;
+        try {
+            result = frames != null
+                    ? strand.resume(frames, program.resumePoints())
+                    : ((Function<@Nullable Object, ?>) RawFields.allocate(task.function)).apply(takeArgument(task));
+        } catch (Throwable thrown) {
+            failure = thrown;
+        }
+        if (!strand.suspending()) {
+            queue.finish(task, reply(result, failure));
+            return;
+        }
+        task.frames = strand.takeContinuation();
+        if (failure != null) {
+            throw new InternalError("the machine failed while a task was being suspended", failure);
+        }
+        if (roundTrips) {
+            TaskImage.roundTrip(task, program.statics());
+        }
+    }
+
+    private @Nullable Object takeArgument(Task task) {
+        var in = new ArgumentReader(task.argument);
+        task.argument = Task.NO_WORDS;
+        strand.pin();
+        try {
+            return program.values().read(in);
+        } finally {
+            strand.unpin();
+        }
+    }
+
+    private int[] reply(@Nullable Object result, @Nullable Throwable failure) {
+        WordList words;
+        strand.pin();
+        try {
+            words = failure == null ? encodeResult(result) : encodeFailure(failure);
+        } finally {
+            strand.unpin();
+        }
+        return Arrays.copyOf(words.array(), words.size());
+    }
+
+    @SuppressWarnings("NullAway") // A result may be null, whatever its type.
+    private WordList encodeResult(@Nullable Object result) {
+        var words = new WordList();
+        try {
+            program.values().write(Future.of(result), words);
+            return words;
+        } catch (Throwable thrown) {
+            return encodeFailure(thrown);
+        }
+    }
+
+    private WordList encodeFailure(Throwable thrown) {
+        RequestFailedException failure = Exceptions.summary(thrown);
+        var words = new WordList();
+        program.values().writeFailure(failure.type(), failure.detail(), words);
+        return words;
+    }
+
+    private static final class ArgumentReader extends WordReader {
+        ArgumentReader(int[] argument) {
+            words = argument;
+        }
+
+        @Override
+        protected Future<?> future(long caller, long number) {
+            throw new InternalError("a task's argument names a future");
+        }
+    }
+}

@@ -1,0 +1,49 @@
+package idem.examples.catloss;
+
+/**
+ * How far the assessments run ahead of the claims. Sampling needs no index, so while a fault holds up the claims, every
+ * other machine can go on with the samples that it has been sent.
+ *
+ * <p>All of it grows from nothing, so that the first results wait for no later period.
+ *
+ * @param lag how many periods a policy has assessed and not yet claimed
+ */
+record Lookahead(int periods, int lag) {
+    private static final int MOST_LAG_PERIODS = 100;
+
+    /** An assessment that waits costs memory, which only its sampling can repay. */
+    private static final int SAMPLES_PER_LAG_PERIOD = 100;
+
+    private static final int BURSTS_PER_LAG = 12;
+
+    /** Until the lag is reached, so many periods are assessed for each that is claimed. */
+    private static final int RAMP = 4;
+
+    static Lookahead none(Settings settings) {
+        return new Lookahead(settings.periods(), 0);
+    }
+
+    static Lookahead suitedTo(Settings settings) {
+        return new Lookahead(
+                settings.periods(), Math.min(settings.samples() / SAMPLES_PER_LAG_PERIOD, MOST_LAG_PERIODS));
+    }
+
+    /** Returns how many periods a policy claims before it serves anything after the first {@code ended}. */
+    int claimedAfter(int ended) {
+        return ended == periods ? periods : Math.max(ended - lag, Math.ceilDiv(ended, RAMP));
+    }
+
+    /** Returns how many periods the catalogue sends together, so that they travel in a few large packets. */
+    int burstAfter(int sent) {
+        return Math.min(Math.clamp(sent / RAMP, 1, Math.max(1, lag / BURSTS_PER_LAG)), periods - sent);
+    }
+
+    /**
+     * Returns the period whose index the catalogue waits for before that burst, or -1 for none. When that index comes,
+     * the policies still have over a burst queued. So the next need not hurry, and yet the queues stay bounded.
+     */
+    int awaitedAfter(int sent) {
+        int queued = 3 * burstAfter(sent) / 2;
+        return sent == 0 ? -1 : claimedAfter(sent - queued + 1) - 1;
+    }
+}
