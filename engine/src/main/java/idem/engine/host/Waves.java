@@ -58,7 +58,8 @@ final class Waves {
     private void release(Parcel parcel, List<ShardRunner> runners) {
         if (runners.size() > cores) {
             working.clear();
-            working.addAll(runners);
+            // One that has left while the value was held would never be heard of again.
+            runners.stream().filter(runner -> !runner.isDismissed()).forEach(working::add);
         }
         runners.forEach(runner -> runner.send(shard -> shard.receive(parcel)));
     }
