@@ -1,0 +1,105 @@
+package idem.testkit.simulation;
+
+import static idem.testkit.simulation.Timeline.MS;
+import static idem.testkit.simulation.Timeline.SECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import idem.api.Program;
+import idem.api.Publisher;
+import idem.api.Wiring;
+import idem.engine.host.HostSettings;
+import idem.engine.run.Phase;
+import org.junit.jupiter.api.Test;
+
+/** One object is always busy, and the links are so slow that an epoch takes about half a second. */
+class ShortReplayTest {
+    private static final int RESULTS = 300;
+
+    private final Script script = new Script(
+            Workload.sized(Grinder.class),
+            new Conditions(
+                    5,
+                    1,
+                    new HostSettings(1, 1 << 30, Script.TUNING),
+                    MS / 10,
+                    MS / 10,
+                    80 * MS,
+                    100 * MS,
+                    SECOND,
+                    0,
+                    0));
+
+    @Test
+    void aShardThatMovesHasBeenFetchedBeforeItStops() {
+        awaitCommits(2);
+        int owner = script.state().ownerOf(0);
+        script.cluster.nodes.get(owner).draining = true;
+        script.runUntil(() -> script.state().ownerOf(0) != owner);
+        assertThat(startsAfterTheLastCommit()).isTrue();
+        script.cluster.storage.destroyCheckpoints();
+
+        assertThat(script.finish().violations()).isEmpty();
+        assertThat(script.state().phase()).isEqualTo(Phase.FINISHED);
+        assertThat(script.state().recoveries()).isZero();
+    }
+
+    @Test
+    void aBusyShardThatIsLostLongAfterACommitDoesNotGoBackToIt() {
+        awaitCommits(4);
+        long committedNs = script.cluster.timeline.nowNs();
+        long committed = script.state().committedEpoch();
+        script.runUntil(() -> script.cluster.timeline.nowNs() - committedNs > 2 * SECOND);
+        assertThat(script.state().committedEpoch()).isEqualTo(committed);
+        script.cluster.crash(script.machineOf("grinder"));
+        script.runUntil(() -> script.state().recoveries() == 1);
+
+        assertThat(startsAfterTheLastCommit()).isTrue();
+        assertThat(script.finish().violations()).isEmpty();
+        assertThat(script.state().results()).hasSize(RESULTS);
+    }
+
+    private void awaitCommits(int commits) {
+        for (int i = 0; i < commits; i++) {
+            long committed = script.state().committedEpoch();
+            script.runUntil(() -> script.state().committedEpoch() > committed);
+        }
+    }
+
+    private boolean startsAfterTheLastCommit() {
+        return script.state()
+                        .course()
+                        .shards()
+                        .getFirst()
+                        .checkpoint()
+                        .getLast()
+                        .epoch()
+                > script.state().committedEpoch();
+    }
+
+    public static final class Grinder implements Program {
+        public interface Task {
+            void run();
+        }
+
+        @Override
+        public void wire(Wiring wiring) {
+            wiring.create("grinder", Task.class, new Worker(wiring.publisher("sum-*")))
+                    .run();
+        }
+
+        private record Worker(Publisher results) implements Task {
+            @Override
+            public void run() {
+                long value = 1;
+                for (int result = 0; result < RESULTS; result++) {
+                    for (int step = 0; step < 100_000; step++) {
+                        for (int i = 0; i < 2; i++) {
+                            value = 31 * value + i;
+                        }
+                    }
+                    results.publish("sum-" + result, Long.toString(value));
+                }
+            }
+        }
+    }
+}
