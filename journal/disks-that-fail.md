@@ -43,7 +43,7 @@ this way: they can be computed again, and a thousand nodes would each ask a thou
 ## The sweep
 Ratis writes through `RandomAccessFile` as well as `java.nio`, so a file system provider would miss some calls, and FUSE or a
 device mapper needs root. A preloaded library sees them all. It only passes each call up to Java, where `Platter` keeps what
-POSIX promises to be durable and no more. The nodes are real, but share one JVM: a trial takes about 2.5 s of CPU.
+POSIX promises to be durable and no more. The nodes are real, but share one JVM: a trial takes about 2 s of CPU.
 
 A step is named by its stage, its kind of file and its place among those, since threads race and a plain count would drift.
 A fault on one node of three is hidden by the other two, so most faults strike every node at the same step, and a cluster of one is swept too.
@@ -62,3 +62,23 @@ A fault on one node of three is hidden by the other two, so most faults strike e
 Two mistakes were the sweep's own. It left a stopped node down after a power cut, which a group of three is not meant to
 survive. And it waited for a snapshot on an idle cluster, though Ratis tries a failed one again only at the next entry.
 
+## What the sweep counted
+The whole sweep ran on `9650e13`, in 27 minutes on about five cores: 944 steps, each with every fault that applies to it.
+
+| Fault | Survived | Step not reached | Other |
+| --- | --- | --- | --- |
+| I/O error on each node | 942 | 1 | 1 never started, since another process took its ports |
+| I/O error on one node | 366 | 2 | |
+| No space | 907 | 3 | |
+| Power cut | 307 | 1 | 1 hung as a seat closed |
+| Power cut that tears | 621 | 2 | 2 hung likewise |
+| Damage to a kind of file | 144 | | |
+
+No trial lost a result or changed one. The steps that were not reached are writes of the index that fell into the next stage.
+A power cut on one node alone was added afterwards, and all 164 of its trials passed. So did 152 of damage, once closed
+segments were among the 19 kinds of file. Where every voter's log or snapshot is damaged, the trial recovers the cluster first.
+
+To see that the sweep can fail, fixes were taken out. Without the sync of a new segment's name, 3 of 3 power cuts lost the
+ledger. Without `Newcomer`, `TornTail` and `Promises`, 3 of 18 power cuts while one node became two left no leader.
+
+It does not fail reads, reorder the sectors of one write, or strike during a recovery, and it makes one fault at a time.

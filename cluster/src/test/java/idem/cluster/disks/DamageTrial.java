@@ -47,6 +47,9 @@ final class DamageTrial implements AutoCloseable {
             stage.play(site);
         }
         Squares.run(site);
+        // A new term closes a segment of the log, and the snapshot has done away with the earlier ones.
+        Stage.ELECTION.play(site);
+        Stage.CHANGE_OF_VOTERS.play(site);
         holdsRuns = true;
         Squares.submit(site);
         assertThat(checkpointed.await(Site.PATIENCE.toSeconds(), TimeUnit.SECONDS))
