@@ -48,7 +48,9 @@ public final class Corpus {
                 Overflows.class,
                 Tasks.class,
                 UnseenStatics.class,
-                JdkInsides.class);
+                JdkInsides.class,
+                EqualTwins.class,
+                LooseEnds.class);
     }
 
     private static <T> List<Class<? extends T>> within(Class<T> kind, Class<?>... themes) {

@@ -103,14 +103,20 @@ final class ActiveObject extends WiredActivity {
         }
     }
 
-    private Lane chooseLane() {
+    /** Returns null if the object names itself, and has just sent itself a request. */
+    private @Nullable Lane chooseLane() {
         if (!(state instanceof Selective selective)) {
             // The check allows arrival order only with at most one sender.
             return mailbox.lanes().isEmpty()
                     ? laneFrom(null)
                     : mailbox.lanes().iterator().next();
         }
-        Lane lane = callOrHalt("nextSender", () -> laneFrom(selective.nextSender()));
+        Sender sender = callOrHalt("nextSender", () -> Optional.ofNullable(selective.nextSender()))
+                .orElse(null);
+        if (sender != null && sender.id() == address.id() && mailbox.hasFromSelf()) {
+            return null;
+        }
+        Lane lane = laneFrom(sender);
         if (ObjectIds.isChild(address.id()) && !mailbox.lanes().contains(lane)) {
             run.troubledChildren.add(this);
         }

@@ -30,10 +30,11 @@ final class Mailbox {
      * Takes the request that must be served next, or returns null and will run {@code whenNews} when that may have
      * come. After a null, another thread may already be at work here.
      *
-     * @param choice asked once for each request that is neither merged nor from the wiring or the object itself
+     * @param choice asked once for each request that is neither merged nor from the wiring or the object itself; null
+     *     chooses a request that the object sent itself while it chose
      */
     @Nullable
-    Request next(Supplier<Lane> choice, Runnable whenNews) {
+    Request next(Supplier<@Nullable Lane> choice, Runnable whenNews) {
         if (chosen == null) {
             if (!fromWiring.isEmpty()) {
                 return fromWiring.remove();
@@ -45,6 +46,9 @@ final class Mailbox {
                 return merge.poll(whenNews);
             }
             chosen = choice.get();
+            if (chosen == null) {
+                return fromSelf.remove();
+            }
         }
         Request request = chosen.poll(whenNews);
         if (request != null) {
@@ -64,6 +68,10 @@ final class Mailbox {
     @Nullable
     Request pollFromSelf() {
         return fromSelf.poll();
+    }
+
+    boolean hasFromSelf() {
+        return !fromSelf.isEmpty();
     }
 
     boolean isMerged() {

@@ -125,7 +125,7 @@ final class Run {
                 this,
                 address,
                 type,
-                () -> constructor.apply(new Decoder(argument).value()),
+                () -> type.cast(constructor.apply(new Decoder(argument).value())),
                 null,
                 lanes,
                 chronicle,

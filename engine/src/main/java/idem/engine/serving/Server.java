@@ -321,7 +321,8 @@ public final class Server {
         strand.pin();
         try {
             Object argument = population.program().values().read(inbox);
-            child.state = requireNonNull(((Function<@Nullable Object, ?>) constructor).apply(argument), "");
+            Object state = ((Function<@Nullable Object, ?>) constructor).apply(argument);
+            child.state = requireNonNull(requireNonNull(child.protocol).type().cast(state), "");
         } catch (Throwable thrown) {
             failure = thrown;
         } finally {

@@ -5,6 +5,7 @@ import idem.verifier.heap.RawFields;
 import idem.verifier.heap.StaticObjects;
 import java.lang.invoke.MethodHandles.Lookup;
 import java.lang.ref.SoftReference;
+import java.lang.ref.WeakReference;
 import java.lang.reflect.Array;
 import java.lang.reflect.Field;
 import java.nio.charset.Charset;
@@ -12,6 +13,7 @@ import java.time.ZoneId;
 import java.util.ArrayList;
 import java.util.Currency;
 import java.util.HashMap;
+import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -30,6 +32,9 @@ final class GraphReader {
 
     /** For each object met, its shape if a body is to follow. */
     private final List<@Nullable Shape> bodies = new ArrayList<>();
+
+    /** For each iterator over a range of a tree, the entry at which it stops. */
+    private final IdentityHashMap<Object, Object> fences = new IdentityHashMap<>(0);
 
     /** The number of the object whose body is being read. */
     private int current;
@@ -56,6 +61,10 @@ final class GraphReader {
                 }
             }
         }
+        if (!fences.isEmpty()) {
+            fences.forEach(Fences::join);
+            fences.clear();
+        }
         if (root != null && !hashTables.isEmpty()) {
             root = HashTables.repair(hashTables, met, root);
         }
@@ -76,6 +85,10 @@ final class GraphReader {
             while (readReference(externals) != null) {
                 // The nodes are only met here; their fields link them.
             }
+        }
+        Object fence = shape.hasFence ? readReference(externals) : null;
+        if (fence != null) {
+            fences.put(object, fence);
         }
         shape.readPrimitives(object, in);
         for (long offset : shape.referenceOffsets) {
@@ -120,7 +133,7 @@ final class GraphReader {
             case LOCALE -> Locales.read(in);
             case ZONE -> ZoneId.of(in.readString());
             case CURRENCY -> Currency.getInstance(in.readString());
-            case SOFT_REFERENCE -> new SoftReference<>(null);
+            case CACHE -> shape.type == SoftReference.class ? new SoftReference<>(null) : new WeakReference<>(null);
             case CHARSET -> Charset.forName(in.readString());
             case BOUND_TO_JVM -> throw ImageException.misread("no image holds a " + shape.type.getName());
         };

@@ -71,6 +71,9 @@ final class GraphWriter {
                 StableMap.forEachNode((StableMap<?, ?>) object, node -> writeReference(node, externals));
                 writeReference(null, externals);
             }
+            if (shape.hasFence) {
+                writeReference(Fences.entryOf(object), externals);
+            }
             shape.writePrimitives(object, out);
             for (long offset : shape.referenceOffsets) {
                 writeReference(RawFields.getReference(object, offset), externals);
@@ -111,7 +114,7 @@ final class GraphWriter {
     @SuppressWarnings("EnumOrdinal") // Both sides run the same program and JDK.
     private void writeHead(Object object, Shape shape) {
         switch (shape.kind) {
-            case FIELDS, SOFT_REFERENCE -> {}
+            case FIELDS, CACHE -> {}
             case REFERENCE_ARRAY -> out.writeCount(((Object[]) object).length);
             case PRIMITIVE_ARRAY -> {
                 out.writeCount(Array.getLength(object));

@@ -13,7 +13,7 @@ import java.util.List;
 final class JdkInternals {
     private JdkInternals() {}
 
-    private static Class<?> type(String name) {
+    static Class<?> type(String name) {
         try {
             return Class.forName(name);
         } catch (ClassNotFoundException e) {

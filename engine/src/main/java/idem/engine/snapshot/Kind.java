@@ -2,6 +2,7 @@ package idem.engine.snapshot;
 
 import idem.verifier.heap.Nature;
 import java.lang.ref.SoftReference;
+import java.lang.ref.WeakReference;
 import java.nio.charset.Charset;
 import java.time.ZoneId;
 import java.util.Currency;
@@ -28,8 +29,8 @@ enum Kind {
     ZONE,
     /** By code, since number formats compare theirs by identity. */
     CURRENCY,
-    /** As one that has been cleared. Only the JDK's caches have them, and those must expect that at any time. */
-    SOFT_REFERENCE,
+    /** A soft or weak reference, as cleared. Only the JDK's caches have them, and those must expect that at any time. */
+    CACHE,
     /** Not at all, since they hold on to this JVM, or have a layout that depends on it. No checked program has one. */
     BOUND_TO_JVM;
 
@@ -67,8 +68,8 @@ enum Kind {
             return ZONE;
         } else if (type == Currency.class) {
             return CURRENCY;
-        } else if (type == SoftReference.class) {
-            return SOFT_REFERENCE;
+        } else if (type == SoftReference.class || type == WeakReference.class) {
+            return CACHE;
         }
         boolean bound = Nature.of(type) == Nature.OPAQUE
                 || IdentityHashMap.class.isAssignableFrom(type)

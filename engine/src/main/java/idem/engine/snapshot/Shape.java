@@ -29,6 +29,7 @@ final class Shape {
     final boolean isThrowable;
     final boolean isHashTable;
     final boolean isLinkedTable;
+    final boolean hasFence;
 
     /** A hash of the fields' names and types, by which a reader notices that it has another class of the same name. */
     final int fingerprint;
@@ -42,6 +43,7 @@ final class Shape {
         kind = Kind.of(type);
         isThrowable = Throwable.class.isAssignableFrom(type);
         isLinkedTable = StableMap.class.isAssignableFrom(type);
+        hasFence = Fences.hasOne(type);
         isHashTable = HashTables.includes(type);
         boolean hasFields = kind == Kind.FIELDS || kind == Kind.BOX;
         Layout layout = Layout.of(hasFields ? type : Object.class);

@@ -1,5 +1,6 @@
 package idem.verifier.heap;
 
+import idem.verifier.runtime.OrderedCollectors;
 import java.time.DayOfWeek;
 import java.time.OffsetDateTime;
 import java.time.chrono.ChronoLocalDate;
@@ -13,12 +14,16 @@ import java.util.List;
 import java.util.Map;
 import java.util.SortedMap;
 import java.util.SortedSet;
+import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.DoubleUnaryOperator;
 import java.util.function.Function;
 import java.util.function.IntUnaryOperator;
 import java.util.function.LongUnaryOperator;
+import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
+import java.util.stream.Collector;
+import java.util.stream.Collectors;
 import org.objectweb.asm.ClassReader;
 
 /** Finds the classes outside a program whose constants its objects may come to hold. */
@@ -72,6 +77,8 @@ final class SentinelHolders {
             IntUnaryOperator.identity(),
             LongUnaryOperator.identity(),
             DoubleUnaryOperator.identity(),
+            Predicate.isEqual(null),
+            new TreeMap<String, String>().entrySet().spliterator().getComparator(),
             Map.Entry.<String, String>comparingByKey(),
             Map.Entry.<String, String>comparingByValue(),
             OffsetDateTime.timeLineOrder(),
@@ -85,11 +92,24 @@ final class SentinelHolders {
             TemporalAdjusters.lastDayOfYear(),
             TemporalAdjusters.firstDayOfNextYear());
 
+    /** A collector is equal to one with the same four functions, and these have no others than such lambdas. */
+    private static final List<Collector<?, ?, ?>> COLLECTORS = List.of(
+            Collectors.toList(),
+            Collectors.toUnmodifiableList(),
+            Collectors.toCollection(ArrayList::new),
+            Collectors.joining(),
+            OrderedCollectors.toSet(),
+            OrderedCollectors.toUnmodifiableSet());
+
     private SentinelHolders() {}
 
     /** Returns the objects that the JDK shares, although no static field holds them directly. */
     static List<Object> unnamed() {
         List<Object> shared = new ArrayList<>(LAMBDAS);
+        for (Collector<?, ?, ?> collector : COLLECTORS) {
+            shared.addAll(
+                    List.of(collector.supplier(), collector.accumulator(), collector.combiner(), collector.finisher()));
+        }
         shared.addAll(List.of(JapaneseEra.values()));
         for (DayOfWeek firstDay : DayOfWeek.values()) {
             for (int minimalDays = 1; minimalDays <= 7; minimalDays++) {

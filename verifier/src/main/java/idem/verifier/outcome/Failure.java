@@ -1,5 +1,7 @@
 package idem.verifier.outcome;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 /**
  * An object that halted.
  *
@@ -8,6 +10,11 @@ package idem.verifier.outcome;
  * @param location the innermost line of program code, as {@code Book.java:12}, or empty if unknown
  */
 public record Failure(long id, String object, String during, String exception, String location) {
+    /** A report travels as UTF-8, which can't spell half of a surrogate pair, so no executor's has one. */
+    public Failure {
+        exception = new String(exception.getBytes(UTF_8), UTF_8);
+    }
+
     /** Says what happened, in one line. */
     public String describe() {
         return object + " halted in " + during + (location.isEmpty() ? "" : " at " + location) + ": " + exception;

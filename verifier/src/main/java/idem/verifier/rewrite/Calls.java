@@ -31,6 +31,8 @@ final class Calls {
             RUNTIME + "StableSet",
             "java/util/LinkedHashSet",
             RUNTIME + "StableSet",
+            "java/util/PriorityQueue",
+            RUNTIME + "StableQueue",
             "java/io/PrintWriter",
             RUNTIME + "PortablePrintWriter",
             "java/util/regex/PatternSyntaxException",

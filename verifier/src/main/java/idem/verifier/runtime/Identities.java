@@ -11,6 +11,7 @@ import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.Map;
 import java.util.Optional;
+import java.util.PriorityQueue;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -31,6 +32,7 @@ public final class Identities {
             "java.lang.Long",
             "java.lang.Float",
             "java.lang.Double",
+            "java.time.format.DecimalStyle",
             "java.util.Locale",
             "java.util.OptionalInt",
             "java.util.OptionalLong",
@@ -66,6 +68,8 @@ public final class Identities {
             return LinkedHashMap.class;
         } else if (object instanceof StableSet) {
             return LinkedHashSet.class;
+        } else if (object instanceof StableQueue) {
+            return PriorityQueue.class;
         }
         return isOfTheJdk(type) && !type.isHidden() ? type : Object.class;
     }

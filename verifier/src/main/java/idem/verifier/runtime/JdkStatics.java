@@ -7,6 +7,7 @@ import idem.verifier.heap.RawFields;
 import java.lang.reflect.Field;
 import java.time.ZoneOffset;
 import java.time.chrono.Chronology;
+import java.time.format.DateTimeFormatter;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -26,6 +27,7 @@ final class JdkStatics {
     static {
         try {
             adoptAnnouncedCurrencies();
+            relocatePredefinedFormatters();
             replaceCacheOfFormatters();
             replaceCachesOfZoneNames();
             // The first to ask for a calendar registers them all, and another who asks meanwhile may be told of none.
@@ -94,6 +96,15 @@ final class JdkStatics {
             long changeMs = Layout.of(country.getClass()).offsetOf("cutOverTime");
             if (RawFields.getLong(country, changeMs) != Long.MAX_VALUE) {
                 RawFields.putLong(country, changeMs, Long.MIN_VALUE);
+            }
+        }
+    }
+
+    /** Each took the host's locale, if anything in the process used dates before the first program was loaded. */
+    private static void relocatePredefinedFormatters() throws IllegalAccessException {
+        for (Field field : DateTimeFormatter.class.getFields()) {
+            if (field.get(null) instanceof DateTimeFormatter formatter) {
+                set(formatter, "locale", Locale.US);
             }
         }
     }

@@ -62,6 +62,12 @@ final class ProgramWiring extends Anonymous implements Wiring {
             findings.refuseHere(
                     RefusalCode.BAD_WIRING, "two objects are named " + name, "give each object a name of its own");
         }
+        if (name.codePoints().anyMatch(point -> Character.getType(point) == Character.SURROGATE)) {
+            findings.refuseHere(
+                    RefusalCode.BAD_WIRING,
+                    "the name " + name + " holds half of a surrogate pair",
+                    "use whole characters");
+        }
         if (!type.isInterface() || type.isSealed()) {
             String problem = name + " is declared as " + type.getName() + ", which is not an open interface";
             findings.refuseHere(
