@@ -69,3 +69,32 @@ is made inside the JDK, where no call of the program's shows it. Only the first 
 
 The first two are judged on the constants themselves, once they exist, since a declared type can hide them. The price is that
 static statistics are refused even if they are only read.
+
+## An independent review of the whole promise
+
+Another reader wrote 168 programs, each run on the reference, on three nodes, in the simulator with a restore at every poll,
+and in two unlike JVMs. Eight were refused. Of the other 160, 30 had two outcomes. The corpus has them, several to a
+program, in `EqualTwins` and `LooseEnds`.
+
+Most share one wrong guess: that a box or a string has no identity once the program's `==` is rewritten. The JDK's own `==`
+is not rewritten, and `JdkHazardsTest` does not look for it. Only the first row is everyday code.
+
+| what differed | how it was closed |
+| --- | --- |
+| **A loop over a tree's `headSet` or `subMap` ran past its end after a restore**, if the keys were boxes or a constant's strings: the iterator knows its last key by identity | an image also names the entry at which it stops (`Fences`) |
+| A priority queue's iterator removed another of two equal boxes, or none | `StableQueue` searches by value |
+| `Objects.compare`, `Arrays.compare` and `mismatch` skip the comparator for one object; `AtomicReference` retries unless it finds the same one; a zoned time prints a zone that is not its very offset | `ByValue` |
+| `Collectors.toList()`, `Predicate.isEqual(null)` and a cached `DecimalStyle` were no longer equal to themselves after a restore | the first two are numbered as constants, and the last is a value |
+| `DateTimeFormatter.ISO_DATE` had the host's locale, if the process had logged anything before it loaded a program | `JdkStatics` sets it |
+| A restore turned `no_NO_NY_#Latn` into `nn_NO`, and could not hold a writer of UTF-16 | locales go by all their parts; weak references are restored as cleared |
+| `nextSender` named its own object, which the engine served and the reference did not | both serve it |
+| A child's constructor returned another type: an exception on the reference, the end of the run in the engine | the child halts in both |
+| Half of a surrogate pair in a name or a failure became `?` only on a cluster | such a name is refused, and a failure has `?` everywhere |
+
+Keeping every box's identity in an image was the other way to mend the first row. By reasoning only: it costs a lookup for
+each box, and would still miss the keys of a constant tree, which no image holds.
+
+Two are left. A tree into which a broken comparator has let the same box or string twice ends a range at the first that is
+the same object, which depends on the cache of boxes; only a tree of Idem's own would close that. And a method that waits
+2,500 times passes the check and runs on the reference, but is too large to suspend, so a cluster refuses it with that reason.
+Nothing differed in stack traces, identity hashes, NaNs, polluted arguments, large futures or merges.
