@@ -92,7 +92,8 @@ final class FaultTrial {
                 }
                 return struck != null;
             } catch (AssertionError | RuntimeException e) {
-                throw new AssertionError("at " + site.addresses + ": " + e, e);
+                // If the fault could not be undone, its future says why.
+                throw new AssertionError("at " + site.addresses + ", " + enter(null) + ": " + e, e);
             }
         }
     }

@@ -80,15 +80,17 @@ final class FaultyDisk implements AutoCloseable {
 
     /** Changes the files as if the disk were in another machine, after which all of them are durable. */
     synchronized void offline(Change change) throws IOException {
-        Shim.unmount(root);
         change.make();
         platter.close();
         platter = new Platter(root);
-        Shim.mount(root, this);
     }
 
     /** Returns a negated errno, or else the free bytes if they were asked for, or else 0. */
     long answer(Call call) throws IOException {
+        if (Thread.holdsLock(this)) {
+            // The call is part of an offline change, for which any thread that a node has left behind must wait.
+            return 0;
+        }
         if (call.kind() == Call.Kind.MEASURE) {
             return freeBytes();
         }
