@@ -7,6 +7,7 @@ import idem.cluster.protocol.Leader;
 import idem.cluster.protocol.Reply;
 import idem.cluster.protocol.Request;
 import idem.cluster.protocol.Seat;
+import idem.cluster.time.Tasks;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

@@ -11,6 +11,7 @@ import idem.cluster.protocol.Request;
 import idem.cluster.protocol.Seat;
 import idem.cluster.protocol.SeatReport;
 import idem.cluster.protocol.Seating;
+import idem.cluster.time.Tasks;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;

@@ -21,6 +21,7 @@ import idem.cluster.protocol.Reply;
 import idem.cluster.protocol.Request;
 import idem.cluster.protocol.View;
 import idem.cluster.protocol.Vitals;
+import idem.cluster.store.BlobFolder;
 import idem.cluster.store.BlobStore;
 import idem.cluster.store.Disk;
 import idem.cluster.store.Repairer;
@@ -235,7 +236,7 @@ public final class Node implements AutoCloseable {
     }
 
     private Repairer repairFor(Leadership leadership) {
-        return new Repairer(transport, membership.directory(), leadership);
+        return new Repairer(transport, membership.directory(), leadership, loop);
     }
 
     private Membership membership() {
@@ -264,7 +265,8 @@ public final class Node implements AutoCloseable {
         public void joined(NodeRecord self, long history) throws IOException {
             data.joined(history);
             if (store == null) {
-                store = BlobStore.open(data.blobs(), index, self.disk(), transport, membership.directory());
+                store = new BlobStore(
+                        new BlobFolder(data.blobs()), index, self.disk(), transport, membership.directory(), loop);
             }
             disk = self.disk();
             Hosts old = hosts;

@@ -3,7 +3,7 @@ package idem.cluster.store;
 import java.util.List;
 
 /** What a disk can answer. */
-sealed interface BlobAnswer {
+public sealed interface BlobAnswer {
     record Done() implements BlobAnswer {}
 
     record Piece(byte[] bytes) implements BlobAnswer {}

@@ -2,8 +2,8 @@ package idem.cluster.store;
 
 import idem.cluster.net.Transport;
 import idem.engine.ports.BlobRef;
+import java.io.IOException;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Semaphore;
 
 /** Stores and fetches lasting blobs from a process that has no disk in the cluster. It keeps trying, as {@link Blobs} does. */
 public final class BlobClient implements AutoCloseable {
@@ -11,28 +11,30 @@ public final class BlobClient implements AutoCloseable {
     private static final int PUTS_AT_ONCE = 16;
 
     private final Disks disks;
-    private final Operations operations = new Operations();
-    private final Semaphore puts = new Semaphore(PUTS_AT_ONCE, true);
+    private final Operations operations;
+    private final Turns puts = new Turns(PUTS_AT_ONCE);
 
     public BlobClient(Transport transport, DiskDirectory directory) {
-        disks = new Disks(transport, directory);
+        disks = new Disks(transport, directory, transport.loop());
+        operations = new Operations(transport.loop());
     }
 
-    /** Fails if too few disks have room. */
+    /** Fails if too few disks have room, which is how new work is refused. */
     public CompletableFuture<BlobRef> putLasting(byte[] bytes) {
-        return operations.start(() -> {
-            Content content = Content.of(new Shelf.Lasting(), bytes);
-            puts.acquire();
-            try {
-                return new Put(disks, content, () -> disks.ringFor(content.sha256())).awaitQuorumOrRefusal();
-            } finally {
-                puts.release();
-            }
-        });
+        return operations.start(put -> put.when(
+                disks.loop().offload(() -> Content.of(new Shelf.Lasting(), bytes)),
+                content -> puts.admit(
+                        put,
+                        () -> new Put(
+                                put,
+                                disks,
+                                content,
+                                () -> disks.ringFor(content.sha256()),
+                                why -> put.result.completeExceptionally(new IOException(why))))));
     }
 
     public CompletableFuture<byte[]> get(BlobRef blob) {
-        return operations.start(() -> new Get(disks, blob).await());
+        return operations.start(get -> Get.start(get, disks, blob));
     }
 
     @Override

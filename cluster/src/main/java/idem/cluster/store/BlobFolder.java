@@ -18,6 +18,9 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executor;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.LongSupplier;
@@ -37,10 +40,13 @@ import org.jspecify.annotations.Nullable;
  *
  * Content that is put on two shelves is two files, so that dropping one epoch can't take what a later one needs.
  */
-final class BlobFolder {
+public final class BlobFolder implements Volume {
     private static final Pattern NAME = Pattern.compile("([0-9a-f]{64})(?:_(-?\\d{1,19})_(\\d{1,10}))?");
 
     static final String COPIES = "copies";
+
+    /** A small heap means many nodes on this machine, which limits the threads of all of them together. */
+    private static final int THREADS = Math.clamp(Runtime.getRuntime().maxMemory() >> 25, 2, 16);
 
     private record Copy(String sha256, Shelf shelf) {}
 
@@ -54,11 +60,20 @@ final class BlobFolder {
     private final DistinctLog log = new DistinctLog();
     private final AtomicLong shelved = new AtomicLong();
     private final Object syncTurn = new Object();
+    private final ThreadPoolExecutor io = new ThreadPoolExecutor(
+            THREADS,
+            THREADS,
+            5,
+            TimeUnit.SECONDS,
+            new LinkedBlockingQueue<>(),
+            Thread.ofPlatform().name("idem-disk-", 0).daemon().factory(),
+            new ThreadPoolExecutor.DiscardPolicy());
     private long synced;
 
-    BlobFolder(Path folder, LongSupplier nanoClock) throws IOException {
+    public BlobFolder(Path folder, LongSupplier nanoClock) throws IOException {
         this.nanoClock = nanoClock;
         Path uploads = Files.createDirectories(folder.resolve("uploads"));
+        io.allowCoreThreadTimeOut(true);
         drafts = new Drafts(uploads);
         copies = Files.createDirectories(folder.resolve(COPIES));
         sync(folder);
@@ -79,8 +94,19 @@ final class BlobFolder {
         }
     }
 
-    /** Writes a piece. After the last one, the blob survives a power cut. */
-    void write(BlobRequest.Write write) throws IOException {
+    @Override
+    public Executor io() {
+        return io;
+    }
+
+    @Override
+    public void close() {
+        io.getQueue().clear();
+        io.close();
+    }
+
+    @Override
+    public void write(BlobRequest.Write write) throws IOException {
         Path whole = drafts.write(write);
         if (whole != null) {
             try {
@@ -92,8 +118,8 @@ final class BlobFolder {
         }
     }
 
-    /** Returns a piece, or null if there is no copy. The reader checks the whole, and calls {@link #verify} if it is wrong. */
-    byte @Nullable [] read(String sha256, int size, int offset) throws IOException {
+    @Override
+    public byte @Nullable [] read(String sha256, int size, int offset) throws IOException {
         for (Copy copy : copiesOf(sha256)) {
             try (RandomAccessFile file = new RandomAccessFile(pathOf(copy).toFile(), "r")) {
                 if (file.length() == size) {
@@ -113,15 +139,16 @@ final class BlobFolder {
         return null;
     }
 
-    /** Drops the corrupt copies of a blob, and says whether a sound one is left. */
-    boolean verify(String sha256) throws IOException {
+    @Override
+    public boolean verify(String sha256) throws IOException {
         for (Copy copy : copiesOf(sha256)) {
             verify(copy);
         }
         return !copiesOf(sha256).isEmpty();
     }
 
-    BlobAnswer.Stock stock() throws IOException {
+    @Override
+    public BlobAnswer.Stock stock() throws IOException {
         List<LastingCopy> lasting = new ArrayList<>();
         Set<Long> runs = new HashSet<>();
         for (Copy copy : all()) {
@@ -134,7 +161,8 @@ final class BlobFolder {
         return new BlobAnswer.Stock(lasting, List.copyOf(runs), nowMs());
     }
 
-    void retainCheckpoints(long run, Retention retention) throws IOException {
+    @Override
+    public void retainCheckpoints(long run, Retention retention) throws IOException {
         // What a whole epoch has not used is not needed.
         drafts.dropSpares();
         for (Copy copy : all()) {
@@ -146,19 +174,22 @@ final class BlobFolder {
         }
     }
 
-    void dropCheckpoints(long run) throws IOException {
+    @Override
+    public void dropCheckpoints(long run) throws IOException {
         retainCheckpoints(run, new Retention(Integer.MAX_VALUE, new long[0]));
         drafts.dropSpares();
     }
 
-    synchronized void dropUnlessRewritten(LastingCopy orphan) throws IOException {
+    @Override
+    public synchronized void dropUnlessRewritten(LastingCopy orphan) throws IOException {
         Copy copy = new Copy(orphan.sha256(), new Shelf.Lasting());
         if (Objects.equals(writtenMs.get(copy.sha256), orphan.writtenMs())) {
             drop(copy);
         }
     }
 
-    void dropAbandonedUploads() throws IOException {
+    @Override
+    public void dropAbandonedUploads() throws IOException {
         drafts.dropAbandoned();
         drafts.dropSpares();
     }

@@ -5,7 +5,7 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** What a disk can be asked. */
-sealed interface BlobRequest {
+public sealed interface BlobRequest {
     /** Blobs move in pieces of this size, so that no frame holds up a connection or needs much memory. */
     int PIECE_BYTES = 1 << 20;
 

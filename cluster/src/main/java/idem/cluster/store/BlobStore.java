@@ -3,24 +3,21 @@ package idem.cluster.store;
 import idem.cluster.net.DistinctLog;
 import idem.cluster.net.Service;
 import idem.cluster.net.Transport;
+import idem.cluster.time.Loop;
 import idem.engine.ports.BlobRef;
 import idem.engine.ports.Blobs;
 import idem.engine.ports.Retention;
-import java.io.IOException;
-import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.ExecutionException;
-import java.util.concurrent.Semaphore;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
-/** A node's disk, served to the cluster, and the node's way to everyone else's. No method but {@link #open} blocks. */
+/** A node's disk, served to the cluster, and the node's way to everyone else's.  It is thread-safe, and never blocks. */
 public final class BlobStore implements AutoCloseable {
     /** Left free for the node's own records, which share the disk. */
     static final long HEADROOM_BYTES = 32 << 20;
@@ -30,45 +27,32 @@ public final class BlobStore implements AutoCloseable {
 
     private final int id;
     private final Disks disks;
-    private final Operations operations = new Operations();
+    private final Operations operations;
+    private final Volume volume;
+    private final Duration betweenLayerScrubs;
     private final Spread spread;
     private final DiskService service;
-    private final Thread scrubber;
+
     private final DistinctLog log = new DistinctLog();
-    private final Semaphore checkpointTurns = new Semaphore(CHECKPOINTS_AT_ONCE, true);
+    private final Turns checkpointTurns = new Turns(CHECKPOINTS_AT_ONCE);
     private final Map<Long, RunBlobs> runs = new ConcurrentHashMap<>();
 
-    private BlobStore(BlobFolder folder, ResultNames names, int id, Disks disks, Duration betweenLayerScrubs) {
+    /** Starts answering for disk {@code id}, whose volume it closes in the end. */
+    public BlobStore(
+            Volume volume, ResultNames names, int id, Transport transport, DiskDirectory directory, Loop loop) {
+        this(volume, names, id, transport, new Disks(transport, directory, loop), Scrubber.BETWEEN_PASSES);
+    }
+
+    BlobStore(Volume volume, ResultNames names, int id, Transport transport, Disks disks, Duration betweenLayerScrubs) {
         this.id = id;
+        this.volume = volume;
         this.disks = disks;
+        this.betweenLayerScrubs = betweenLayerScrubs;
+        operations = new Operations(disks.loop());
         spread = new Spread(disks, id, operations);
-        service = new DiskService(id, folder, names, disks, spread, operations);
-        scrubber = Thread.ofPlatform().name("idem-scrub").daemon().start(new Scrubber(folder));
-        var _ = operations.start(() -> scrubLayersUntilClosed(betweenLayerScrubs));
-    }
-
-    /** Opens or creates the blobs of disk {@code id} in {@code folder}, and starts answering for them. */
-    public static BlobStore open(Path folder, ResultNames names, int id, Transport transport, DiskDirectory directory)
-            throws IOException {
-        return open(folder, names, id, transport, directory, Scrubber.BETWEEN_PASSES);
-    }
-
-    static BlobStore open(
-            Path folder,
-            ResultNames names,
-            int id,
-            Transport transport,
-            DiskDirectory directory,
-            Duration betweenLayerScrubs)
-            throws IOException {
-        BlobStore store = new BlobStore(
-                new BlobFolder(folder, System::nanoTime),
-                names,
-                id,
-                new Disks(transport, directory),
-                betweenLayerScrubs);
-        transport.onRequest(Service.BLOBS, store.service);
-        return store;
+        service = new DiskService(id, volume, names, disks, spread, operations);
+        var _ = operations.<Void>start(scrub -> new Scrubber(scrub, volume, disks.loop()));
+        transport.onRequest(Service.BLOBS, service);
     }
 
     /** Says whether a disk with this much free space takes next to nothing. */
@@ -101,28 +85,15 @@ public final class BlobStore implements AutoCloseable {
 
     @Override
     public void close() {
-        scrubber.interrupt();
+
         runs.values().forEach(blobs -> blobs.underWay.close());
         operations.close();
-        service.close();
+        volume.close();
     }
 
-    private Void scrubLayersUntilClosed(Duration betweenPasses) throws InterruptedException, ExecutionException {
-        while (true) {
-            Thread.sleep(betweenPasses);
-            for (RunBlobs run : runs.values()) {
-                run.layers.pass();
-            }
-        }
-    }
-
-    private BlobRef storeInTurn(Put checkpoint) throws InterruptedException {
-        checkpointTurns.acquire();
-        try {
-            return checkpoint.awaitQuorum(log);
-        } finally {
-            checkpointTurns.release();
-        }
+    /** A run that has begun outlasts full disks. */
+    private Put put(Operation<BlobRef> put, Content content) {
+        return new Put(put, disks, content, this::neighbours, why -> log.report("a run is waiting: " + why));
     }
 
     /** The same few disks every time, which keeps connections few, and on other machines, which outlive this one. */
@@ -132,7 +103,7 @@ public final class BlobStore implements AutoCloseable {
 
     private final class RunBlobs implements Blobs {
         private final long run;
-        private final Operations underWay = new Operations();
+        private final Operations underWay = new Operations(disks.loop());
         private final Restarts restarts = new Restarts(disks.directory());
         private final LayerScrubber layers = new LayerScrubber(disks);
         private final Headway headway = new Headway(disks.window());
@@ -143,35 +114,35 @@ public final class BlobStore implements AutoCloseable {
 
         RunBlobs(long run) {
             this.run = run;
+            var _ = underWay.<Void>start(scrub -> layers.scrub(scrub, betweenLayerScrubs));
         }
 
         @Override
         public CompletableFuture<BlobRef> putCheckpoint(int epoch, byte[] content) {
-            return underWay.start(() -> {
-                Put put = new Put(
-                        disks, Content.of(new Shelf.Checkpoint(run, epoch), content), BlobStore.this::neighbours);
-                BlobRef blob = storeInTurn(put);
-                var _ = underWay.start(() -> put.awaitAll(blob) ? shortOfCopies.remove(blob) : shortOfCopies.add(blob));
-                return blob;
-            });
+            return underWay.start(put -> put.when(
+                    disks.loop().offload(() -> Content.of(new Shelf.Checkpoint(run, epoch), content)),
+                    hashed -> checkpointTurns.admit(put, () -> {
+                        var _ = put(put, hashed).fullyHeld().thenAcceptBoth(put.result, this::noteCopies);
+                    })));
         }
 
         @Override
         public CompletableFuture<BlobRef> putLasting(byte[] content) {
-            return put(() -> Content.of(new Shelf.Lasting(), content));
+            return putAtOnce(() -> Content.of(new Shelf.Lasting(), content));
         }
 
         @Override
         public CompletableFuture<BlobRef> putResult(String name, byte[] content) {
-            return put(() -> Content.ofResult(new ResultLabel(run, Objects.requireNonNull(identity), name), content));
+            return putAtOnce(
+                    () -> Content.ofResult(new ResultLabel(run, Objects.requireNonNull(identity), name), content));
         }
 
         @Override
         public CompletableFuture<byte[]> get(BlobRef blob) {
-            return underWay.start(() -> {
-                byte[] relayed = spread.await(blob);
-                return relayed != null ? relayed : new Get(disks, blob, headway).await();
-            });
+            return underWay.start(get -> get.when(
+                    spread.await(blob),
+                    relayed ->
+                            relayed.ifPresentOrElse(get.result::complete, () -> Get.start(get, disks, blob, headway))));
         }
 
         @Override
@@ -197,9 +168,13 @@ public final class BlobStore implements AutoCloseable {
             service.retainCheckpoints(run, retention);
         }
 
-        /** Makes the content on the operation's thread, since that hashes it. */
-        private CompletableFuture<BlobRef> put(Supplier<Content> content) {
-            return underWay.start(() -> new Put(disks, content.get(), BlobStore.this::neighbours).awaitQuorum(log));
+        /** Makes the content off the loop, since that hashes it. */
+        private CompletableFuture<BlobRef> putAtOnce(Callable<Content> content) {
+            return underWay.start(put -> put.when(disks.loop().offload(content), hashed -> put(put, hashed)));
+        }
+
+        private void noteCopies(boolean all, BlobRef blob) {
+            var _ = all ? shortOfCopies.remove(blob) : shortOfCopies.add(blob);
         }
     }
 }

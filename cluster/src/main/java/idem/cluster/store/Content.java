@@ -1,7 +1,6 @@
 package idem.cluster.store;
 
 import java.util.Arrays;
-import java.util.concurrent.ThreadLocalRandom;
 import java.util.stream.IntStream;
 import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
@@ -38,9 +37,8 @@ record Content(
                 .toArray();
     }
 
-    /** Starts a new upload, whose pieces are cut as they are needed. */
-    Iterable<BlobRequest.Write> writes() {
-        long upload = ThreadLocalRandom.current().nextLong();
+    /** Lists the writes of the upload with this random number, whose pieces are cut as they are needed. */
+    Iterable<BlobRequest.Write> writes(long upload) {
         return () -> IntStream.of(offsets(bytes.length))
                 .mapToObj(offset -> {
                     byte[] piece = pieceAt(bytes, offset);

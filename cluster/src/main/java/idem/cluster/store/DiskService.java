@@ -3,6 +3,8 @@ package idem.cluster.store;
 import idem.cluster.net.DistinctLog;
 import idem.cluster.net.Peer;
 import idem.cluster.net.RequestHandler;
+import idem.cluster.time.Loop;
+import idem.cluster.time.Tasks;
 import idem.engine.ports.BlobRef;
 import idem.engine.ports.Retention;
 import java.io.IOException;
@@ -10,16 +12,10 @@ import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.CompletionException;
-import java.util.concurrent.LinkedBlockingQueue;
-import java.util.concurrent.ThreadPoolExecutor;
-import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 
-/** Answers requests for this node's disk. All I/O runs on threads of its own, which end when they are idle. */
-final class DiskService implements RequestHandler, AutoCloseable {
-    /** A small heap means many nodes on this machine, which limits the threads of all of them together. */
-    private static final int THREADS = Math.clamp(Runtime.getRuntime().maxMemory() >> 25, 2, 16);
+/** Answers requests for this node's disk.  */
+final class DiskService implements RequestHandler {
 
     /** A repair that waited longer for its turn would have too little of its time left. The leader asks again. */
     private static final Duration REPAIR_PATIENCE = Duration.ofSeconds(2);
@@ -31,34 +27,25 @@ final class DiskService implements RequestHandler, AutoCloseable {
     }
 
     private final int id;
-    private final BlobFolder folder;
+    private final Volume volume;
     private final ResultNames names;
     private final Disks disks;
     private final Spread spread;
     private final Operations operations;
     private final DistinctLog log = new DistinctLog();
-    private final ThreadPoolExecutor io = new ThreadPoolExecutor(
-            THREADS,
-            THREADS,
-            5,
-            TimeUnit.SECONDS,
-            new LinkedBlockingQueue<>(),
-            Thread.ofPlatform().name("idem-disk-", 0).daemon().factory(),
-            new ThreadPoolExecutor.DiscardPolicy());
 
-    DiskService(int id, BlobFolder folder, ResultNames names, Disks disks, Spread spread, Operations operations) {
+    DiskService(int id, Volume volume, ResultNames names, Disks disks, Spread spread, Operations operations) {
         this.id = id;
-        this.folder = folder;
+        this.volume = volume;
         this.names = names;
         this.disks = disks;
         this.spread = spread;
         this.operations = operations;
-        io.allowCoreThreadTimeOut(true);
     }
 
     @Override
     public CompletableFuture<byte[]> answer(Peer from, byte[] body) {
-        return CompletableFuture.supplyAsync(() -> Disks.REQUESTS.decode(body), io)
+        return CompletableFuture.supplyAsync(() -> Disks.REQUESTS.decode(body), volume.io())
                 .thenCompose(addressed -> {
                     if (addressed.disk() != id) {
                         throw new IllegalStateException("this node has disk " + id + ", not " + addressed.disk());
@@ -69,11 +56,11 @@ final class DiskService implements RequestHandler, AutoCloseable {
     }
 
     void retainCheckpoints(long run, Retention retention) {
-        var _ = change(() -> folder.retainCheckpoints(run, retention));
+        var _ = change(() -> volume.retainCheckpoints(run, retention));
     }
 
     void dropCheckpoints(long run) {
-        var _ = change(() -> folder.dropCheckpoints(run));
+        var _ = change(() -> volume.dropCheckpoints(run));
     }
 
     private CompletableFuture<BlobAnswer> serve(BlobRequest request) {
@@ -81,22 +68,22 @@ final class DiskService implements RequestHandler, AutoCloseable {
             case BlobRequest.Write write -> write(write);
             case BlobRequest.Read(String sha256, int size, int offset) ->
                 onDisk(() -> {
-                    byte[] piece = folder.read(sha256, size, offset);
+                    byte[] piece = volume.read(sha256, size, offset);
                     return piece == null ? new BlobAnswer.Missing() : new BlobAnswer.Piece(piece);
                 });
             case BlobRequest.Relay(BlobRef blob, int offset) ->
                 spread.fetch(blob).thenApply(content -> new BlobAnswer.Piece(Content.pieceAt(content, offset)));
             case BlobRequest.Verify(String sha256) ->
-                mayWrite(() -> folder.verify(sha256) ? DONE : new BlobAnswer.Missing());
+                mayWrite(() -> volume.verify(sha256) ? DONE : new BlobAnswer.Missing());
             case BlobRequest.Replicate(BlobRef blob) -> replicate(blob);
-            case BlobRequest.Survey _ -> onDisk(folder::stock);
+            case BlobRequest.Survey _ -> onDisk(volume::stock);
             case BlobRequest.Collect collect -> change(() -> collect(collect));
         };
     }
 
     /** A result's name is synced beside its bytes, and not after them, so that it is saved no later. */
     private CompletableFuture<BlobAnswer> write(BlobRequest.Write write) {
-        CompletableFuture<BlobAnswer> written = change(() -> folder.write(write));
+        CompletableFuture<BlobAnswer> written = change(() -> volume.write(write));
         ResultLabel label = write.label();
         return label == null
                 ? written
@@ -105,36 +92,39 @@ final class DiskService implements RequestHandler, AutoCloseable {
     }
 
     private CompletableFuture<BlobAnswer> replicate(BlobRef blob) {
-        return operations
-                .start(() -> fetchInTurn(blob))
-                .orTimeout(Repairer.timeToCopy(blob).toMillis(), TimeUnit.MILLISECONDS)
+        CompletableFuture<byte[]> fetched = operations.start(get -> fetchInTurn(get, blob));
+        return disks.loop()
+                .limit(fetched, Repairer.timeToCopy(blob))
                 .thenCompose(bytes -> change(() -> {
+                    Content content = new Content(new Shelf.Lasting(), blob.sha256(), bytes, null);
                     for (BlobRequest.Write write :
-                            new Content(new Shelf.Lasting(), blob.sha256(), bytes, null).writes()) {
-                        folder.write(write);
+                            content.writes(disks.loop().random().nextLong())) {
+                        volume.write(write);
                     }
                 }));
     }
 
-    private byte[] fetchInTurn(BlobRef blob) throws InterruptedException, TimeoutException {
-        if (!disks.window().tryBeginRepair(blob.size(), REPAIR_PATIENCE)) {
-            throw new TimeoutException("disk " + id + " is busy with other repairs");
-        }
-        try {
-            return new Get(disks, blob).await();
-        } finally {
-            disks.window().endRepair(blob.size());
-        }
+    private void fetchInTurn(Operation<byte[]> get, BlobRef blob) {
+        Turns.Turn turn = disks.window().beginRepair(blob.size());
+        get.atEnd(turn::end);
+        Loop.Timer patience = get.after(
+                REPAIR_PATIENCE,
+                () -> get.result.completeExceptionally(
+                        new TimeoutException("disk " + id + " is busy with other repairs")));
+        get.when(turn.granted, _ -> {
+            patience.cancel();
+            Get.start(get, disks, blob);
+        });
     }
 
     private void collect(BlobRequest.Collect collect) throws IOException {
         for (long run : collect.endedRuns()) {
-            folder.dropCheckpoints(run);
+            volume.dropCheckpoints(run);
         }
         for (LastingCopy orphan : collect.orphans()) {
             // A leader that was restored from a backup takes the results of later runs for garbage.
             if (!names.names(orphan.sha256())) {
-                folder.dropUnlessRewritten(orphan);
+                volume.dropUnlessRewritten(orphan);
             }
         }
     }
@@ -158,21 +148,6 @@ final class DiskService implements RequestHandler, AutoCloseable {
     }
 
     private CompletableFuture<BlobAnswer> onDisk(Callable<BlobAnswer> step) {
-        return CompletableFuture.supplyAsync(
-                () -> {
-                    try {
-                        return step.call();
-                    } catch (Exception e) {
-                        throw new CompletionException(e);
-                    }
-                },
-                io);
-    }
-
-    /** Lets writes that have begun finish, so that the folder may be opened again or deleted. */
-    @Override
-    public void close() {
-        io.getQueue().clear();
-        io.close();
+        return Tasks.call(step, volume.io());
     }
 }

@@ -4,6 +4,7 @@ import idem.cluster.net.Address;
 import idem.cluster.net.Service;
 import idem.cluster.net.Transport;
 import idem.cluster.overlay.Grid;
+import idem.cluster.time.Loop;
 import idem.engine.wire.RecordCodec;
 import java.time.Duration;
 import java.util.Collection;
@@ -41,18 +42,25 @@ final class Disks {
 
     private final Transport transport;
     private final DiskDirectory directory;
-    private final FetchWindow window = new FetchWindow();
+    private final FetchWindow window;
+    private final Loop loop;
     private final Map<Integer, Long> answeredNs = new ConcurrentHashMap<>();
     private final Map<Integer, Long> shunnedNs = new ConcurrentHashMap<>();
     private volatile View view = new View(List.of(), List.of(), Set.of(), Map.of(), 1, 1);
 
-    Disks(Transport transport, DiskDirectory directory) {
+    Disks(Transport transport, DiskDirectory directory, Loop loop) {
+        this.loop = loop;
+        window = new FetchWindow(loop::nanoTime);
         this.transport = transport;
         this.directory = directory;
     }
 
     DiskDirectory directory() {
         return directory;
+    }
+
+    Loop loop() {
+        return loop;
     }
 
     FetchWindow window() {
@@ -70,24 +78,24 @@ final class Disks {
                         shun(disk);
                         return new BlobAnswer.Silence();
                     }
-                    answeredNs.put(disk.id(), System.nanoTime());
+                    answeredNs.put(disk.id(), loop.nanoTime());
                     return answer;
                 });
     }
 
     /** Puts a disk behind all others for a while, so that one paused node delays one operation and not each. */
     void shun(Disk disk) {
-        shunnedNs.put(disk.id(), System.nanoTime());
+        shunnedNs.put(disk.id(), loop.nanoTime());
     }
 
     boolean isShunned(Disk disk) {
         Long sinceNs = shunnedNs.get(disk.id());
-        return sinceNs != null && System.nanoTime() - sinceNs < SHUN_NS;
+        return sinceNs != null && loop.nanoTime() - sinceNs < SHUN_NS;
     }
 
     /** Returns how long a disk has answered nothing at all, counting from {@code startNs} at the earliest. */
     long silentForNs(Disk disk, long startNs) {
-        long nowNs = System.nanoTime();
+        long nowNs = loop.nanoTime();
         return Math.min(nowNs - startNs, nowNs - answeredNs.getOrDefault(disk.id(), startNs));
     }
 

@@ -1,7 +1,10 @@
 package idem.cluster.store;
 
+import idem.cluster.time.Loop;
 import idem.engine.ports.BlobGoneException;
 import idem.engine.ports.BlobRef;
+import java.time.Duration;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
@@ -9,70 +12,83 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import java.util.Queue;
 import java.util.Set;
-import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ExecutionException;
-import java.util.concurrent.LinkedBlockingQueue;
-import java.util.concurrent.TimeUnit;
-import java.util.concurrent.TimeoutException;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Fetches one blob, and blocks its virtual thread until it has it or knows that it is gone.
+ * Fetches one blob, until it has it or knows that it is gone.
  *
  * <p>Each piece is asked of the holder that gave the last. If no answer comes soon, the next holder is asked as well.
  * All of a process's fetches share one {@link FetchWindow}.
  */
 final class Get {
-    private static final long RETRY_AFTER_MS = 100;
-    private static final long CONTROL_TIMEOUT_S = 2;
+    private static final Duration RETRY_AFTER = Duration.ofMillis(100);
+    private static final Duration CONTROL_TIMEOUT = Duration.ofSeconds(2);
     private static final int ROUNDS_PER_QUESTION = 4;
 
-    private record Reply(int disk, BlobAnswer answer) {}
-
+    private final Operation<byte[]> operation;
     private final Disks disks;
+    private final Loop loop;
     private final BlobRef blob;
+    private final byte[] content;
     private final List<Integer> holders;
     private final Set<Integer> withoutCopy = new HashSet<>();
     private Headway headway;
+    private int attempts;
+    private @Nullable PieceSearch current;
 
-    Get(Disks disks, BlobRef blob) {
-        this(disks, blob, new Headway(disks.window()));
-    }
-
-    Get(Disks disks, BlobRef blob, Headway headway) {
-        this.headway = headway;
+    private Get(Operation<byte[]> operation, Disks disks, BlobRef blob, Headway headway) {
+        this.operation = operation;
         this.disks = disks;
         this.blob = blob;
-        this.holders = new ArrayList<>(blob.holders());
-        Collections.shuffle(holders);
+        this.headway = headway;
+        loop = disks.loop();
+        content = new byte[blob.size()];
+        holders = new ArrayList<>(blob.holders());
+        Collections.shuffle(holders, loop.random());
         Map<Integer, Integer> ranks = new HashMap<>();
         holders.forEach(id -> ranks.put(id, rank(id)));
         holders.sort(Comparator.comparing(ranks::get));
     }
 
-    byte[] await() throws InterruptedException {
-        byte[] content = new byte[blob.size()];
-        for (int attempt = 1; ; attempt++) {
-            for (int offset : Content.offsets(blob.size())) {
-                byte[] piece = new PieceSearch(offset).await();
-                System.arraycopy(piece, 0, content, offset, piece.length);
-                headway.got(piece.length);
-            }
-            if (Sha256.of(content).equals(blob.sha256())) {
-                return content;
-            }
-            dropCorruptCopies();
-            if (attempt >= holders.size()) {
-                // A disk that can't delete its corrupt copy gives it for ever, and the caller must not wait on that.
-                headway = new Headway(disks.window());
-            }
+    static void start(Operation<byte[]> operation, Disks disks, BlobRef blob) {
+        start(operation, disks, blob, new Headway(disks.window()));
+    }
+
+    static void start(Operation<byte[]> operation, Disks disks, BlobRef blob, Headway headway) {
+        Get get = new Get(operation, disks, blob, headway);
+        operation.atEnd(() -> Optional.ofNullable(get.current).ifPresent(search -> search.turn.end()));
+        get.fetchFrom(0);
+    }
+
+    /** Whoever waits for the blob goes on where it was hashed, and so keeps off the loop. */
+    static void deliverIfSound(Operation<byte[]> get, Loop loop, BlobRef blob, byte[] content, Runnable otherwise) {
+        get.when(
+                loop.offload(() -> Sha256.of(content).equals(blob.sha256()) && get.result.complete(content)),
+                _ -> otherwise.run());
+    }
+
+    private void fetchFrom(int offset) {
+        PieceSearch search = new PieceSearch(offset);
+        current = search;
+        operation.when(search.turn.granted, _ -> search.beginRound());
+    }
+
+    private void got(int offset, byte[] piece) {
+        System.arraycopy(piece, 0, content, offset, piece.length);
+        headway.got(piece.length);
+        if (content.length - offset > BlobRequest.PIECE_BYTES) {
+            fetchFrom(offset + BlobRequest.PIECE_BYTES);
+        } else {
+            deliverIfSound(operation, loop, blob, content, this::dropCorruptCopies);
         }
     }
 
     /** Has every holder check its copy, since the pieces may have come from several, and tries another one first. */
-    private void dropCorruptCopies() throws InterruptedException {
+    private void dropCorruptCopies() {
         for (int id : holders) {
             Disk disk = disks.find(id);
             if (disk != null) {
@@ -80,7 +96,11 @@ final class Get {
             }
         }
         Collections.rotate(holders, -1);
-        Thread.sleep(RETRY_AFTER_MS);
+        if (++attempts >= holders.size()) {
+            // A disk that can't delete its corrupt copy gives it for ever, and the caller must not wait on that.
+            headway = new Headway(disks.window());
+        }
+        operation.after(RETRY_AFTER, () -> fetchFrom(0));
     }
 
     private int rank(int id) {
@@ -95,130 +115,149 @@ final class Get {
     }
 
     /**
-     * Returns true only if the control group answered, and there is no holder that has not been tried.
+     * Yields true only if the control group answered, and there is no holder that has not been tried.
      *
      * @param allLost whether those that have been tried are without a copy
      */
-    private boolean noOtherHolders(boolean allLost) throws InterruptedException {
-        try {
-            List<Integer> current = disks.directory().holdersOf(blob.sha256()).get(CONTROL_TIMEOUT_S, TimeUnit.SECONDS);
-            boolean untried = holders.addAll(
-                    0, current.stream().filter(id -> !holders.contains(id)).toList());
-            return !untried && (!allLost || current.isEmpty() || isOnNoOtherDisk());
-        } catch (ExecutionException | TimeoutException noLeader) {
-            return false;
-        }
+    private CompletableFuture<Boolean> noOtherHolders(boolean allLost) {
+        return loop.limit(disks.directory().holdersOf(blob.sha256()), CONTROL_TIMEOUT)
+                .thenComposeAsync(
+                        recorded -> {
+                            boolean untried = holders.addAll(
+                                    0,
+                                    recorded.stream()
+                                            .filter(id -> !holders.contains(id))
+                                            .toList());
+                            return untried || !allLost || recorded.isEmpty()
+                                    ? CompletableFuture.completedFuture(!untried)
+                                    : isOnNoOtherDisk();
+                        },
+                        loop)
+                .exceptionally(_ -> false);
     }
 
     /** A lasting blob may lie on a disk that no record names, such as one that has lost its identity. */
-    private boolean isOnNoOtherDisk() throws InterruptedException, ExecutionException {
-        Map<Integer, CompletableFuture<BlobAnswer>> answers = new HashMap<>();
-        for (Disk disk : disks.directory().live()) {
-            if (!holders.contains(disk.id()) && !withoutCopy.contains(disk.id())) {
-                answers.put(
-                        disk.id(), disks.ask(disk, new BlobRequest.Verify(blob.sha256()), Repairer.timeToCopy(blob)));
-            }
-        }
-        for (Map.Entry<Integer, CompletableFuture<BlobAnswer>> asked : answers.entrySet()) {
-            BlobAnswer answer = asked.getValue().get();
-            if (answer instanceof BlobAnswer.Done) {
-                holders.addFirst(asked.getKey());
-            } else if (!(answer instanceof BlobAnswer.Silence)) {
-                withoutCopy.add(asked.getKey());
-            }
-        }
-        return withoutCopy.containsAll(answers.keySet());
+    private CompletableFuture<Boolean> isOnNoOtherDisk() {
+        List<Disk> others = disks.directory().live().stream()
+                .filter(disk -> !holders.contains(disk.id()) && !withoutCopy.contains(disk.id()))
+                .toList();
+        CompletableFuture<?>[] answers = others.stream()
+                .map(disk -> disks.ask(disk, new BlobRequest.Verify(blob.sha256()), Repairer.timeToCopy(blob))
+                        .thenAcceptAsync(answer -> noteCopy(disk, answer), loop))
+                .toArray(CompletableFuture<?>[]::new);
+        return CompletableFuture.allOf(answers)
+                .thenApplyAsync(_ -> others.stream().map(Disk::id).allMatch(withoutCopy::contains), loop);
     }
 
+    private void noteCopy(Disk disk, BlobAnswer answer) {
+        if (answer instanceof BlobAnswer.Done) {
+            holders.addFirst(disk.id());
+        } else if (!(answer instanceof BlobAnswer.Silence)) {
+            withoutCopy.add(disk.id());
+        }
+    }
+
+    /** Goes round the holders, again and again, until one gives a piece. */
     private final class PieceSearch {
+        final Turns.Turn turn;
         private final int offset;
-        private final BlockingQueue<Reply> replies = new LinkedBlockingQueue<>();
+        private final Queue<Integer> untried = new ArrayDeque<>();
         private final Set<Integer> pending = new HashSet<>();
         /** The holders whose latest answer was that they have no copy. */
         private final Set<Integer> missing = new HashSet<>();
 
+        private int rounds;
+        private int awaited = -1;
+        private Loop.Timer hedge = () -> {};
+        private boolean found;
+
         PieceSearch(int offset) {
             this.offset = offset;
+            turn = headway.enterWindow(Math.min(BlobRequest.PIECE_BYTES, blob.size() - offset));
         }
 
-        byte[] await() throws InterruptedException {
-            for (int round = 1; ; round++) {
-                // A piece that no holder gave at once must not keep others out of the window.
-                byte[] piece = round == 1 ? tryHoldersInTurn() : tryHolders();
-                if (piece != null) {
-                    return piece;
-                }
-                boolean allLost = holders.stream()
-                        .allMatch(
-                                id -> missing.contains(id) || disks.directory().isRetired(id));
-                // Holders that are slow because everybody wants their blob must not send everybody to the leader.
-                boolean worthAsking = allLost || pending.isEmpty() || round % ROUNDS_PER_QUESTION == 0;
-                if (worthAsking && noOtherHolders(allLost) && allLost) {
-                    throw new BlobGoneException("blob " + blob.sha256() + " of " + blob.size()
-                            + " bytes is gone from every disk that held it: " + holders);
-                }
-                Thread.sleep(RETRY_AFTER_MS);
+        void beginRound() {
+            if (!found) {
+                untried.addAll(holders);
+                tryNextHolder();
             }
         }
 
-        private byte @Nullable [] tryHoldersInTurn() throws InterruptedException {
-            int bytes = Math.min(BlobRequest.PIECE_BYTES, blob.size() - offset);
-            headway.enterWindow(bytes);
-            try {
-                return tryHolders();
-            } finally {
-                disks.window().leave(bytes);
-            }
-        }
-
-        private byte @Nullable [] tryHolders() throws InterruptedException {
-            for (int id : List.copyOf(holders)) {
-                byte[] piece = tryHolder(id);
-                if (piece != null) {
-                    return piece;
+        private void tryNextHolder() {
+            awaited = -1;
+            while (!untried.isEmpty()) {
+                Disk disk = disks.find(untried.remove());
+                if (disk != null) {
+                    await(disk);
+                    return;
                 }
             }
-            return null;
+            endRound();
+        }
+
+        private void await(Disk disk) {
+            awaited = disk.id();
+            if (pending.add(disk.id())) {
+                missing.remove(disk.id());
+                ask(disk);
+            }
+            hedge = operation.after(Duration.ofNanos(disks.window().hedgeAfterNs()), () -> {
+                disks.shun(disk);
+                tryNextHolder();
+            });
         }
 
         private void ask(Disk disk) {
-            long askedNs = System.nanoTime();
-            var _ = disks.ask(disk, new BlobRequest.Read(blob.sha256(), blob.size(), offset), Disks.LONG_TIMEOUT)
-                    .thenAccept(answer -> {
+            long askedNs = loop.nanoTime();
+            CompletableFuture<BlobAnswer> asked =
+                    disks.ask(disk, new BlobRequest.Read(blob.sha256(), blob.size(), offset), Disks.LONG_TIMEOUT);
+            var _ = asked.thenAcceptAsync(
+                    answer -> {
                         if (answer instanceof BlobAnswer.Piece(byte[] bytes)) {
-                            disks.window().arrived(bytes.length, System.nanoTime() - askedNs);
+                            disks.window().arrived(bytes.length, loop.nanoTime() - askedNs);
                         }
-                        replies.add(new Reply(disk.id(), answer));
-                    });
+                    },
+                    loop);
+            operation.when(asked, answer -> hear(disk.id(), answer));
         }
 
-        /** Asks one more holder, and takes a piece from any that has been asked. */
-        private byte @Nullable [] tryHolder(int id) throws InterruptedException {
-            Disk disk = disks.find(id);
-            if (disk == null) {
-                return null;
+        private void hear(int id, BlobAnswer answer) {
+            if (found) {
+                return;
             }
-            if (pending.add(id)) {
-                missing.remove(id);
-                ask(disk);
+            pending.remove(id);
+            if (answer instanceof BlobAnswer.Piece(byte[] bytes)) {
+                found = true;
+                hedge.cancel();
+                turn.end();
+                Collections.rotate(holders, -holders.indexOf(id));
+                got(offset, bytes);
+                return;
             }
-            long deadlineNs = System.nanoTime() + disks.window().hedgeAfterNs();
-            while (pending.contains(id)) {
-                Reply reply = replies.poll(deadlineNs - System.nanoTime(), TimeUnit.NANOSECONDS);
-                if (reply == null) {
-                    disks.shun(disk);
-                    return null;
-                }
-                pending.remove(reply.disk);
-                if (reply.answer instanceof BlobAnswer.Piece(byte[] bytes)) {
-                    Collections.rotate(holders, -holders.indexOf(reply.disk));
-                    return bytes;
-                }
-                if (reply.answer instanceof BlobAnswer.Missing) {
-                    missing.add(reply.disk);
-                }
+            if (answer instanceof BlobAnswer.Missing) {
+                missing.add(id);
             }
-            return null;
+            if (id == awaited) {
+                hedge.cancel();
+                tryNextHolder();
+            }
+        }
+
+        private void endRound() {
+            // A piece that no holder gave at once must not keep others out of the window.
+            turn.end();
+            boolean allLost = holders.stream()
+                    .allMatch(id -> missing.contains(id) || disks.directory().isRetired(id));
+            // Holders that are slow because everybody wants their blob must not send everybody to the leader.
+            boolean worthAsking = ++rounds % ROUNDS_PER_QUESTION == 0 || allLost || pending.isEmpty();
+            operation.when(
+                    worthAsking ? noOtherHolders(allLost) : CompletableFuture.completedFuture(false), noOthers -> {
+                        if (noOthers && allLost && !found) {
+                            throw new BlobGoneException("blob " + blob.sha256() + " of " + blob.size()
+                                    + " bytes is gone from every disk that held it: " + holders);
+                        }
+                        operation.after(RETRY_AFTER, this::beginRound);
+                    });
         }
     }
 }

@@ -16,13 +16,11 @@ final class Headway {
         this.window = window;
     }
 
-    void enterWindow(int pieceBytes) throws InterruptedException {
+    Turns.Turn enterWindow(int pieceBytes) {
         countWaiting(1);
-        try {
-            window.enter(pieceBytes);
-        } finally {
-            countWaiting(-1);
-        }
+        Turns.Turn turn = window.enter(pieceBytes);
+        var _ = turn.granted.whenComplete((_, _) -> countWaiting(-1));
+        return turn;
     }
 
     synchronized void got(int pieceBytes) {

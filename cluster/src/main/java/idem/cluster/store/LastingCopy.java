@@ -1,4 +1,4 @@
 package idem.cluster.store;
 
 /** A lasting blob on one disk, and when its process wrote or found it, by that one's monotonic clock. */
-record LastingCopy(String sha256, long writtenMs) {}
+public record LastingCopy(String sha256, long writtenMs) {}

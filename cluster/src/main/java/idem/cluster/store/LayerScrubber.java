@@ -1,11 +1,12 @@
 package idem.cluster.store;
 
 import idem.engine.ports.BlobRef;
+import java.time.Duration;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.ExecutionException;
 
 /**
  * Has the holders of one run's checkpoints check the layers that this node's shards still build on. It is thread-safe.
@@ -18,6 +19,8 @@ final class LayerScrubber {
     private static final int EPOCHS_REMEMBERED = 2;
 
     private record Layer(int epoch, BlobRef blob) {}
+
+    private record Copy(Layer layer, int holder) {}
 
     private final Disks disks;
     private final Map<Layer, Integer> lastUsedEpochs = new ConcurrentHashMap<>();
@@ -41,25 +44,33 @@ final class LayerScrubber {
         return !damaged.contains(layer);
     }
 
-    /** Checks one copy at a time, and blocks its virtual thread until it has been through them all. */
-    void pass() throws InterruptedException, ExecutionException {
-        for (Layer layer : List.copyOf(lastUsedEpochs.keySet())) {
-            for (int holder : layer.blob.holders()) {
-                Disk disk = disks.find(holder);
-                if (disk != null && disks.isLive(holder) && lastUsedEpochs.containsKey(layer)) {
-                    check(layer, disk);
-                }
-            }
-        }
+    /** Checks one copy at a time, in pass after pass, until the operation is cancelled. */
+    void scrub(Operation<Void> operation, Duration betweenPasses) {
+        operation.after(betweenPasses, () -> {
+            List<Copy> copies = lastUsedEpochs.keySet().stream()
+                    .flatMap(layer -> layer.blob.holders().stream().map(holder -> new Copy(layer, holder)))
+                    .toList();
+            checkNext(operation, copies.iterator(), () -> scrub(operation, betweenPasses));
+        });
     }
 
-    private void check(Layer layer, Disk disk) throws InterruptedException, ExecutionException {
-        long startNs = System.nanoTime();
-        BlobAnswer answer = disks.ask(disk, new BlobRequest.Verify(layer.blob.sha256()), Disks.LONG_TIMEOUT)
-                .get();
-        if (answer instanceof BlobAnswer.Missing || answer instanceof BlobAnswer.Unwritable) {
-            damaged.add(layer);
+    private void checkNext(Operation<Void> operation, Iterator<Copy> copies, Runnable afterLast) {
+        while (copies.hasNext()) {
+            Copy copy = copies.next();
+            Disk disk = disks.find(copy.holder);
+            if (disk != null && disks.isLive(copy.holder) && lastUsedEpochs.containsKey(copy.layer)) {
+                long startNs = disks.loop().nanoTime();
+                var verify = new BlobRequest.Verify(copy.layer.blob.sha256());
+                operation.when(disks.ask(disk, verify, Disks.LONG_TIMEOUT), answer -> {
+                    if (answer instanceof BlobAnswer.Missing || answer instanceof BlobAnswer.Unwritable) {
+                        damaged.add(copy.layer);
+                    }
+                    Duration rest = Scrubber.restAfter(disks.loop().nanoTime() - startNs, Scrubber.REST_FACTOR);
+                    operation.after(rest, () -> checkNext(operation, copies, afterLast));
+                });
+                return;
+            }
         }
-        Scrubber.restAfter(startNs, Scrubber.REST_FACTOR);
+        afterLast.run();
     }
 }

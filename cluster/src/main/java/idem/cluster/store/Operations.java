@@ -1,36 +1,34 @@
 package idem.cluster.store;
 
-import java.util.Map;
-import java.util.concurrent.Callable;
+import idem.cluster.time.Loop;
+import java.util.Collections;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Consumer;
 
-/** Runs blocking steps on virtual threads, behind futures whose cancellation stops them. */
+/** The operations that stop together. It is thread-safe. */
 final class Operations implements AutoCloseable {
-    private final Map<Thread, CompletableFuture<?>> unfinished = new ConcurrentHashMap<>();
+    private final Loop loop;
+    private final Set<CompletableFuture<?>> unfinished = Collections.synchronizedSet(new LinkedHashSet<>());
 
-    <T> CompletableFuture<T> start(Callable<T> steps) {
-        CompletableFuture<T> result = new CompletableFuture<>();
-        Thread thread = Thread.startVirtualThread(() -> {
-            try {
-                result.complete(steps.call());
-            } catch (Exception | OutOfMemoryError e) {
-                result.completeExceptionally(e);
-            }
-        });
-        unfinished.put(thread, result);
-        var _ = result.whenComplete((_, error) -> {
-            unfinished.remove(thread);
-            if (error != null && !thread.equals(Thread.currentThread())) {
-                thread.interrupt();
-            }
-        });
-        return result;
+    Operations(Loop loop) {
+        this.loop = loop;
+    }
+
+    /** Takes an operation's first step on the loop. Cancelling the future stops it. */
+    <T> CompletableFuture<T> start(Consumer<Operation<T>> firstStep) {
+        Operation<T> operation = new Operation<>(loop);
+        unfinished.add(operation.result);
+        var _ = operation.result.whenComplete((_, _) -> unfinished.remove(operation.result));
+        operation.run(() -> firstStep.accept(operation));
+        return operation.result;
     }
 
     /** Cancels what is still under way. */
     @Override
     public void close() {
-        unfinished.values().forEach(operation -> operation.cancel(true));
+        List.copyOf(unfinished).forEach(operation -> operation.cancel(false));
     }
 }

@@ -1,8 +1,8 @@
 package idem.cluster.store;
 
-import idem.cluster.net.DistinctLog;
+import idem.cluster.time.Loop;
 import idem.engine.ports.BlobRef;
-import java.io.IOException;
+import java.time.Duration;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -11,15 +11,17 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.SequencedMap;
 import java.util.Set;
-import java.util.concurrent.Semaphore;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Gets one blob onto a majority of its machines, and blocks its virtual thread until then.
+ * Gets one blob onto a majority of its machines.
  *
  * <p>It keeps three uploads going. One that fails or stalls is replaced by an upload to the next disk, though it still
  * counts if it succeeds after all. Patience doubles with each replacement for a stall, so that a cluster in which every
@@ -29,7 +31,7 @@ final class Put {
     private static final long FIRST_PATIENCE_NS = TimeUnit.MILLISECONDS.toNanos(700);
     private static final long RETRY_AFTER_NS = TimeUnit.MILLISECONDS.toNanos(200);
     private static final long UNWRITABLE_RETRY_NS = TimeUnit.SECONDS.toNanos(1);
-    private static final long POLL_MS = 100;
+    private static final Duration REVIEW_GAP = Duration.ofMillis(100);
 
     private final Disks disks;
     private final Content content;
@@ -37,70 +39,79 @@ final class Put {
     private final Map<Integer, Upload> uploads = new LinkedHashMap<>();
     private final Set<Upload> givenUp = new HashSet<>();
     private final SequencedMap<Disk, String> refusals = new LinkedHashMap<>();
-    private final Semaphore ended = new Semaphore(0);
+    private final Operation<BlobRef> operation;
+    private final Consumer<String> onShortage;
+    private final CompletableFuture<Boolean> fullyHeld = new CompletableFuture<>();
     private long patienceNs;
+    private boolean wasShort;
+    private @Nullable BlobRef stored;
 
-    /** Takes the disks to try, best first; it asks again whenever it needs another. */
-    Put(Disks disks, Content content, Supplier<List<Disk>> candidates) {
+    /**
+     * Begins at once.
+     *
+     * @param candidates the disks to try, best first; it asks again whenever it needs another
+     * @param onShortage is told, once, if too few disks have room. The put waits for room unless that ends it.
+     */
+    Put(
+            Operation<BlobRef> operation,
+            Disks disks,
+            Content content,
+            Supplier<List<Disk>> candidates,
+            Consumer<String> onShortage) {
+        this.operation = operation;
         this.disks = disks;
         this.content = content;
         this.candidates = candidates;
+        this.onShortage = onShortage;
         this.patienceNs = FIRST_PATIENCE_NS + content.syncAllowanceNs();
+        reviewRegularly();
     }
 
-    /** Fails if too few disks have room, which is how new work is refused. */
-    BlobRef awaitQuorumOrRefusal() throws InterruptedException, IOException {
-        while (!advance()) {
-            Optional<String> shortage = shortage();
-            if (shortage.isPresent()) {
-                throw new IOException(shortage.get());
-            }
+    /** Completes when the uploads that trail the quorum have ended, and says whether every holder has its copy. */
+    CompletableFuture<Boolean> fullyHeld() {
+        return fullyHeld;
+    }
+
+    private void reviewRegularly() {
+        review();
+        operation.after(REVIEW_GAP, this::reviewRegularly);
+    }
+
+    private void review() {
+        if (machinesOf(inState(Upload.State.SYNCED)).size() >= quorum()) {
+            stored = new BlobRef(content.sha256(), content.bytes().length, holders(disks.copies()));
+            operation.result.complete(stored);
+            reviewTrailing();
+            // A disk that stalls behind the quorum is shunned too, so that the next put passes it over.
+            Loop.Timer stall = disks.loop().after(Duration.ofNanos(patienceNs).plus(REVIEW_GAP), this::giveUpOnStalls);
+            var _ = fullyHeld.thenRun(stall::cancel);
+            return;
         }
-        return stored();
-    }
-
-    /** Waits for room if need be, so that a run that has begun outlasts full disks. */
-    BlobRef awaitQuorum(DistinctLog log) throws InterruptedException {
-        boolean reported = false;
-        while (!advance()) {
-            Optional<String> shortage = reported ? Optional.empty() : shortage();
-            shortage.ifPresent(why -> log.report("a run is waiting: " + why));
-            reported |= shortage.isPresent();
-        }
-        return stored();
-    }
-
-    /** Waits for the uploads that trail the quorum, and says whether every holder has its copy. */
-    boolean awaitAll(BlobRef blob) throws InterruptedException {
-        for (int holder : blob.holders()) {
-            Upload upload = Objects.requireNonNull(uploads.get(holder));
-            while (upload.state() == Upload.State.SENDING) {
-                if (upload.isStalled(patienceNs)) {
-                    disks.shun(upload.disk());
-                }
-                var _ = ended.tryAcquire(POLL_MS, TimeUnit.MILLISECONDS);
-            }
-            if (upload.state() != Upload.State.SYNCED) {
-                return false;
-            }
-        }
-        return true;
-    }
-
-    /** Keeps the uploads going for a moment, and says whether enough of them have been synced. */
-    private boolean advance() throws InterruptedException {
+        Optional<String> shortage = wasShort ? Optional.empty() : shortage();
+        shortage.ifPresent(onShortage);
+        wasShort |= shortage.isPresent();
         giveUpOnStalls();
         startUploads(disks.copies());
-        var _ = ended.tryAcquire(POLL_MS, TimeUnit.MILLISECONDS);
-        return machinesOf(inState(Upload.State.SYNCED)).size() >= quorum();
+    }
+
+    private void uploadEnded() {
+        operation.run(this::review);
+        reviewTrailing();
+    }
+
+    private void reviewTrailing() {
+        if (stored != null) {
+            List<Upload.State> states = stored.holders().stream()
+                    .map(holder -> Objects.requireNonNull(uploads.get(holder)).state())
+                    .toList();
+            if (!states.contains(Upload.State.SENDING)) {
+                fullyHeld.complete(states.stream().allMatch(Upload.State.SYNCED::equals));
+            }
+        }
     }
 
     private int quorum() {
         return disks.copies() / 2 + 1;
-    }
-
-    private BlobRef stored() {
-        return new BlobRef(content.sha256(), content.bytes().length, holders(disks.copies()));
     }
 
     private void giveUpOnStalls() {
@@ -119,9 +130,7 @@ final class Put {
         }
         for (Disk disk : candidates.get()) {
             if (isWorthTrying(disk) && machines.size() < copies && machines.add(disk.machine())) {
-                Upload upload = new Upload(disks, disk, content, ended);
-                uploads.put(disk.id(), upload);
-                Thread.startVirtualThread(upload);
+                uploads.put(disk.id(), new Upload(disks, disk, content, this::uploadEnded));
             }
         }
     }

@@ -2,24 +2,22 @@ package idem.cluster.store;
 
 import idem.cluster.net.DistinctLog;
 import idem.cluster.net.Transport;
+import idem.cluster.time.Loop;
 import idem.engine.ports.BlobRef;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
+import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Optional;
 import java.util.Set;
-import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.ExecutionException;
-import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.TimeoutException;
 import java.util.function.Function;
 import java.util.stream.Collectors;
 
@@ -44,27 +42,35 @@ public final class Repairer implements AutoCloseable {
     private final Disks disks;
     private final Catalogue catalogue;
     private final Duration orphanAge;
-    private final Operations operations = new Operations();
+    private final Loop loop;
+    /** Lasts until the repairer is closed. */
+    private final Operation<Void> life;
+
     private final DistinctLog log = new DistinctLog();
     private final Map<Integer, Long> surveyedNs = new HashMap<>();
     /** For each blob, the holders that a survey found without it. */
-    private final Map<String, Set<Integer>> lacking = new ConcurrentHashMap<>();
+    private final Map<String, Set<Integer>> lacking = new HashMap<>();
 
-    private final Set<String> beingCopied = ConcurrentHashMap.newKeySet();
-    private final Semaphore copyTurns = new Semaphore(COPIES_AT_ONCE);
-    private final Semaphore repairTurns = new Semaphore(REPAIRS_AT_ONCE);
+    private final Set<String> beingRepaired = new HashSet<>();
+    private int copying;
+    /** The blobs that this round has yet to look at, and the disks on which its surveys found each. */
+    private Iterator<BlobRef> unreviewed = Collections.emptyIterator();
+
+    private Map<String, List<Integer>> seenOn = Map.of();
     private Map<String, BlobRef> wantedBefore = Map.of();
 
     /** Starts at once, and runs until it is closed. */
-    public Repairer(Transport transport, DiskDirectory directory, Catalogue catalogue) {
-        this(transport, directory, catalogue, ORPHAN_AGE);
+    public Repairer(Transport transport, DiskDirectory directory, Catalogue catalogue, Loop loop) {
+        this(transport, directory, catalogue, loop, ORPHAN_AGE);
     }
 
-    Repairer(Transport transport, DiskDirectory directory, Catalogue catalogue, Duration orphanAge) {
-        this.disks = new Disks(transport, directory);
+    Repairer(Transport transport, DiskDirectory directory, Catalogue catalogue, Loop loop, Duration orphanAge) {
+        this.loop = loop;
+        this.disks = new Disks(transport, directory, loop);
         this.catalogue = catalogue;
         this.orphanAge = orphanAge;
-        var _ = operations.start(this::repairUntilClosed);
+        life = new Operation<>(loop);
+        life.after(ROUND, this::round);
     }
 
     /** Allows for a link or a disk as slow as 1 MB/s. */
@@ -72,24 +78,27 @@ public final class Repairer implements AutoCloseable {
         return Duration.ofSeconds(5).plusMillis(blob.size() / 1_000);
     }
 
-    private Void repairUntilClosed() throws InterruptedException {
-        while (true) {
-            Thread.sleep(ROUND);
-            try {
-                round();
-            } catch (ExecutionException | TimeoutException | RuntimeException e) {
-                log.report("a round of repair was skipped: " + e.getClass().getSimpleName());
-            }
-        }
+    private void round() {
+        var _ = CompletableFuture.completedFuture(this)
+                .thenCompose(Repairer::survey)
+                .thenCompose(stocks -> loop.limit(catalogue.wanted(), Disks.LONG_TIMEOUT)
+                        .thenAcceptAsync(wanted -> review(stocks, wanted), loop))
+                .whenComplete((_, failure) -> {
+                    if (failure != null) {
+                        log.report("a round of repair was skipped: "
+                                + Objects.requireNonNullElse(failure.getCause(), failure)
+                                        .getClass()
+                                        .getSimpleName());
+                    }
+                    life.after(ROUND, this::round);
+                });
     }
 
-    private void round() throws InterruptedException, ExecutionException, TimeoutException {
-        Map<Disk, BlobAnswer.Stock> stocks = survey();
-        Catalogue.Wanted wanted = catalogue.wanted().get(Disks.LONG_TIMEOUT.toSeconds(), TimeUnit.SECONDS);
+    private void review(Map<Disk, BlobAnswer.Stock> stocks, Catalogue.Wanted wanted) {
         Map<String, BlobRef> blobs = new LinkedHashMap<>();
         wanted.blobs().forEach(blob -> blobs.put(blob.sha256(), blob));
         lacking.keySet().retainAll(blobs.keySet());
-        Map<String, List<Integer>> seenOn = new HashMap<>();
+        seenOn = new HashMap<>();
         stocks.forEach((disk, stock) -> {
             stock.lasting()
                     .forEach(copy -> seenOn.computeIfAbsent(copy.sha256(), _ -> new ArrayList<>())
@@ -98,30 +107,41 @@ public final class Repairer implements AutoCloseable {
             collect(disk, stock, blobs.keySet(), wanted.runningRuns());
         });
         wantedBefore = blobs;
-        for (BlobRef blob : blobs.values()) {
-            if (!beingCopied.contains(blob.sha256()) && !repair(blob, seenOn.getOrDefault(blob.sha256(), List.of()))) {
-                return;
+        unreviewed = blobs.values().iterator();
+        repairMore();
+    }
+
+    private void repairMore() {
+        while (unreviewed.hasNext()
+                && copying < COPIES_AT_ONCE
+                && beingRepaired.size() < REPAIRS_AT_ONCE
+                && !life.result.isDone()) {
+            BlobRef blob = unreviewed.next();
+            if (!beingRepaired.contains(blob.sha256())) {
+                repair(blob, seenOn.getOrDefault(blob.sha256(), List.of()));
             }
         }
     }
 
-    private Map<Disk, BlobAnswer.Stock> survey() {
-        long nowNs = System.nanoTime();
+    private CompletableFuture<Map<Disk, BlobAnswer.Stock>> survey() {
+        long nowNs = loop.nanoTime();
         Function<Disk, Long> ageNs = disk -> nowNs - surveyedNs.getOrDefault(disk.id(), nowNs - Long.MAX_VALUE);
-        Map<Disk, CompletableFuture<BlobAnswer>> asked = disks.directory().live().stream()
+        Map<Disk, BlobAnswer.Stock> stocks = new LinkedHashMap<>();
+        CompletableFuture<?>[] answers = disks.directory().live().stream()
                 .filter(disk -> ageNs.apply(disk) > SURVEY_EVERY_NS)
                 .sorted(Comparator.comparing(ageNs).reversed())
                 .limit(SURVEYS_PER_ROUND)
-                .collect(Collectors.toMap(
-                        disk -> disk, disk -> disks.ask(disk, new BlobRequest.Survey(), SURVEY_TIMEOUT)));
-        Map<Disk, BlobAnswer.Stock> stocks = new HashMap<>();
-        asked.forEach((disk, answer) -> {
-            surveyedNs.put(disk.id(), nowNs);
-            if (answer.join() instanceof BlobAnswer.Stock stock) {
-                stocks.put(disk, stock);
-            }
-        });
-        return stocks;
+                .map(disk -> disks.ask(disk, new BlobRequest.Survey(), SURVEY_TIMEOUT)
+                        .thenAcceptAsync(
+                                answer -> {
+                                    surveyedNs.put(disk.id(), nowNs);
+                                    if (answer instanceof BlobAnswer.Stock stock) {
+                                        stocks.put(disk, stock);
+                                    }
+                                },
+                                loop))
+                .toArray(CompletableFuture<?>[]::new);
+        return CompletableFuture.allOf(answers).thenApply(_ -> stocks);
     }
 
     /** Judges only blobs that were wanted before the survey began: a newer one may simply not have arrived. */
@@ -132,8 +152,7 @@ public final class Repairer implements AutoCloseable {
             if (held.contains(blob.sha256())) {
                 noteHeld(blob, disk);
             } else if (blob.holders().contains(disk.id())) {
-                lacking.computeIfAbsent(blob.sha256(), _ -> ConcurrentHashMap.newKeySet())
-                        .add(disk.id());
+                lacking.computeIfAbsent(blob.sha256(), _ -> new HashSet<>()).add(disk.id());
             }
         }
     }
@@ -158,11 +177,11 @@ public final class Repairer implements AutoCloseable {
     }
 
     /**
-     * Finds or makes one more copy if the blob is short of one. Returns false if copying is so far behind that it must wait.
+     * Finds or makes one more copy if the blob is short of one.
      *
-     * @param seenOn the disks on which this round's surveys found it, whether or not they are on record as its holders
+     * @param found the disks on which this round's surveys found it, whether or not they are on record as its holders
      */
-    private boolean repair(BlobRef blob, List<Integer> seenOn) throws InterruptedException {
+    private void repair(BlobRef blob, List<Integer> found) {
         Set<Integer> without = lacking.getOrDefault(blob.sha256(), Set.of());
         List<Integer> sound = blob.holders().stream()
                 .filter(id -> disks.isLive(id) && !without.contains(id))
@@ -170,78 +189,66 @@ public final class Repairer implements AutoCloseable {
         List<Integer> staying =
                 sound.stream().filter(id -> !disks.directory().isDraining(id)).toList();
         if (disks.liveMachines(staying) >= disks.reachableCopies()) {
-            return true;
+            return;
         }
-        if (!blob.holders().containsAll(seenOn)) {
-            return start(blob, () -> record(blob, seenOn));
+        if (!blob.holders().containsAll(found)) {
+            track(blob, record(blob, found));
+            return;
         }
         if (sound.isEmpty()) {
-            return true;
+            return;
         }
         Set<String> used = staying.stream()
                 .map(disks::find)
                 .filter(Objects::nonNull)
                 .map(Disk::machine)
                 .collect(Collectors.toSet());
-        Optional<Disk> target = disks.ringFor(blob.sha256()).stream()
+        disks.ringFor(blob.sha256()).stream()
                 .filter(disk ->
                         !used.contains(disk.machine()) && !disks.directory().isDraining(disk.id()))
-                .findFirst();
-        if (target.isEmpty()) {
-            return true;
-        }
-        if (!copyTurns.tryAcquire(ROUND.toMillis(), TimeUnit.MILLISECONDS)) {
-            return false;
-        }
-        boolean started = start(blob, () -> copy(blob, target.get()));
-        if (!started) {
-            copyTurns.release();
-        }
-        return started;
+                .findFirst()
+                .ifPresent(target -> track(blob, copy(blob, target)));
     }
 
-    private boolean start(BlobRef blob, Callable<Boolean> repair) throws InterruptedException {
-        if (!repairTurns.tryAcquire(ROUND.toMillis(), TimeUnit.MILLISECONDS)) {
-            return false;
-        }
-        beingCopied.add(blob.sha256());
-        var _ = operations.start(repair).whenComplete((_, _) -> {
-            beingCopied.remove(blob.sha256());
-            repairTurns.release();
-        });
-        return true;
+    private void track(BlobRef blob, CompletableFuture<?> repair) {
+        beingRepaired.add(blob.sha256());
+        var _ = repair.whenCompleteAsync(
+                (_, _) -> {
+                    beingRepaired.remove(blob.sha256());
+                    repairMore();
+                },
+                loop);
     }
 
-    private boolean copy(BlobRef blob, Disk target) throws InterruptedException, ExecutionException, TimeoutException {
-        BlobAnswer answer;
-        try {
-            answer = disks.ask(target, new BlobRequest.Replicate(blob), timeToCopy(blob))
-                    .get();
-        } finally {
-            copyTurns.release();
-        }
-        if (!(answer instanceof BlobAnswer.Done)) {
-            disks.shun(target);
-            return false;
-        }
-        noteHeld(blob, target);
-        return record(blob, List.of(target.id()));
+    private CompletableFuture<?> copy(BlobRef blob, Disk target) {
+        CompletableFuture<BlobAnswer> copied = disks.ask(target, new BlobRequest.Replicate(blob), timeToCopy(blob));
+        copying++;
+        return copied.thenComposeAsync(
+                answer -> {
+                    copying--;
+                    repairMore();
+                    if (!(answer instanceof BlobAnswer.Done)) {
+                        disks.shun(target);
+                        return CompletableFuture.completedFuture(null);
+                    }
+                    noteHeld(blob, target);
+                    return record(blob, List.of(target.id()));
+                },
+                loop);
     }
 
     /** Holders that are only unreachable stay on the record: theirs may yet be the last copies. */
-    private boolean record(BlobRef blob, List<Integer> alsoOn)
-            throws InterruptedException, ExecutionException, TimeoutException {
+    private CompletableFuture<?> record(BlobRef blob, List<Integer> alsoOn) {
         List<Integer> holders = blob.alsoOn(alsoOn).holders().stream()
                 .filter(id -> !disks.directory().isRetired(id))
                 .toList();
-        if (!holders.equals(blob.holders())) {
-            catalogue.recordHolders(blob.sha256(), holders).get(Disks.LONG_TIMEOUT.toSeconds(), TimeUnit.SECONDS);
-        }
-        return true;
+        return holders.equals(blob.holders())
+                ? CompletableFuture.completedFuture(null)
+                : loop.limit(catalogue.recordHolders(blob.sha256(), holders).copy(), Disks.LONG_TIMEOUT);
     }
 
     @Override
     public void close() {
-        operations.close();
+        life.result.cancel(false);
     }
 }

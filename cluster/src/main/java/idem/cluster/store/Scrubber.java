@@ -1,65 +1,79 @@
 package idem.cluster.store;
 
 import idem.cluster.net.DistinctLog;
+import idem.cluster.time.Loop;
+import idem.cluster.time.Tasks;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.Iterator;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 
 /** Slowly reads a disk's lasting blobs and drops the corrupt ones. The leader's next survey then misses and repairs them. */
-final class Scrubber implements Runnable {
+final class Scrubber {
     static final Duration BETWEEN_PASSES = Duration.ofMinutes(1);
     /** Resting this many times as long as a check took keeps scrubbing to about 2% of a thread. */
     static final int REST_FACTOR = 50;
     /** A disk is at its most suspect just after a restart. */
     private static final int FIRST_REST_FACTOR = 5;
 
-    private final BlobFolder folder;
+    private final Operation<Void> operation;
+    private final Volume volume;
+    private final Loop loop;
     private final DistinctLog log = new DistinctLog();
 
-    Scrubber(BlobFolder folder) {
-        this.folder = folder;
+    /** Begins at once, and goes on until the operation is cancelled. */
+    Scrubber(Operation<Void> operation, Volume volume, Loop loop) {
+        this.operation = operation;
+        this.volume = volume;
+        this.loop = loop;
+        pass(FIRST_REST_FACTOR);
     }
 
-    /** Runs until it is interrupted. */
-    @Override
-    public void run() {
-        try {
-            for (int restFactor = FIRST_REST_FACTOR; ; restFactor = REST_FACTOR) {
-                pass(restFactor);
-                Thread.sleep(BETWEEN_PASSES);
-            }
-        } catch (InterruptedException stopped) {
-            Thread.currentThread().interrupt();
-        }
+    static Duration restAfter(long tookNs, int restFactor) {
+        return Duration.ofNanos(restFactor * Math.min(tookNs, 1_000_000_000));
     }
 
-    static void restAfter(long startNs, int restFactor) throws InterruptedException {
-        Thread.sleep(Duration.ofNanos(restFactor * Math.min(System.nanoTime() - startNs, 1_000_000_000)));
-    }
-
-    private void pass(int restFactor) throws InterruptedException {
-        try {
-            folder.dropAbandonedUploads();
+    private void pass(int restFactor) {
+        CompletableFuture<List<LastingCopy>> listed = Tasks.call(this::list, volume.io())
+                .exceptionally(e -> {
+                    log.report("a check of this node's blobs was cut short: " + e);
+                    return List.of();
+                });
+        operation.when(listed, copies -> {
             // In a fixed order, a node that is restarted often would never get to the last ones.
-            List<LastingCopy> copies = new ArrayList<>(folder.stock().lasting());
-            Collections.shuffle(copies);
-            for (LastingCopy copy : copies) {
-                long startNs = System.nanoTime();
-                verify(copy);
-                restAfter(startNs, restFactor);
-            }
-        } catch (IOException e) {
-            log.report("a check of this node's blobs was cut short: " + e);
-        }
+            List<LastingCopy> shuffled = new ArrayList<>(copies);
+            Collections.shuffle(shuffled, loop.random());
+            checkNext(shuffled.iterator(), restFactor);
+        });
     }
 
-    private void verify(LastingCopy copy) {
+    private List<LastingCopy> list() throws IOException {
+        volume.dropAbandonedUploads();
+        return volume.stock().lasting();
+    }
+
+    private void checkNext(Iterator<LastingCopy> copies, int restFactor) {
+        if (!copies.hasNext()) {
+            operation.after(BETWEEN_PASSES, () -> pass(REST_FACTOR));
+            return;
+        }
+        LastingCopy copy = copies.next();
+        operation.when(
+                Tasks.call(() -> verify(copy), volume.io()).exceptionally(_ -> 0L),
+                tookNs -> operation.after(restAfter(tookNs, restFactor), () -> checkNext(copies, restFactor)));
+    }
+
+    /** Returns how long it took. */
+    private long verify(LastingCopy copy) {
+        long startNs = loop.nanoTime();
         try {
-            folder.verify(copy.sha256());
+            volume.verify(copy.sha256());
         } catch (IOException e) {
             log.report("a blob could not be read; check this node's disk: " + e.getMessage());
         }
+        return loop.nanoTime() - startNs;
     }
 }

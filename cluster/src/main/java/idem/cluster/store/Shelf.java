@@ -1,7 +1,7 @@
 package idem.cluster.store;
 
 /** Where on a disk a copy is kept, which decides when it is deleted. */
-sealed interface Shelf {
+public sealed interface Shelf {
     /** Kept until the leader finds that nothing names it. */
     record Lasting() implements Shelf {}
 

@@ -6,13 +6,9 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.concurrent.CancellationException;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.ExecutionException;
-import java.util.concurrent.TimeUnit;
-import java.util.concurrent.TimeoutException;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Brings a blob that every node wants down a tree, so that its three holders are not asked a thousand times.
@@ -27,9 +23,8 @@ final class Spread {
     /** The more nodes there are, the worse it is if they all give up on parents that are merely waiting for theirs. */
     private static final Duration TIMEOUT_PER_NODE = Duration.ofMillis(25);
 
-    private static final long LOOK_MS = 250;
     /** How long a blob is held in memory for children, and how long it is sought for them. */
-    private static final long HOLD_S = 90;
+    private static final Duration HOLD = Duration.ofSeconds(90);
 
     private final Disks disks;
     private final int ownDisk;
@@ -45,66 +40,75 @@ final class Spread {
     /** Fetches a blob once, however many ask. The future is shared, and must not be cancelled. */
     CompletableFuture<byte[]> fetch(BlobRef blob) {
         return blobs.computeIfAbsent(blob.sha256(), sha256 -> {
-            CompletableFuture.delayedExecutor(HOLD_S, TimeUnit.SECONDS).execute(() -> {
+            disks.loop().after(HOLD, () -> {
                 var _ = Objects.requireNonNull(blobs.remove(sha256)).cancel(true);
             });
-            return operations.start(() -> fromAbove(blob));
+            return operations.start(get -> fromAbove(get, blob));
         });
     }
 
-    /** Returns the blob if it is being spread and arrives, or else null. */
-    byte @Nullable [] await(BlobRef blob) throws InterruptedException {
+    /** Yields the blob if it is being spread and arrives. */
+    CompletableFuture<Optional<byte[]>> await(BlobRef blob) {
         CompletableFuture<byte[]> spreading = blobs.get(blob.sha256());
-        try {
-            return spreading == null ? null : spreading.get();
-        } catch (ExecutionException | CancellationException failed) {
-            return null;
-        }
+        return spreading == null
+                ? CompletableFuture.completedFuture(Optional.empty())
+                : spreading.handle((content, _) -> Optional.ofNullable(content));
     }
 
-    private byte[] fromAbove(BlobRef blob) throws InterruptedException {
+    private void fromAbove(Operation<byte[]> get, BlobRef blob) {
         List<Disk> above = disks.directory().live().stream()
                 .filter(disk -> disk.id() < ownDisk)
                 .sorted(Comparator.comparingInt(Disk::id))
                 .toList();
         int parent = above.size() / FAN_OUT - 1;
-        if (parent >= 0) {
-            // The second choice is one of the top level, which depends on nobody but the holders.
-            for (int position : List.of(parent, (parent + 1) % FAN_OUT)) {
-                byte[] content = from(above.get(position), blob);
-                if (content != null) {
-                    return content;
-                }
-            }
+        Runnable fromHolders = () -> Get.start(get, disks, blob);
+        if (parent < 0) {
+            fromHolders.run();
+            return;
         }
-        return new Get(disks, blob).await();
+        // The second choice is one of the top level, which depends on nobody but the holders.
+        byte[] content = new byte[blob.size()];
+        Relayed second = new Relayed(get, blob, content, above.get((parent + 1) % FAN_OUT), fromHolders);
+        new Relayed(get, blob, content, above.get(parent), () -> second.fetchFrom(0)).fetchFrom(0);
     }
 
-    private byte @Nullable [] from(Disk relay, BlobRef blob) throws InterruptedException {
-        byte[] content = new byte[blob.size()];
-        for (int offset : Content.offsets(blob.size())) {
-            if (!(ask(relay, new BlobRequest.Relay(blob, offset)) instanceof BlobAnswer.Piece(byte[] piece))) {
-                return null;
+    /** An attempt to get a blob from one node. The transport ends a wait for one that comes to be suspected. */
+    private final class Relayed {
+        private final Operation<byte[]> get;
+        private final BlobRef blob;
+        private final byte[] content;
+        private final Disk relay;
+        private final Runnable otherwise;
+
+        Relayed(Operation<byte[]> get, BlobRef blob, byte[] content, Disk relay, Runnable otherwise) {
+            this.get = get;
+            this.blob = blob;
+            this.content = content;
+            this.relay = relay;
+            this.otherwise = otherwise;
+        }
+
+        void fetchFrom(int offset) {
+            if (!disks.isLive(relay.id())) {
+                otherwise.run();
+                return;
+            }
+            Duration timeout = PARENT_TIMEOUT.plus(
+                    TIMEOUT_PER_NODE.multipliedBy(disks.directory().live().size()));
+            get.when(disks.ask(relay, new BlobRequest.Relay(blob, offset), timeout), answer -> hear(offset, answer));
+        }
+
+        private void hear(int offset, BlobAnswer answer) {
+            if (!(answer instanceof BlobAnswer.Piece(byte[] piece))) {
+                otherwise.run();
+                return;
             }
             System.arraycopy(piece, 0, content, offset, piece.length);
-        }
-        return Sha256.of(content).equals(blob.sha256()) ? content : null;
-    }
-
-    /** Stops waiting for a parent as soon as it is suspected. */
-    private BlobAnswer ask(Disk relay, BlobRequest request) throws InterruptedException {
-        Duration timeout = PARENT_TIMEOUT.plus(
-                TIMEOUT_PER_NODE.multipliedBy(disks.directory().live().size()));
-        CompletableFuture<BlobAnswer> answer = disks.ask(relay, request, timeout);
-        while (disks.isLive(relay.id())) {
-            try {
-                return answer.get(LOOK_MS, TimeUnit.MILLISECONDS);
-            } catch (TimeoutException waiting) {
-                // The parent may still be waiting for its own.
-            } catch (ExecutionException failed) {
-                break;
+            if (content.length - offset > BlobRequest.PIECE_BYTES) {
+                fetchFrom(offset + BlobRequest.PIECE_BYTES);
+            } else {
+                Get.deliverIfSound(get, disks.loop(), blob, content, otherwise);
             }
         }
-        return new BlobAnswer.Silence();
     }
 }

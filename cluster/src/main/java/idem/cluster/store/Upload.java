@@ -1,9 +1,12 @@
 package idem.cluster.store;
 
-import java.util.concurrent.Semaphore;
+import java.time.Duration;
+import java.util.Iterator;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
-/** Sends one blob to one disk, a piece at a time, on its own virtual thread. */
-final class Upload implements Runnable {
+/** Sends one blob to one disk, a piece at a time. */
+final class Upload {
     enum State {
         SENDING,
         SYNCED,
@@ -17,16 +20,21 @@ final class Upload implements Runnable {
     private final Disks disks;
     private final Disk disk;
     private final Content content;
-    private final Semaphore ended;
-    private volatile State state = State.SENDING;
-    private volatile long progressNs = System.nanoTime();
-    private volatile String why = "";
+    private final Iterator<BlobRequest.Write> writes;
+    private final Runnable onEnd;
+    private State state = State.SENDING;
+    private long progressNs;
+    private String why = "";
 
-    Upload(Disks disks, Disk disk, Content content, Semaphore ended) {
+    /** Begins at once. It goes on to its end even if nobody waits for it any more. */
+    Upload(Disks disks, Disk disk, Content content, Runnable onEnd) {
         this.disks = disks;
         this.disk = disk;
         this.content = content;
-        this.ended = ended;
+        this.onEnd = onEnd;
+        writes = content.writes(disks.loop().random().nextLong()).iterator();
+        progressNs = disks.loop().nanoTime();
+        sendNext();
     }
 
     Disk disk() {
@@ -43,7 +51,7 @@ final class Upload implements Runnable {
     }
 
     long idleNs() {
-        return System.nanoTime() - progressNs;
+        return disks.loop().nanoTime() - progressNs;
     }
 
     boolean isStalled(long patienceNs) {
@@ -51,32 +59,26 @@ final class Upload implements Runnable {
                 && (disks.silentForNs(disk, progressNs) > patienceNs || idleNs() > BUSY_FACTOR * patienceNs);
     }
 
-    @Override
-    public void run() {
-        State end = State.UNANSWERED;
-        try {
-            end = send();
-        } finally {
-            progressNs = System.nanoTime();
-            state = end;
-            ended.release();
-        }
+    private void sendNext() {
+        Duration timeout = Disks.LONG_TIMEOUT.plusNanos(content.syncAllowanceNs());
+        var _ = CompletableFuture.completedFuture(writes)
+                .thenCompose(_ -> disks.ask(disk, writes.next(), timeout))
+                .whenCompleteAsync((answer, _) -> hear(answer), disks.loop());
     }
 
-    private State send() {
-        for (BlobRequest.Write write : content.writes()) {
-            BlobAnswer answer = disks.ask(disk, write, Disks.LONG_TIMEOUT.plusNanos(content.syncAllowanceNs()))
-                    .join();
-            if (answer instanceof BlobAnswer.Unwritable(String reason)) {
-                why = disk.address() + ": " + reason;
-                disks.shun(disk);
-                return State.UNWRITABLE;
-            }
-            if (!(answer instanceof BlobAnswer.Done)) {
-                return State.UNANSWERED;
-            }
-            progressNs = System.nanoTime();
+    private void hear(@Nullable BlobAnswer answer) {
+        progressNs = disks.loop().nanoTime();
+        if (answer instanceof BlobAnswer.Done && writes.hasNext()) {
+            sendNext();
+            return;
         }
-        return State.SYNCED;
+        if (answer instanceof BlobAnswer.Unwritable(String reason)) {
+            why = disk.address() + ": " + reason;
+            disks.shun(disk);
+            state = State.UNWRITABLE;
+        } else {
+            state = answer instanceof BlobAnswer.Done ? State.SYNCED : State.UNANSWERED;
+        }
+        onEnd.run();
     }
 }

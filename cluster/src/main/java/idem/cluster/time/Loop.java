@@ -1,6 +1,7 @@
 package idem.cluster.time;
 
 import java.time.Duration;
+import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeoutException;
@@ -23,6 +24,15 @@ public interface Loop extends Executor {
     RandomGenerator random();
 
     Timer after(Duration delay, Runnable task);
+
+    /** Runs work that is too long for a loop, or that may block for a moment, somewhere else. It completes there. */
+    <T> CompletableFuture<T> offload(Callable<T> work);
+
+    default CompletableFuture<Void> pause(Duration time) {
+        CompletableFuture<Void> over = new CompletableFuture<>();
+        after(time, () -> over.complete(null));
+        return over;
+    }
 
     /** Fails a future with a {@link TimeoutException} unless it completes in time, and returns it. */
     default <T> CompletableFuture<T> limit(CompletableFuture<T> future, Duration timeout) {

@@ -1,6 +1,7 @@
 package idem.cluster.time;
 
 import java.time.Duration;
+import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.ScheduledExecutorService;
@@ -59,6 +60,11 @@ public final class ThreadLoop implements Loop, AutoCloseable {
         } catch (RejectedExecutionException stopping) {
             return () -> {};
         }
+    }
+
+    @Override
+    public <T> CompletableFuture<T> offload(Callable<T> work) {
+        return Tasks.call(work, Thread::startVirtualThread);
     }
 
     /** Uses the JDK's timer, so that whoever waits is let go even if this loop is stuck or has stopped. */

@@ -6,6 +6,7 @@ import idem.cluster.net.Transport;
 import idem.cluster.protocol.Calls;
 import idem.cluster.protocol.Request;
 import idem.cluster.protocol.Seat;
+import idem.cluster.time.Tasks;
 import java.io.IOException;
 import java.lang.reflect.Field;
 import java.nio.file.Path;

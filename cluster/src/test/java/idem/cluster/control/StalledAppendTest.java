@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import idem.cluster.protocol.Leader;
 import idem.cluster.protocol.LogPosition;
 import idem.cluster.protocol.SeatReport;
+import idem.cluster.time.Tasks;
 import java.io.IOException;
 import java.lang.reflect.Field;
 import java.lang.reflect.Proxy;

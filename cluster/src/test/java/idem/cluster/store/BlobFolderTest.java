@@ -33,7 +33,7 @@ class BlobFolderTest {
         int[] sizes = {9_000, 100, 0, 50_000, 7, 2 * BlobRequest.PIECE_BYTES, 3};
         for (int epoch = 0; epoch < sizes.length; epoch++) {
             Content layer = layer(epoch, sizes[epoch]);
-            for (BlobRequest.Write write : layer.writes()) {
+            for (BlobRequest.Write write : layer.writes(1)) {
                 folder.write(write);
             }
             folder.retainCheckpoints(RUN, new Retention(epoch, new long[0]));
@@ -50,7 +50,7 @@ class BlobFolderTest {
     @Test
     void anUploadThatARestartInterruptedIsNotConfirmed() throws IOException {
         List<BlobRequest.Write> writes = new ArrayList<>();
-        layer(1, BlobRequest.PIECE_BYTES + 1).writes().forEach(writes::add);
+        layer(1, BlobRequest.PIECE_BYTES + 1).writes(1).forEach(writes::add);
         folder.write(writes.getFirst());
         open();
         assertThatThrownBy(() -> folder.write(writes.getLast())).hasMessageContaining("out of turn");
@@ -59,7 +59,7 @@ class BlobFolderTest {
 
     @Test
     void aDamagedPieceIsNotConfirmed() {
-        BlobRequest.Write write = layer(1, 1_000).writes().iterator().next();
+        BlobRequest.Write write = layer(1, 1_000).writes(1).iterator().next();
         write.piece()[500] ^= 1;
         assertThatThrownBy(() -> folder.write(write)).hasMessageContaining("damaged");
         assertThat(filesIn("copies")).isEmpty();

@@ -10,7 +10,7 @@ class FetchWindowTest {
     /** Each of them would otherwise keep the whole window for many seconds, while sound fetches waited behind. */
     @Test
     void piecesThatNeverComeAreNotAwaitedAsLongAsSlowOnesWere() throws InterruptedException {
-        var window = new FetchWindow();
+        var window = new FetchWindow(System::nanoTime);
         long atFirstNs = window.hedgeAfterNs();
         window.arrived(BlobRequest.PIECE_BYTES, TimeUnit.SECONDS.toNanos(9));
         assertThat(window.hedgeAfterNs()).isGreaterThan(10 * atFirstNs);

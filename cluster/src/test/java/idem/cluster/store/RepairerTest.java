@@ -24,7 +24,7 @@ class RepairerTest {
     void aResultOutlivesEveryDiskThatFirstHeldIt() throws Exception {
         try (Shelves shelves = new Shelves(folder, Shelves.machines(7));
                 BlobClient client = new BlobClient(shelves.client, shelves);
-                Repairer _ = new Repairer(shelves.client, shelves, shelves)) {
+                Repairer _ = new Repairer(shelves.client, shelves, shelves, shelves.loop)) {
             BlobRef result = client.putLasting(bytes(2_000_000)).get();
             shelves.named.put(result.sha256(), result);
             for (int holder : result.holders()) {
@@ -43,7 +43,7 @@ class RepairerTest {
     void aResultIsCopiedAwayWhenAllItsHoldersDrainAtOnce() throws Exception {
         try (Shelves shelves = new Shelves(folder, Shelves.machines(6));
                 BlobClient client = new BlobClient(shelves.client, shelves);
-                Repairer _ = new Repairer(shelves.client, shelves, shelves)) {
+                Repairer _ = new Repairer(shelves.client, shelves, shelves, shelves.loop)) {
             BlobRef result = client.putLasting(bytes(5_000)).get();
             shelves.named.put(result.sha256(), result);
             shelves.draining.addAll(result.holders());
@@ -68,7 +68,7 @@ class RepairerTest {
             }
             shelves.commits = new CompletableFuture<>();
             shelves.draining.add(0);
-            try (Repairer _ = new Repairer(shelves.client, shelves, shelves)) {
+            try (Repairer _ = new Repairer(shelves.client, shelves, shelves, shelves.loop)) {
                 eventually(() -> shelves.named.values().stream()
                         .allMatch(result -> shelves.disksWith(result).containsAll(List.of(1, 2, 3))));
             }
@@ -88,7 +88,7 @@ class RepairerTest {
             shelves.slow(0, Duration.ofMillis(300));
             shelves.slow(1, Duration.ofMillis(300));
             shelves.suspected.clear();
-            try (Repairer _ = new Repairer(shelves.client, shelves, shelves)) {
+            try (Repairer _ = new Repairer(shelves.client, shelves, shelves, shelves.loop)) {
                 eventually(() -> shelves.named.values().stream()
                                 .filter(result -> result.holders().contains(2))
                                 .count()
@@ -100,7 +100,7 @@ class RepairerTest {
     @Test
     void aCopyThatRottedIsFoundAndRestored() throws Exception {
         try (Shelves shelves = new Shelves(folder, Shelves.machines(3));
-                Repairer _ = new Repairer(shelves.client, shelves, shelves)) {
+                Repairer _ = new Repairer(shelves.client, shelves, shelves, shelves.loop)) {
             BlobRef result = shelves.store(0).forRun(1).putLasting(bytes(500)).get();
             shelves.named.put(result.sha256(), result);
             eventually(() -> shelves.disksWith(result).size() == 3);
@@ -132,7 +132,7 @@ class RepairerTest {
                     shelves.store(0).forRun(2).putCheckpoint(1, bytes(4)).get();
             shelves.named.put(result.sha256(), result);
             shelves.running.add(2L);
-            try (Repairer _ = new Repairer(shelves.client, shelves, shelves, Duration.ZERO)) {
+            try (Repairer _ = new Repairer(shelves.client, shelves, shelves, shelves.loop, Duration.ZERO)) {
                 eventually(() -> shelves.disksWith(ofEnded).isEmpty());
                 assertThat(List.of(orphan, ofRunning))
                         .allMatch(blob -> !shelves.disksWith(blob).isEmpty());

@@ -9,6 +9,7 @@ import idem.cluster.net.Faults;
 import idem.cluster.net.FreePorts;
 import idem.cluster.net.Service;
 import idem.cluster.net.Transport;
+import idem.cluster.time.ThreadLoop;
 import idem.engine.ports.BlobRef;
 import java.io.File;
 import java.io.IOException;
@@ -37,6 +38,7 @@ final class Shelves implements DiskDirectory, Catalogue, AutoCloseable {
     final Set<Long> running = ConcurrentHashMap.newKeySet();
     final Map<String, BlobRef> named = new ConcurrentHashMap<>();
     final Transport client;
+    final ThreadLoop loop = ThreadLoop.named("stores");
 
     private final Map<Integer, Integer> starts = new ConcurrentHashMap<>();
     private final Path folder;
@@ -82,12 +84,12 @@ final class Shelves implements DiskDirectory, Catalogue, AutoCloseable {
         transports.put(id, Transport.listen(config, disks.get(id).address(), 1, true));
         stores.put(
                 id,
-                BlobStore.open(
-                        folderOf(id),
+                new BlobStore(
+                        new BlobFolder(folderOf(id), System::nanoTime),
                         new ResultIndex(folderOf(id).resolve("index")),
                         id,
                         transports.get(id),
-                        this,
+                        new Disks(transports.get(id), this, loop),
                         betweenLayerScrubs));
     }
 
@@ -188,5 +190,6 @@ final class Shelves implements DiskDirectory, Catalogue, AutoCloseable {
     public void close() {
         client.close();
         List.copyOf(stores.keySet()).forEach(this::stop);
+        loop.close();
     }
 }

@@ -1,4 +1,4 @@
-package idem.cluster.control;
+package idem.cluster.time;
 
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
@@ -6,11 +6,11 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.RejectedExecutionException;
 
 /** Runs a blocking call somewhere else. */
-final class Tasks {
+public final class Tasks {
     private Tasks() {}
 
     /** The future fails if the call does, or if the executor has been shut down. */
-    static <T> CompletableFuture<T> call(Callable<T> call, Executor executor) {
+    public static <T> CompletableFuture<T> call(Callable<T> call, Executor executor) {
         CompletableFuture<T> result = new CompletableFuture<>();
         try {
             executor.execute(() -> {

@@ -1,0 +1,35 @@
+package idem.cluster.store;
+
+import idem.engine.ports.Retention;
+import java.io.IOException;
+import java.util.concurrent.Executor;
+import org.jspecify.annotations.Nullable;
+
+/** The blobs on one disk: files on a real node, and a model of them in the simulator. All but {@link #io} may block. */
+public interface Volume extends AutoCloseable {
+    /** Returns where the other methods are to be called. */
+    Executor io();
+
+    /** Writes a piece. After the last one, the blob survives a power cut. */
+    void write(BlobRequest.Write write) throws IOException;
+
+    /** Returns a piece, or null if there is no copy. The reader checks the whole, and calls {@link #verify} if it is wrong. */
+    byte @Nullable [] read(String sha256, int size, int offset) throws IOException;
+
+    /** Drops the corrupt copies of a blob, and says whether a sound one is left. */
+    boolean verify(String sha256) throws IOException;
+
+    BlobAnswer.Stock stock() throws IOException;
+
+    void retainCheckpoints(long run, Retention retention) throws IOException;
+
+    void dropCheckpoints(long run) throws IOException;
+
+    void dropUnlessRewritten(LastingCopy orphan) throws IOException;
+
+    void dropAbandonedUploads() throws IOException;
+
+    /** Lets writes that have begun finish, so that the folder may be opened again or deleted. */
+    @Override
+    void close();
+}
