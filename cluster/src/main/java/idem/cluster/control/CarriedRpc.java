@@ -1,5 +1,7 @@
 package idem.cluster.control;
 
+import idem.cluster.consensus.Fence;
+import idem.cluster.consensus.Replica;
 import idem.cluster.net.Address;
 import idem.cluster.protocol.Calls;
 import idem.cluster.protocol.LogPosition;
@@ -183,8 +185,8 @@ final class CarriedRpc implements RaftServerRpc, ServerFactory {
                 .orElseThrow(() -> new IOException("seat " + peer + " has left the group"));
         Request request = new Request.Raft(peer.toString(), kind, body.toByteArray());
         try {
-            return ((Reply.Raft) calls.send(address, request, RatisSettings.CALL_TIMEOUT)
-                            .get())
+            return ((Reply.Raft)
+                            calls.send(address, request, Replica.CALL_TIMEOUT).get())
                     .body();
         } catch (ExecutionException e) {
             throw new IOException("seat " + peer + " at " + address + " did not answer", e.getCause());

@@ -1,5 +1,6 @@
 package idem.cluster.control;
 
+import idem.cluster.consensus.Replica;
 import java.io.IOException;
 import java.io.InterruptedIOException;
 import java.util.concurrent.CancellationException;
@@ -133,7 +134,7 @@ final class Intake {
 
     private <T> T alone(CheckedSupplier<T, IOException> write) throws IOException {
         try {
-            if (!writing.tryLock(RatisSettings.CALL_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS)) {
+            if (!writing.tryLock(Replica.CALL_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS)) {
                 throw new IOException("an earlier write to this seat's log is not over");
             }
         } catch (InterruptedException e) {

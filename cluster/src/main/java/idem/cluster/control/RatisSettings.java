@@ -1,7 +1,6 @@
 package idem.cluster.control;
 
 import java.nio.file.Path;
-import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import org.apache.ratis.RaftConfigKeys;
@@ -12,8 +11,6 @@ import org.apache.ratis.util.TimeDuration;
 
 /** How Ratis is tuned for a small log, on machines whose cores are all busy with something else. */
 final class RatisSettings {
-    /** How long a call between seats may take. */
-    static final Duration CALL_TIMEOUT = Duration.ofSeconds(2);
 
     /** A leader that is given more than it can send in one call, 4 MiB with Ratis's own fields, steps down. */
     static final int MOST_ENTRY_BYTES = (4 << 20) - 1024;

@@ -49,7 +49,7 @@ public record SeatArchive(List<RunListing> runs, List<Address> nodes) {
     }
 
     private static SeatArchive read(Path seat) {
-        List<Path> files = SeatFolder.contents(seat);
+        List<Path> files = SeatFolders.contents(seat);
         Replay replay = new Replay();
         for (Map.Entry<Long, Path> snapshot :
                 numbered(files, SNAPSHOT).reversed().entrySet()) {

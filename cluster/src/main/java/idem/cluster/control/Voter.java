@@ -1,5 +1,8 @@
 package idem.cluster.control;
 
+import idem.cluster.consensus.Fence;
+import idem.cluster.consensus.Promises;
+import idem.cluster.consensus.Replica;
 import idem.cluster.ledger.Entry;
 import idem.cluster.ledger.Ledger;
 import idem.cluster.ledger.OversizedEntryException;
@@ -55,7 +58,7 @@ import org.apache.ratis.util.LifeCycle;
 import org.jspecify.annotations.Nullable;
 
 /** One seat's running Ratis server. A node that never makes one never loads Ratis. It is thread-safe. */
-public final class Voter implements AutoCloseable {
+final class Voter implements Replica {
     /** Seats are told apart by their names, and clusters by the transport, so every group can have the same id. */
     private static final RaftGroupId GROUP = RaftGroupId.valueOf(new UUID(0, 1));
 
@@ -110,16 +113,17 @@ public final class Voter implements AutoCloseable {
         }
     }
 
+    @Override
     public Seat seat() {
         return seat;
     }
 
-    /** Returns what this seat has applied. It is up to date only on a leader, after {@link #confirmLeadership}. */
+    @Override
     public Ledger ledger() {
         return machine.ledger();
     }
 
-    /** Returns the term in which this seat leads, having applied all that earlier leaders committed, or else -1. */
+    @Override
     public long leadingTerm() {
         DivisionInfo info = division.getInfo();
         long term = info.getCurrentTerm();
@@ -127,7 +131,7 @@ public final class Voter implements AutoCloseable {
         return leads && term == info.getCurrentTerm() ? term : -1;
     }
 
-    /** Completes once the entry has been committed in {@code term} and applied here. If it fails, it still may be. */
+    @Override
     public CompletableFuture<?> propose(long term, Entry entry) {
         byte[] proposal = LedgerMachine.PROPOSALS.encode(new LedgerMachine.Proposal(term, entry));
         if (proposal.length > RatisSettings.MOST_ENTRY_BYTES) {
@@ -149,21 +153,13 @@ public final class Voter implements AutoCloseable {
         });
     }
 
-    /** Completes if {@link #ledger} reflects everything that anyone had seen before this call. */
-    public CompletableFuture<?> confirmLeadership(long term) {
-        Seating seating = seating();
-        return leadingTerm() == term
-                ? LeaderCheck.of(seat, term, seating, calls)
-                : CompletableFuture.failedFuture(new IOException("term " + term + " is over"));
-    }
-
-    /** Returns the latest configuration in this seat's log. */
+    @Override
     public Seating seating() {
         RaftConfiguration configuration = division.getRaftConf();
         return new Seating(seats(configuration.getCurrentPeers()), seats(configuration.getPreviousPeers()));
     }
 
-    /** Returns the configuration if it has been committed, and no change is under way. */
+    @Override
     public Optional<Seating> committedSeating() {
         RaftConfiguration configuration = division.getRaftConf();
         return configuration.getPreviousPeers().isEmpty()
@@ -173,10 +169,8 @@ public final class Voter implements AutoCloseable {
                 : Optional.empty();
     }
 
-    /**
-     * Changes who votes. Ratis first brings any new seat up to date. This seat must stay: Ratis deadlocks if a leader
-     * removes itself while a request is waiting.
-     */
+    /** Ratis would deadlock if a leader removed itself while a request was waiting. */
+    @Override
     public CompletableFuture<?> reseat(long term, List<Seat> seats) {
         return request(() -> {
                     if (leadingTerm() != term) {
@@ -189,7 +183,7 @@ public final class Voter implements AutoCloseable {
                 .whenComplete((_, _) -> wanted = List.of());
     }
 
-    /** With no heir, it only steps down. */
+    @Override
     public CompletableFuture<?> handOver(@Nullable Seat heir) {
         return request(() -> server.transferLeadershipAsync(new TransferLeadershipRequest(
                 client,
@@ -197,27 +191,30 @@ public final class Voter implements AutoCloseable {
                 GROUP,
                 callIds.incrementAndGet(),
                 heir == null ? null : RaftPeerId.valueOf(heir.id()),
-                RatisSettings.CALL_TIMEOUT.toMillis())));
+                Replica.CALL_TIMEOUT.toMillis())));
     }
 
-    Fence fence() {
+    @Override
+    public Fence fence() {
         return fence;
     }
 
     /** Ratis limps on after a write has failed, and without a thread that has died. */
-    boolean isAlive() {
+    @Override
+    public boolean isAlive() {
         return division.getInfo().isAlive()
                 && !threads.lostOne()
                 && !rpc.isLogInDoubt()
                 && diskFailure().isEmpty();
     }
 
-    Optional<Throwable> diskFailure() {
+    @Override
+    public Optional<Throwable> diskFailure() {
         return files.failure();
     }
 
-    /** Lists the seats to which this leader should be sending its log, and for which it has no sender. */
-    List<Seat> neglected() {
+    @Override
+    public List<Seat> neglected() {
         Set<String> supplied = division.getInfo().getRoleInfoProto().getLeaderInfo().getFollowerInfoList().stream()
                 .map(follower -> follower.getId().getId().toStringUtf8())
                 .collect(Collectors.toSet());
@@ -227,7 +224,8 @@ public final class Voter implements AutoCloseable {
                 .toList();
     }
 
-    byte[] deliver(Request.Raft call) throws IOException {
+    @Override
+    public byte[] deliver(Request.Raft call) throws IOException {
         requireSoundDisk();
         byte[] reply = rpc.deliver(call, server);
         if (call.kind() == Request.Raft.Kind.SNAPSHOT) {
@@ -237,27 +235,29 @@ public final class Voter implements AutoCloseable {
         return reply;
     }
 
-    SeatReport report() {
+    @Override
+    public SeatReport report() {
         TermIndex last = lastEntry();
         LogPosition log = last == null ? LogPosition.EMPTY : new LogPosition(last.getTerm(), last.getIndex());
         return new SeatReport(division.getInfo().getCurrentTerm(), log, seating(), fence.isCurrent(log));
     }
 
-    /** It may be called once the server has stopped. */
-    Promises promises() {
+    @Override
+    public Promises promises() {
         return new Promises(fence, files.term(), division.getRaftLog().getFlushIndex());
     }
 
-    /** Returns the leader that this seat follows, if any. */
-    Optional<Leader> followed() {
+    @Override
+    public Optional<Leader> followed() {
         long term = division.getInfo().getCurrentTerm();
         return Optional.ofNullable(division.getInfo().getLeaderId())
                 .flatMap(this::addressOf)
                 .map(address -> new Leader(term, address));
     }
 
-    /** Stands for election now, as if the leader had handed over, instead of waiting for a timeout. */
-    void succeed(Leader dead) throws IOException {
+    /** It does so as if the leader had handed over. */
+    @Override
+    public void succeed(Leader dead) throws IOException {
         RaftPeerId leader = division.getInfo().getLeaderId();
         TermIndex last = lastEntry();
         if (leader != null && last != null && followed().equals(Optional.of(dead))) {

@@ -1,9 +1,2 @@
-/**
- * The control group: Apache Ratis, carried over the cluster's own transport, and the rules that Ratis lacks.
- *
- * <p>Raft assumes that a voter's disk never forgets. Here it may come back old, torn or empty, and its owner can't tell.
- * So a voter's identity is a <em>seat</em>, which a restart closes. While the group has a leader, the leader replaces a
- * closed seat with a new one. Only when it has none does a closed seat reopen, behind a {@code Fence} that a {@code
- * Survey} of the other seats has set. {@code docs/failures.md} says what that tolerates.
- */
+/** Apache Ratis as a seat's server: its calls on the cluster's own transport, its files, and guards against its faults. */
 package idem.cluster.control;

@@ -173,12 +173,14 @@ final class FailureDetector {
         }
     }
 
-    /** A voter that stood for election on its own word would unseat a healthy leader when it came back from a cut. */
+    /** A voter that stood for election on its own word would unseat a healthy leader when it came back from a cut. All of them
+     * hear the deciding word together, so their turns begin together.
+     */
     private void succeedIfAgreed() {
         long agreed = secondedMs.values().stream()
                 .filter(atMs -> nowMs - atMs <= REPEAT_MS)
                 .count();
-        if (missesLeader() && agreed > duties.voters().size() / 2) {
+        if (agreed > duties.voters().size() / 2) {
             secondedMs.clear();
             listener.leaderFailed(duties.leader().address());
         }

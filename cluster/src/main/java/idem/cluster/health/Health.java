@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
 public final class Health implements LinkListener {
     /** Is called on the network's loop. */
     public interface Listener {
-        /** Most voters miss the leader, this one included. */
+        /** Most voters miss the leader. */
         void leaderFailed(Address leader);
 
         /** The leader does nothing about this node's complaints, so its view may be out of date. */

@@ -7,13 +7,12 @@ import idem.cluster.protocol.Leader;
 import idem.cluster.protocol.Reply;
 import idem.cluster.protocol.Request;
 import idem.cluster.protocol.View;
+import idem.cluster.time.Loop;
 import java.io.IOException;
-import java.nio.channels.ClosedByInterruptException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
-import java.util.concurrent.ExecutionException;
-import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /** Copies the ledger's runs into a disk's index, in the background. It asks nothing while the ledger stands still. */
@@ -28,18 +27,21 @@ public final class IndexFollower implements AutoCloseable {
     private final ResultIndex index;
     private final Calls calls;
     private final DistinctLog log = new DistinctLog();
-    private final Thread thread = Thread.ofVirtual().name("index").unstarted(this::followUntilClosed);
+    private final Loop loop;
     private volatile @Nullable News latest;
+    private @Nullable News copied;
+    private boolean closed;
 
     private record News(Leader leader, long version, int nodes) {}
 
-    public IndexFollower(ResultIndex index, Calls calls) {
+    public IndexFollower(ResultIndex index, Calls calls, Loop loop) {
+        this.loop = loop;
         this.index = index;
         this.calls = calls;
     }
 
     public void start() {
-        thread.start();
+        loop.after(LEAST_GAP, this::look);
     }
 
     /** Takes note of the leader's latest view. It never blocks. */
@@ -51,44 +53,41 @@ public final class IndexFollower implements AutoCloseable {
 
     /** Lets a write that has begun end, so that the folder may be opened again or deleted. */
     @Override
-    public void close() {
-        thread.interrupt();
-        try {
-            thread.join();
-        } catch (InterruptedException e) {
-            Thread.currentThread().interrupt();
+    public synchronized void close() {
+        closed = true;
+    }
+
+    private void look() {
+        News news = latest;
+        if (news == null || news.equals(copied)) {
+            loop.after(LEAST_GAP, this::look);
+        } else {
+            // A random wait keeps the nodes from asking, and then syncing, all at the same moment.
+            long meanMs = GAP_PER_NODE.multipliedBy(news.nodes()).toMillis();
+            loop.after(Duration.ofMillis(loop.random().nextLong(2 * meanMs + 1)), this::ask);
         }
     }
 
-    private void followUntilClosed() {
-        try {
-            for (News copied = null; ; ) {
-                Thread.sleep(LEAST_GAP);
-                News news = latest;
-                if (news != null && !news.equals(copied)) {
-                    // A random wait keeps the nodes from asking, and then syncing, all at the same moment.
-                    long meanMs = GAP_PER_NODE.multipliedBy(news.nodes()).toMillis();
-                    Thread.sleep(ThreadLocalRandom.current().nextLong(2 * meanMs + 1));
-                    news = Objects.requireNonNull(latest);
-                    copied = isUpToDateWith(news.leader()) ? news : null;
-                }
-            }
-        } catch (InterruptedException closed) {
-            Thread.currentThread().interrupt();
-        }
+    private void ask() {
+        News news = Objects.requireNonNull(latest);
+        var _ = CompletableFuture.completedFuture(news.leader().address())
+                .thenCompose(leader -> calls.send(leader, new Request.UpdateIndex(index.positions()), TIMEOUT))
+                .thenCompose(reply -> loop.offload(() -> addsNothing(reply)))
+                .whenCompleteAsync(
+                        (upToDate, _) -> {
+                            copied = Boolean.TRUE.equals(upToDate) ? news : null;
+                            loop.after(LEAST_GAP, this::look);
+                        },
+                        loop);
     }
 
-    /** Adds whatever the leader sends, and says whether that was nothing. */
-    private boolean isUpToDateWith(Leader leader) throws InterruptedException {
+    /** Adds whatever the leader has sent, and says whether that was nothing. */
+    private synchronized boolean addsNothing(Reply reply) {
         try {
-            if (calls.send(leader.address(), new Request.UpdateIndex(index.positions()), TIMEOUT)
-                            .get()
-                    instanceof Reply.IndexUpdates(List<IndexUpdate> updates)) {
+            if (!closed && reply instanceof Reply.IndexUpdates(List<IndexUpdate> updates)) {
                 index.add(updates);
                 return updates.isEmpty();
             }
-        } catch (ExecutionException | ClosedByInterruptException _) {
-            // The leader has fallen, or this node is stopping.
         } catch (IOException | OutOfMemoryError e) {
             log.report("this disk's index of results is behind: " + e.getMessage());
         }

@@ -18,7 +18,7 @@ import java.util.zip.CRC32C;
  * | mark (4) | length of the content (4) | CRC-32C of the content (4) | content |   and so on
  * </pre>
  */
-final class RecordFile {
+final class RecordFile implements RecordLog {
     private static final int MARK = 0xF11D_E8A5;
     private static final int HEADER_BYTES = 3 * Integer.BYTES;
 
@@ -28,8 +28,8 @@ final class RecordFile {
         this.path = path;
     }
 
-    /** Does not sync. */
-    synchronized void append(byte[] content) throws IOException {
+    @Override
+    public synchronized void append(byte[] content) throws IOException {
         ByteBuffer record = ByteBuffer.allocate(HEADER_BYTES + content.length)
                 .putInt(MARK)
                 .putInt(content.length)
@@ -39,12 +39,19 @@ final class RecordFile {
     }
 
     /** Takes no lock, so that nobody who appends waits for it. */
-    void sync() throws IOException {
+    @Override
+    public void sync() throws IOException {
         SealedFile.sync(path);
         SealedFile.sync(path.resolveSibling("."));
     }
 
-    List<byte[]> readAll() throws IOException {
+    @Override
+    public String toString() {
+        return path.toString();
+    }
+
+    @Override
+    public List<byte[]> readAll() throws IOException {
         byte[] bytes = Files.exists(path) ? Files.readAllBytes(path) : new byte[0];
         ByteBuffer in = ByteBuffer.wrap(bytes);
         List<byte[]> records = new ArrayList<>();

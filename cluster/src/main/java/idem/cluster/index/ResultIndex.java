@@ -14,6 +14,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
@@ -28,19 +29,23 @@ public final class ResultIndex implements ResultNames {
     private static final RecordCodec<IndexUpdate> UPDATES = RecordCodec.of(IndexUpdate.class);
     private static final Logger LOG = LoggerFactory.getLogger(ResultIndex.class);
 
-    private final RecordFile file;
+    private final RecordLog file;
     private final Map<String, IndexUpdate.Position> positions = new ConcurrentHashMap<>();
     private final Set<String> hashes = ConcurrentHashMap.newKeySet();
     private final Set<RunListing> labelled = ConcurrentHashMap.newKeySet();
 
     public ResultIndex(Path path) {
-        file = new RecordFile(path);
-        updatesIn(path).forEach(this::absorb);
+        this(new RecordFile(path));
+    }
+
+    public ResultIndex(RecordLog file) {
+        this.file = file;
+        updatesIn(file).forEach(this::absorb);
     }
 
     /** Reads an index without changing it, even one that a node has open. A run may be listed in many parts. */
     public static Stream<RunListing> read(Path path) {
-        return updatesIn(path).stream().map(IndexUpdate::listing);
+        return updatesIn(new RecordFile(path)).stream().map(IndexUpdate::listing);
     }
 
     @Override
@@ -70,7 +75,7 @@ public final class ResultIndex implements ResultNames {
 
     /** Says how much of each run, by its identity, has come from the leader without a gap. */
     Map<String, IndexUpdate.Position> positions() {
-        return Map.copyOf(positions);
+        return new TreeMap<>(positions);
     }
 
     void add(List<IndexUpdate> updates) throws IOException {
@@ -103,11 +108,11 @@ public final class ResultIndex implements ResultNames {
         return new IndexUpdate(listing, IndexUpdate.Position.START, IndexUpdate.Position.START);
     }
 
-    private static List<IndexUpdate> updatesIn(Path path) {
+    private static List<IndexUpdate> updatesIn(RecordLog file) {
         try {
-            return new RecordFile(path).readAll().stream().map(UPDATES::decode).toList();
+            return file.readAll().stream().map(UPDATES::decode).toList();
         } catch (IOException | MalformedException e) {
-            LOG.warn("{} can't be read, and counts as empty: {}", path, e.toString());
+            LOG.warn("{} can't be read, and counts as empty: {}", file, e.toString());
             return List.of();
         }
     }

@@ -1,6 +1,7 @@
 package idem.cluster.leader;
 
-import idem.cluster.control.Voter;
+import idem.cluster.consensus.Quorum;
+import idem.cluster.consensus.Replica;
 import idem.cluster.health.Health;
 import idem.cluster.ledger.Entry;
 import idem.cluster.ledger.Ledger;
@@ -25,7 +26,7 @@ public final class Leadership implements Catalogue {
     private static final Logger LOG = LoggerFactory.getLogger(Leadership.class);
 
     private final Term term;
-    private final Loop coordinating;
+
     private final AwakeClock clock;
     private final SeatKeeper seats;
     private final Health health;
@@ -37,15 +38,15 @@ public final class Leadership implements Catalogue {
 
     public Leadership(
             Leader self,
-            Voter voter,
+            Replica voter,
             Calls calls,
             RunPorts ports,
             Membership membership,
             Loop loop,
             Loop coordinating) {
         LOG.info("{} leads in term {}", self.address(), self.term());
-        this.coordinating = coordinating;
-        this.term = new Term(self, voter, new Reads(() -> voter.confirmLeadership(self.term())), loop);
+
+        this.term = new Term(self, voter, new Reads(() -> Quorum.confirmsLeader(voter, self.term(), calls)), loop);
         this.clock = new AwakeClock(loop.nanoTime());
         this.seats = new SeatKeeper(term, calls, clock);
         this.health = membership.health();
@@ -96,7 +97,8 @@ public final class Leadership implements Catalogue {
             case Request.Status _ -> term.read().thenApply(this::status);
             case Request.Locate locate ->
                 term.read()
-                        .thenApplyAsync(ledger -> new Reply.Located(ledger.holdersOf(locate.sha256())), coordinating);
+                        .thenCompose(ledger ->
+                                term.loop().offload(() -> new Reply.Located(ledger.holdersOf(locate.sha256()))));
         };
     }
 
@@ -111,11 +113,10 @@ public final class Leadership implements Catalogue {
             return CompletableFuture.failedFuture(new IllegalStateException(RecoveryDesk.UNFINISHED.why()));
         }
         return term.read()
-                .thenApplyAsync(
-                        ledger -> new Wanted(
+                .thenCompose(ledger -> term.loop()
+                        .offload(() -> new Wanted(
                                 ledger.lastingBlobs(),
-                                ledger.running().stream().map(RunRecord::id).collect(Collectors.toSet())),
-                        coordinating);
+                                ledger.running().stream().map(RunRecord::id).collect(Collectors.toSet()))));
     }
 
     @Override

@@ -52,7 +52,7 @@ final class RecoveryDesk {
     /** Needs no quorum: whatever a leader has applied was committed, even if it has since been deposed. */
     CompletableFuture<Reply> updateIndex(Request.UpdateIndex request) {
         Ledger ledger = term.ledger();
-        return CompletableFuture.supplyAsync(() -> {
+        return term.loop().offload(() -> {
             indexed.addAll(request.held().keySet());
             return new Reply.IndexUpdates(IndexUpdate.between(request.held(), ledger));
         });

@@ -1,6 +1,6 @@
 package idem.cluster.leader;
 
-import idem.cluster.control.Voter;
+import idem.cluster.consensus.Replica;
 import idem.cluster.health.Health;
 import idem.cluster.ledger.Entry;
 import idem.cluster.ledger.Ledger;
@@ -14,7 +14,7 @@ import java.util.concurrent.CompletableFuture;
  *
  * @param loop the node's control thread
  */
-record Term(Leader leader, Voter voter, Reads reads, Loop loop) implements Health.Court {
+record Term(Leader leader, Replica voter, Reads reads, Loop loop) implements Health.Court {
     Ledger ledger() {
         return voter.ledger();
     }

@@ -1,6 +1,6 @@
 package idem.cluster.membership;
 
-import idem.cluster.control.Seats;
+import idem.cluster.consensus.Seats;
 import idem.cluster.health.Duties;
 import idem.cluster.health.Health;
 import idem.cluster.ledger.Applicant;

@@ -3,7 +3,7 @@ package idem.cluster.node;
 import idem.cluster.control.MirroredFile;
 import idem.cluster.control.SealedFile;
 import idem.cluster.control.SeatArchive;
-import idem.cluster.control.Seats;
+import idem.cluster.control.SeatFolders;
 import idem.cluster.index.ResultIndex;
 import idem.cluster.net.ClusterConfig;
 import idem.cluster.net.Era;
@@ -102,7 +102,7 @@ final class DataFolder implements AutoCloseable {
      * short of that has only lost its seats, and goes through this again.
      */
     void enter(Era later) throws IOException {
-        Seats.giveUpReserve(control());
+        SeatFolders.giveUpReserve(control());
         new ResultIndex(indexIn(root))
                 .keep(SeatArchive.readAll(control()).stream()
                         .flatMap(seat -> seat.runs().stream())

@@ -6,11 +6,10 @@ import idem.cluster.membership.Membership;
 import idem.cluster.net.Address;
 import idem.cluster.net.Label;
 import idem.cluster.net.Transport;
+import idem.cluster.node.Machine.Hosted;
 import idem.cluster.protocol.Leader;
 import idem.cluster.protocol.View;
 import idem.cluster.store.BlobStore;
-import idem.engine.host.HostSettings;
-import idem.engine.host.RunHost;
 import idem.engine.insight.HostView;
 import idem.engine.ports.BlobRef;
 import java.util.ArrayList;
@@ -27,27 +26,25 @@ final class Hosts implements AutoCloseable {
     /** Bounds the packets kept for runs that this node has not heard of yet. */
     private static final long MOST_EARLY_BYTES = 8 << 20;
 
-    private record Hosted(RunHost host, RunWorkers workers) {}
-
     private record Early(Label label, byte[] packet) {}
 
     private final int node;
     private final Transport transport;
     private final Membership membership;
     private final BlobStore store;
-    private final Workers workers;
+    private final Machine machine;
     private final Map<Long, Hosted> byRun = new ConcurrentHashMap<>();
     private final List<Early> early = new ArrayList<>();
     private long earlyBytes;
     private long lastRun;
     private @Nullable Leader leader;
 
-    Hosts(int node, Transport transport, Membership membership, BlobStore store, Workers workers) {
+    Hosts(int node, Transport transport, Membership membership, BlobStore store, Machine machine) {
         this.node = node;
         this.transport = transport;
         this.membership = membership;
         this.store = store;
-        this.workers = workers;
+        this.machine = machine;
     }
 
     int node() {
@@ -138,17 +135,12 @@ final class Hosts implements AutoCloseable {
     private Hosted start(long run, BlobRef plan) {
         store.spread(plan);
         RunPorts.Ports ports = ports(run);
-        RunWorkers share = workers.share();
-        HostSettings settings =
-                HostSettings.of(workers.cores(), Runtime.getRuntime().maxMemory());
-        RunHost host = new RunHost(node, plan, ports.network(), ports.blobs(), share, System::nanoTime, settings);
-        workers.watch(run, share, host::tick, host::outOfMemory);
-        return new Hosted(host, share);
+        return machine.host(run, node, plan, ports.network(), ports.blobs());
     }
 
     private void stop(long run) {
         Hosted hosted = Objects.requireNonNull(byRun.remove(run));
         hosted.host().close();
-        workers.forget(run, hosted.workers());
+        hosted.release().run();
     }
 }

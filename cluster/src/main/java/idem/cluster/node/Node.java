@@ -1,66 +1,50 @@
 package idem.cluster.node;
 
-import idem.cluster.control.Seats;
-import idem.cluster.index.IndexFollower;
+import idem.cluster.consensus.SeatDisk;
+import idem.cluster.control.SeatFolders;
 import idem.cluster.index.ResultIndex;
-import idem.cluster.leader.Leadership;
-import idem.cluster.leader.RunPorts;
 import idem.cluster.ledger.Applicant;
-import idem.cluster.ledger.NodeRecord;
-import idem.cluster.membership.Membership;
 import idem.cluster.net.Address;
 import idem.cluster.net.ClusterConfig;
 import idem.cluster.net.Era;
-import idem.cluster.net.Label;
 import idem.cluster.net.LinkListener;
-import idem.cluster.net.Service;
 import idem.cluster.net.Transport;
 import idem.cluster.protocol.Calls;
 import idem.cluster.protocol.DiskContents;
 import idem.cluster.protocol.Reply;
 import idem.cluster.protocol.Request;
-import idem.cluster.protocol.View;
 import idem.cluster.protocol.Vitals;
 import idem.cluster.store.BlobFolder;
-import idem.cluster.store.BlobStore;
 import idem.cluster.store.Disk;
-import idem.cluster.store.Repairer;
+import idem.cluster.store.Volume;
+import idem.cluster.time.Loop;
 import idem.cluster.time.ThreadLoop;
+import idem.engine.host.HostSettings;
+import idem.engine.host.RunHost;
+import idem.engine.ports.BlobRef;
+import idem.engine.ports.Blobs;
+import idem.engine.ports.Network;
 import idem.verifier.JvmSettings;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
-/** A running node. Closing it is like killing its process: it tells nobody, and the cluster notices. */
+/** A running node: a {@link ClusterMember} on real sockets, files and threads. Closing it is like killing its process: it tells nobody, and the cluster notices. */
 public final class Node implements AutoCloseable {
-    private static final Logger LOG = LoggerFactory.getLogger(Node.class);
 
     private final NodeSettings settings;
     private final DataFolder data;
     private final Transport transport;
-    private final Applicant who;
-    private final ControlThread control;
-    private final ThreadLoop loop = ThreadLoop.named("membership");
-    private final Membership membership;
     private final Workers workers;
+    private final ClusterMember member;
     private final Watchdog watchdog;
-    private final CompletableFuture<String> refusal = new CompletableFuture<>();
     private final CompletableFuture<Era> laterEra = new CompletableFuture<>();
-    private final ResultIndex index;
-    private final IndexFollower indexFollower;
-    private volatile int disk = -1;
-    private @Nullable BlobStore store;
-    private volatile @Nullable Hosts hosts;
 
     /**
      * Prepares the data folder of one of a new cluster's founders. The cluster begins once its first voters have all been
@@ -69,7 +53,7 @@ public final class Node implements AutoCloseable {
     public static void format(ClusterConfig config, Address address, Path data) throws IOException {
         try (DataFolder folder = new DataFolder(data, config)) {
             if (folder.identity().history() == 0 && folder.era().equals(Era.FIRST)) {
-                Seats.found(folder.control(), config, address);
+                SeatFolders.format(folder.control(), config, address);
             }
         }
     }
@@ -97,40 +81,24 @@ public final class Node implements AutoCloseable {
         this.settings = settings;
         this.data = data;
         this.transport = transport;
-        Calls calls = new Calls(transport);
-        Events events = new Events();
-        this.index = new ResultIndex(DataFolder.indexIn(settings.data()));
-        this.indexFollower = new IndexFollower(index, calls);
-        this.control = new ControlThread(settings, data.control(), calls, events, this::repairFor, this::membership);
-        DataFolder.Identity identity = data.identity();
-        this.who = new Applicant(
-                transport.self().life(), identity.folder(), settings.address(), settings.machine(), settings.cores());
-        this.membership = new Membership(
-                settings.config(),
-                who,
-                identity.history(),
-                transport,
-                control.seats(),
-                loop,
-                Crowding.isCrowded(),
-                events);
-        this.workers = new Workers(settings.cores(), System::nanoTime);
-        this.watchdog =
-                new Watchdog(settings, data.probe(), transport, this::breakdown, workers.suspects(), System::nanoTime);
-        calls.serve(this::answer);
-        transport.onMessage(Service.HOST, (_, label, packet) -> toHost(label, packet));
-
-        transport.onMessage(Service.COORDINATOR, (_, label, packet) -> toCoordinator(label, packet));
-        transport.addListener(events);
-        control.start();
-        membership.start();
+        workers = new Workers(settings.cores(), System::nanoTime);
+        var who = new Applicant(
+                transport.self().life(),
+                data.identity().folder(),
+                settings.address(),
+                settings.machine(),
+                settings.cores());
+        var machine = new RealMachine(new SeatFolders(data.control(), settings.config(), new Calls(transport)));
+        member = new ClusterMember(settings.config(), who, transport, machine);
+        watchdog = new Watchdog(settings, data.probe(), transport, this::breakdown, workers.suspects(), System::nanoTime);
+        transport.addListener(machine);
+        member.start();
         watchdog.start();
-        indexFollower.start();
     }
 
     /** Completes, with the reason, if the cluster turns this node away for good. Its process should then stop. */
     public CompletableFuture<String> refusal() {
-        return refusal;
+        return member.refusal();
     }
 
     /** Completes when the node hears that the cluster has been recovered without it. It should then be closed. */
@@ -142,53 +110,15 @@ public final class Node implements AutoCloseable {
     public void close() throws IOException {
         watchdog.close();
         transport.close();
-        loop.close();
-        indexFollower.close();
-        control.close();
-        stopHosting();
+        member.close();
         workers.close();
-        if (store != null) {
-            store.close();
-        }
         data.close();
     }
 
-    private CompletableFuture<Reply> answer(Request request) {
-        Leadership leadership = control.leadership();
-        return switch (request) {
-            case Request.ForLeader asked when leadership != null -> control.answer(leadership, asked);
-            case Request.ForLeader _, Request.WhoLeads _ ->
-                now(new Reply.Redirect(leadership != null ? leadership.leader() : membership.currentLeader()));
-            case Request.Identify _ -> now(new Reply.Identified(who));
-            case Request.Raft call -> control.seats().deliver(call);
-            case Request.Survey survey -> control.seats().survey(survey.seat());
-            case Request.TakeSeat take -> control.seats().take(take.seat());
-
-            case Request.Announce announce -> {
-                membership.announce(announce.leader());
-                yield now(new Reply.Done());
-            }
-            case Request.Inventory _ -> CompletableFuture.supplyAsync(this::inventory, Thread::startVirtualThread);
-            case Request.EnterEra enter -> {
-                heardOf(enter.era());
-                yield now(new Reply.Whereabouts(transport.era(), disk));
-            }
-            case Request.FoundGroup found ->
-                found.era().equals(transport.era())
-                        ? control.seats().foundAlone()
-                        : now(new Reply.NotYet("it is in another era"));
-            case Request.Inspect inspect -> inspect(inspect.runs());
-            case Request.Counters counters -> now(new Reply.Counters(counters(counters.run())));
-        };
-    }
-
-    /** Leaves the network's thread, since it waits for shards and asks the file system. */
-    private CompletableFuture<Reply> inspect(List<Long> runs) {
-        Hosts now = hosts;
-        return CompletableFuture.supplyAsync(
-                () -> new Reply.Inspected(
-                        Vitals.measure(settings.data(), transport), now == null ? Map.of() : now.inspect(runs)),
-                Thread::startVirtualThread);
+    private Reply inspect(List<Long> runs) {
+        return new Reply.Inspected(
+                Vitals.measure(settings.data(), transport),
+                member.hosts().map(hosts -> hosts.inspect(runs)).orElse(Map.of()));
     }
 
     private Reply inventory() {
@@ -196,126 +126,99 @@ public final class Node implements AutoCloseable {
             DiskContents onDisk = new DiskReader(settings.data()).contents();
             List<Address> members = Stream.concat(
                             onDisk.nodes().stream(),
-                            membership.directory().known().stream().map(Disk::address))
+                            member.membership().directory().known().stream().map(Disk::address))
                     .toList();
             return new Reply.Inventory(
-                    new Reply.Whereabouts(transport.era(), disk),
+                    new Reply.Whereabouts(transport.era(), member.disk()),
                     new DiskContents(onDisk.runs(), onDisk.copies(), members));
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
     }
 
-    private void heardOf(Era era) {
-        if (era.isAfter(transport.era())) {
-            laterEra.complete(era);
-        }
-    }
-
     private Map<String, Long> counters(long run) {
         Map<String, Long> counters = new TreeMap<>(transport.counters());
-        Hosts now = hosts;
-        if (now != null) {
-            counters.putAll(now.counters(run));
-        }
+        member.hosts().ifPresent(hosts -> counters.putAll(hosts.counters(run)));
         return counters;
     }
 
-    private void toHost(Label label, byte[] packet) {
-        Hosts now = hosts;
-        if (now != null) {
-            now.receive(label, packet);
-        }
-    }
-
-    private void toCoordinator(Label label, byte[] packet) {
-        Leadership leadership = control.leadership();
-        if (leadership != null) {
-            leadership.receive(label.run(), label.fromNode(), packet);
-        }
-    }
-
-    private Repairer repairFor(Leadership leadership) {
-        return new Repairer(transport, membership.directory(), leadership, loop);
-    }
-
-    private Membership membership() {
-        return membership;
-    }
-
     private Optional<String> breakdown() {
-        return workers.lostCore().or(control.seats()::lostLock);
+        return workers.lostCore().or(member.seats()::lostLock);
     }
 
-    private void stopHosting() {
-        Hosts old = hosts;
-        hosts = null;
-        if (old != null) {
-            old.close();
+    private final class RealMachine implements Machine, LinkListener {
+        private final SeatDisk seats;
+        private final ResultIndex index = new ResultIndex(DataFolder.indexIn(settings.data()));
+
+        RealMachine(SeatDisk seats) {
+            this.seats = seats;
         }
-    }
 
-    private static CompletableFuture<Reply> now(Reply reply) {
-        return CompletableFuture.completedFuture(reply);
-    }
-
-    /** Connects the parts, which know each other only by these interfaces. */
-    private final class Events implements Membership.Listener, LinkListener, RunPorts {
         @Override
-        public void joined(NodeRecord self, long history) throws IOException {
+        public Loop newLoop(String name) {
+            return ThreadLoop.named(name);
+        }
+
+        @Override
+        public boolean isCrowded() {
+            return Crowding.isCrowded();
+        }
+
+        @Override
+        public SeatDisk seats() {
+            return seats;
+        }
+
+        @Override
+        public ResultIndex index() {
+            return index;
+        }
+
+        @Override
+        public long history() {
+            return data.identity().history();
+        }
+
+        @Override
+        public void joined(long history) throws IOException {
             data.joined(history);
-            if (store == null) {
-                store = new BlobStore(
-                        new BlobFolder(data.blobs()), index, self.disk(), transport, membership.directory(), loop);
-            }
-            disk = self.disk();
-            Hosts old = hosts;
-            if (old == null || old.node() != self.node()) {
-                stopHosting();
-                hosts = new Hosts(self.node(), transport, membership, store, workers);
-                LOG.info("joined as {}", self);
-            }
         }
 
         @Override
-        public void viewed(View view) {
-            Objects.requireNonNull(hosts).follow(view);
-            indexFollower.viewed(view, membership.directory().live().size());
+        public Volume openVolume() throws IOException {
+            return new BlobFolder(data.blobs(), System::nanoTime);
         }
 
         @Override
-        public void refused(String why) {
-            LOG.error("the node at {} can't join: {}", settings.address(), why);
-            stopHosting();
-            refusal.complete(why);
+        public Hosted host(long run, int node, BlobRef plan, Network network, Blobs blobs) {
+            RunWorkers share = workers.share();
+            HostSettings limits =
+                    HostSettings.of(workers.cores(), Runtime.getRuntime().maxMemory());
+            RunHost host = new RunHost(node, plan, network, blobs, share, System::nanoTime, limits);
+            workers.watch(run, share, host::tick, host::outOfMemory);
+            return new Hosted(host, () -> workers.forget(run, share));
         }
 
+        /** What waits for shards, or asks the file system, leaves the network's thread. */
         @Override
-        public void reset(Address peer) {
-            Hosts now = hosts;
-            if (now != null) {
-                now.connectionReset(peer);
-            }
-        }
-
-        @Override
-        public void refused(Address peer) {
-            control.seats().died(peer);
-        }
-
-        @Override
-        public void leaderFailed(Address leader) {
-            control.seats().died(leader);
+        public CompletableFuture<Reply> answer(Request.ForMachine request) {
+            return switch (request) {
+                case Request.Inspect inspect -> transport.loop().offload(() -> inspect(inspect.runs()));
+                case Request.Inventory _ -> transport.loop().offload(Node.this::inventory);
+                case Request.Counters counters ->
+                    CompletableFuture.completedFuture(new Reply.Counters(counters(counters.run())));
+                case Request.EnterEra enter -> {
+                    met(enter.era());
+                    yield CompletableFuture.completedFuture(new Reply.Whereabouts(transport.era(), member.disk()));
+                }
+            };
         }
 
         @Override
         public void met(Era other) {
-            heardOf(other);
-        }
-
-        @Override
-        public Optional<Ports> forRun(long run) {
-            return Optional.ofNullable(hosts).map(joined -> joined.ports(run));
+            if (other.isAfter(transport.era())) {
+                laterEra.complete(other);
+            }
         }
     }
 }

@@ -67,12 +67,7 @@ public final class Calls {
             case Request.Join _, Request.Seated _, Request.Announce _, Request.WhoLeads _, Request.Identify _ ->
                 Service.MEMBERSHIP;
             case Request.Locate _, Request.UpdateIndex _ -> Service.LOOKUPS;
-            case Request.ForLeader _,
-                    Request.Counters _,
-                    Request.Inspect _,
-                    Request.Inventory _,
-                    Request.EnterEra _,
-                    Request.FoundGroup _ -> Service.CLIENT;
+            case Request.ForLeader _, Request.ForMachine _, Request.FoundGroup _ -> Service.CLIENT;
         };
     }
 }

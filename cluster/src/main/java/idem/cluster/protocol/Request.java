@@ -36,17 +36,20 @@ public sealed interface Request {
     /** Asks whichever node listens at an address who it is. */
     record Identify() implements Request {}
 
+    /** A request about a node's process or its files, which no protocol of the cluster depends on. */
+    sealed interface ForMachine extends Request {}
+
     /** Asks a node what its host of a run has counted. */
-    record Counters(long run) implements Request {}
+    record Counters(long run) implements ForMachine {}
 
     /** Asks a node how it is, and what its shards of some runs are doing. */
-    record Inspect(List<Long> runs) implements Request {}
+    record Inspect(List<Long> runs) implements ForMachine {}
 
     /** Asks a node what its disk holds. */
-    record Inventory() implements Request {}
+    record Inventory() implements ForMachine {}
 
     /** Has a node leave its era for this one, if this is later. It answers with where it is so far. */
-    record EnterEra(Era era) implements Request {}
+    record EnterEra(Era era) implements ForMachine {}
 
     /** Has a node of a new era begin its control group. */
     record FoundGroup(Era era) implements Request {}

@@ -12,7 +12,7 @@ import java.util.random.RandomGenerator;
  * Runs tasks one at a time, now or later, and is their clock and their source of chance. Any thread may call it. A task
  * must not block. Once the process is stopping, tasks are dropped.
  */
-public interface Loop extends Executor {
+public interface Loop extends Executor, AutoCloseable {
     /** A task that is yet to run. */
     interface Timer {
         void cancel();
@@ -27,6 +27,10 @@ public interface Loop extends Executor {
 
     /** Runs work that is too long for a loop, or that may block for a moment, somewhere else. It completes there. */
     <T> CompletableFuture<T> offload(Callable<T> work);
+
+    /** Drops the timers, and waits for the tasks that are due. */
+    @Override
+    void close();
 
     default CompletableFuture<Void> pause(Duration time) {
         CompletableFuture<Void> over = new CompletableFuture<>();

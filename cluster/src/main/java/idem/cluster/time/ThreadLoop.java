@@ -14,7 +14,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** A loop on a real thread and the real clock. */
-public final class ThreadLoop implements Loop, AutoCloseable {
+public final class ThreadLoop implements Loop {
     private static final Logger LOG = LoggerFactory.getLogger(ThreadLoop.class);
 
     private final ScheduledExecutorService thread;
@@ -73,7 +73,6 @@ public final class ThreadLoop implements Loop, AutoCloseable {
         return future.orTimeout(timeout.toNanos(), TimeUnit.NANOSECONDS);
     }
 
-    /** Drops the timers, and waits for the tasks that are due. */
     @Override
     public void close() {
         thread.close();

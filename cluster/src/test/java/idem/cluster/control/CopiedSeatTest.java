@@ -2,6 +2,8 @@ package idem.cluster.control;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import idem.cluster.consensus.Fence;
+import idem.cluster.consensus.Reopening;
 import idem.cluster.net.Address;
 import idem.cluster.net.ClusterConfig;
 import idem.cluster.net.FreePorts;
@@ -35,14 +37,15 @@ class CopiedSeatTest {
         try (Transport second = Transport.listen(config, seats.get(1).address(), 1, false);
                 Transport third = Transport.listen(config, seats.get(2).address(), 1, false);
                 Transport own = Transport.client(config);
-                var voter = new Voter(found, folder, seats, 3, Fence.closed(), new Calls(own), () -> {})) {
+                var voter =
+                        new Voter(found, folder, seats, 3, Fence.closed(System::nanoTime), new Calls(own), () -> {})) {
             for (Transport peer : List.of(second, third)) {
                 new Calls(peer).serve(_ -> CompletableFuture.completedFuture(new Reply.Surveyed(report)));
             }
 
-            Reopening reopening = new Reopening(voter, new Calls(own));
+            Reopening reopening = new Reopening(voter, new Calls(own), own.loop());
             for (int attempt = 0; attempt < 5; attempt++) {
-                reopening.attempt();
+                reopening.attempt().join();
             }
 
             assertThat(voter.fence().admitsCandidate(2, report.log(), false)).isEqualTo(atHome);

@@ -1,5 +1,6 @@
 package idem.cluster.control;
 
+import idem.cluster.consensus.Fence;
 import idem.cluster.net.ClusterConfig;
 import idem.cluster.net.FreePorts;
 import idem.cluster.net.Transport;
@@ -52,7 +53,7 @@ final class LoneFollower implements AutoCloseable {
                 folder,
                 isFounder ? seats : List.of(),
                 3,
-                Fence.open(),
+                Fence.open(System::nanoTime),
                 new Calls(transport),
                 onChange);
     }

@@ -2,6 +2,8 @@ package idem.cluster.control;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import idem.cluster.consensus.Replica;
+import idem.cluster.consensus.Seats;
 import idem.cluster.ledger.Entry;
 import idem.cluster.net.Address;
 import idem.cluster.net.ClusterConfig;
@@ -67,7 +69,7 @@ class NeglectedSeatTest {
             start(config, address);
         }
         assertThat(holdsSoon(() -> leader().isPresent())).isTrue();
-        Voter leader = leader().orElseThrow();
+        Replica leader = leader().orElseThrow();
         Seat seat = Seat.create(leader.leadingTerm(), addresses.getLast(), new Random());
         nodes.getLast().take(seat).join();
         List<Seat> seats = new ArrayList<>(leader.seating().seats());
@@ -81,9 +83,10 @@ class NeglectedSeatTest {
         Path folder = root.resolve("node-" + nodes.size());
         Transport transport = Transport.listen(config, address, 1, false);
         transports.add(transport);
-        Seats.found(folder, config, address);
+        SeatFolders.format(folder, config, address);
         var calls = new Calls(transport);
-        var seats = new Seats(folder, config, address, calls, () -> {});
+        var seats =
+                new Seats(new SeatFolders(folder, config, calls), config, address, calls, transport.loop(), () -> {});
         nodes.add(seats);
         boolean spare = !config.founders().contains(address);
         calls.serve(request -> switch (request) {
@@ -96,7 +99,7 @@ class NeglectedSeatTest {
         seats.start();
     }
 
-    private Optional<Voter> leader() {
+    private Optional<Replica> leader() {
         return nodes.stream().flatMap(node -> node.leading().stream()).findAny();
     }
 

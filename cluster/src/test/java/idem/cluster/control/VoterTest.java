@@ -2,6 +2,8 @@ package idem.cluster.control;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import idem.cluster.consensus.Fence;
+import idem.cluster.ledger.Applicant;
 import idem.cluster.ledger.Entry;
 import idem.cluster.net.ClusterConfig;
 import idem.cluster.net.FreePorts;
@@ -36,7 +38,8 @@ class VoterTest {
             }
         };
         try (Transport transport = Transport.client(config)) {
-            var voter = new Voter(seats.getFirst(), folder, seats, 1, Fence.open(), new Calls(transport), onChange);
+            var voter = new Voter(
+                    seats.getFirst(), folder, seats, 1, Fence.open(System::nanoTime), new Calls(transport), onChange);
             while (voter.leadingTerm() < 0) {
                 Thread.sleep(10);
             }

@@ -1,4 +1,4 @@
-package idem.cluster.control;
+package idem.cluster.consensus;
 
 import idem.cluster.net.Address;
 import idem.cluster.net.ClusterConfig;
@@ -7,10 +7,9 @@ import idem.cluster.protocol.Leader;
 import idem.cluster.protocol.Reply;
 import idem.cluster.protocol.Request;
 import idem.cluster.protocol.Seat;
+import idem.cluster.time.Loop;
 import idem.cluster.time.Tasks;
 import java.io.IOException;
-import java.nio.file.Files;
-import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -19,8 +18,6 @@ import java.util.Optional;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.ExecutorService;
-import java.util.concurrent.Executors;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -39,53 +36,34 @@ public final class Seats implements AutoCloseable {
 
     private static final Logger LOG = LoggerFactory.getLogger(Seats.class);
 
-    private final Path folder;
+    private final SeatDisk disk;
     private final Address address;
     private final ClusterConfig config;
-    private final Reserve reserve;
+    private final Loop loop;
     private final Calls calls;
     private final Runnable onChange;
-    private final Map<String, SeatFolder> held = new ConcurrentHashMap<>();
-    /** Calls into Ratis block. On a one-core node, virtual threads would queue them behind the store's work. */
-    private final ExecutorService threads = Executors.newCachedThreadPool(
-            Thread.ofPlatform().name("seat").daemon().factory());
+    private final Map<String, HeldSeat> held = new ConcurrentHashMap<>();
 
-    private volatile long ledAtNs = System.nanoTime();
+    private volatile long ledAtNs;
     private volatile boolean everLed;
     private volatile boolean closed;
 
     /** @param onChange called, on any thread, when a ledger changes or a seat comes to lead */
-    public Seats(Path folder, ClusterConfig config, Address address, Calls calls, Runnable onChange)
-            throws IOException {
-        this.folder = Files.createDirectories(folder);
+    public Seats(SeatDisk disk, ClusterConfig config, Address address, Calls calls, Loop loop, Runnable onChange) {
+        this.disk = disk;
         this.address = address;
         this.config = config;
-        this.reserve = new Reserve(folder);
         this.calls = calls;
+        this.loop = loop;
         this.onChange = onChange;
-        try (Stream<Path> paths = Files.list(folder)) {
-            paths.map(path -> path.getFileName().toString())
-                    .filter(Seat::isId)
-                    .forEach(id -> held.put(id, seatFolder(id)));
-        }
-    }
-
-    /** Gives a founder its empty seat, if it is one of the first voters. */
-    public static void found(Path folder, ClusterConfig config, Address address) throws IOException {
-        for (Seat seat : Seat.founding(config)) {
-            if (seat.address().equals(address)) {
-                SeatFolder.create(folder.resolve(seat.id()));
-            }
-        }
-    }
-
-    /** Frees the room that is held for the seats in a folder, which are never to open again. */
-    public static void giveUpReserve(Path folder) {
-        new Reserve(folder).giveUp();
+        ledAtNs = loop.nanoTime();
+        disk.found().forEach(id -> held.put(id, heldSeat(id)));
     }
 
     public void start() {
-        held.values().forEach(seat -> threads.execute(() -> tend(seat)));
+        held.values()
+                .forEach(seat ->
+                        disk.io().execute(() -> tend(seat, disk.isBlank(seat.id()), new Mandate(calls, loop))));
     }
 
     public List<String> held() {
@@ -99,36 +77,36 @@ public final class Seats implements AutoCloseable {
                 .toList();
     }
 
-    public Optional<Voter> leading() {
+    public Optional<Replica> leading() {
         return voters().filter(voter -> voter.leadingTerm() >= 0).findAny();
     }
 
     /** Says which seat can't be opened until this process has ended. */
     public Optional<String> lostLock() {
         return held.values().stream()
-                .filter(SeatFolder::isLockedOut)
+                .filter(HeldSeat::isLockedOut)
                 .map(seat -> "a server that failed has kept the lock of seat " + seat.id())
                 .findAny();
     }
 
     /** Takes note that a leader is at work, and that it no longer needs some of this node's seats. */
     public void heardFromLeader(List<String> retired) {
-        ledAtNs = System.nanoTime();
+        ledAtNs = loop.nanoTime();
         everLed = true;
-        retired.stream().map(held::get).filter(Objects::nonNull).forEach(SeatFolder::retire);
+        retired.stream().map(held::get).filter(Objects::nonNull).forEach(HeldSeat::retire);
     }
 
-    /** Takes note that no process listens at an address. If it led, the voters stand for election in turn. */
+    /** Takes note that a node has failed. If it led, the voters stand for election in turn. */
     public void died(Address peer) {
         voters().forEach(voter -> voter.followed()
                 .filter(leader -> leader.address().equals(peer))
-                .ifPresent(leader -> threads.execute(() -> succeed(voter, leader))));
+                .ifPresent(leader -> succeed(voter, leader)));
     }
 
     public CompletableFuture<Reply> deliver(Request.Raft call) {
         return later(() -> {
-            Voter voter = Optional.ofNullable(held.get(call.seat()))
-                    .flatMap(SeatFolder::voter)
+            Replica voter = Optional.ofNullable(held.get(call.seat()))
+                    .flatMap(HeldSeat::voter)
                     .orElseThrow(() -> new IOException("seat " + call.seat() + " is not open at " + address));
             return new Reply.Raft(voter.deliver(call));
         });
@@ -136,7 +114,7 @@ public final class Seats implements AutoCloseable {
 
     public CompletableFuture<Reply> survey(String id) {
         return later(() -> {
-            SeatFolder seat = held.get(id);
+            HeldSeat seat = held.get(id);
             if (seat == null || seat.isUnreadable()) {
                 return new Reply.Surveyed(null);
             }
@@ -158,90 +136,94 @@ public final class Seats implements AutoCloseable {
 
     @Override
     public void close() {
-        unlessClosed(() -> closed = true);
-        held.values().forEach(SeatFolder::close);
-        threads.shutdown();
+        closed = true;
+        disk.close();
+        held.values().forEach(HeldSeat::close);
     }
 
     private CompletableFuture<Reply> open(Seat fresh, List<Seat> first) {
         return later(() -> {
-            SeatFolder seat = seatFolder(fresh.id());
+            HeldSeat seat = heldSeat(fresh.id());
             if (held.putIfAbsent(fresh.id(), seat) == null) {
                 try {
                     seat.openNew(first);
                 } finally {
-                    threads.execute(() -> tend(seat));
+                    tend(seat, false, new Mandate(calls, loop));
                 }
             }
             return new Reply.Done();
         });
     }
 
-    /** Looks after one seat for as long as the node has it. */
-    private void tend(SeatFolder seat) {
-        boolean founding = seat.isBlank();
-        Mandate mandate = new Mandate();
-        while (!closed && !seat.isRetired()) {
-            try {
-                Thread.sleep(ROUND);
-                seat.closeIfStopped();
-                seat.voter().ifPresent(mandate::renewOrResign);
-                if ((founding && !everLed) || System.nanoTime() - ledAtNs > LEADERLESS.toNanos()) {
-                    seat.reopen();
-                }
-                unlessClosed(reserve::replenish);
-            } catch (InterruptedException e) {
-                return;
-            } catch (RuntimeException | OutOfMemoryError e) {
-                LOG.warn("{}: could not look after seat {}, and will try again", address, seat.id(), e);
-            }
+    /** Looks after one seat, a round at a time, for as long as the node has it. */
+    private void tend(HeldSeat seat, boolean founding, Mandate mandate) {
+        if (closed) {
+            return;
         }
-        seat.close();
-        unlessClosed(() -> forget(seat));
+        if (seat.isRetired()) {
+            var _ = later(() -> forget(seat));
+            return;
+        }
+        var _ = loop.pause(ROUND)
+                .thenComposeAsync(_ -> review(seat, mandate), disk.io())
+                .thenComposeAsync(_ -> reopenIfNeeded(seat, founding), disk.io())
+                .whenComplete((_, failure) -> {
+                    if (failure != null && !closed) {
+                        LOG.warn("{}: could not look after seat {}, and will try again", address, seat.id(), failure);
+                    }
+                    tend(seat, founding, mandate);
+                });
     }
 
-    private void forget(SeatFolder retired) {
-        retired.delete();
+    private CompletableFuture<?> review(HeldSeat seat, Mandate mandate) {
+        seat.closeIfStopped();
+        return seat.voter()
+                .<CompletableFuture<?>>map(mandate::renewOrResign)
+                .orElse(CompletableFuture.completedFuture(null));
+    }
+
+    private CompletableFuture<?> reopenIfNeeded(HeldSeat seat, boolean founding) {
+        boolean needed = (founding && !everLed) || loop.nanoTime() - ledAtNs > LEADERLESS.toNanos();
+        CompletableFuture<?> surveyed = needed ? seat.reopen() : CompletableFuture.completedFuture(null);
+        disk.keepRoom();
+        return surveyed;
+    }
+
+    private Reply forget(HeldSeat retired) {
+        retired.close();
+        disk.delete(retired.id());
         held.remove(retired.id());
         if (held.isEmpty()) {
-            reserve.giveUp();
+            disk.giveUpRoom();
         }
+        return new Reply.Done();
     }
 
-    /** Once the node has closed, its folder may be another's. */
-    private synchronized void unlessClosed(Runnable change) {
-        if (!closed) {
-            change.run();
-        }
-    }
-
-    private void succeed(Voter voter, Leader dead) {
+    /** A bid that failed would begin a term without a leader, and leave the next to Raft's own timeouts. */
+    private void succeed(Replica voter, Leader failed) {
         int turn = voter.seating().seats().stream()
-                .filter(seat -> !seat.address().equals(dead.address()))
+                .filter(seat -> !seat.address().equals(failed.address()))
                 .toList()
                 .indexOf(voter.seat());
-        try {
-            if (turn >= 0) {
-                Thread.sleep(TURN.multipliedBy(turn));
-                voter.succeed(dead);
-            }
-        } catch (IOException | IllegalStateException e) {
-            // Ratis throws the latter if the seat was closed while it waited for its turn.
-            LOG.debug("{} can't stand for election yet, and leaves it to the timeout", address, e);
-        } catch (InterruptedException e) {
-            Thread.currentThread().interrupt();
+        if (turn >= 0) {
+            var _ = loop.pause(TURN.multipliedBy(turn))
+                    .thenComposeAsync(_ -> Quorum.wouldElect(voter, calls), disk.io())
+                    .thenCompose(_ -> later(() -> {
+                        voter.succeed(failed);
+                        return new Reply.Done();
+                    }));
         }
     }
 
-    private Stream<Voter> voters() {
+    private Stream<Replica> voters() {
         return held.values().stream().flatMap(seat -> seat.voter().stream());
     }
 
-    private SeatFolder seatFolder(String id) {
-        return new SeatFolder(new Seat(id, address), folder.resolve(id), config, reserve, calls, onChange);
+    private HeldSeat heldSeat(String id) {
+        return new HeldSeat(new Seat(id, address), disk, config, calls, loop, onChange);
     }
 
     private CompletableFuture<Reply> later(Callable<Reply> work) {
-        return Tasks.call(work, threads);
+        return Tasks.call(work, disk.io());
     }
 }

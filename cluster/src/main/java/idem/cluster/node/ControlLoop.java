@@ -1,43 +1,44 @@
 package idem.cluster.node;
 
-import idem.cluster.control.Seats;
-import idem.cluster.control.Voter;
+import idem.cluster.consensus.Replica;
+import idem.cluster.consensus.Seats;
 import idem.cluster.leader.Leadership;
 import idem.cluster.leader.RunPorts;
 import idem.cluster.membership.Membership;
 import idem.cluster.net.Address;
+import idem.cluster.net.ClusterConfig;
+import idem.cluster.net.Transport;
 import idem.cluster.protocol.Calls;
 import idem.cluster.protocol.Leader;
 import idem.cluster.protocol.Reply;
 import idem.cluster.protocol.Request;
 import idem.cluster.store.Repairer;
-import idem.cluster.time.ThreadLoop;
-import java.io.IOException;
-import java.nio.file.Path;
+import idem.cluster.time.Loop;
 import java.time.Duration;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * The one thread on which a node leads. It watches the node's seats, and keeps a {@link Leadership} and a {@link
+ * The one loop on which a node leads. It watches the node's seats, and keeps a {@link Leadership} and a {@link
  * Repairer} for as long as one of them leads.
  */
-final class ControlThread implements AutoCloseable {
+final class ControlLoop implements AutoCloseable {
     private static final Duration TICK = Duration.ofMillis(20);
-    private static final Logger LOG = LoggerFactory.getLogger(ControlThread.class);
+    private static final Logger LOG = LoggerFactory.getLogger(ControlLoop.class);
 
-    private final ThreadLoop loop = ThreadLoop.named("control");
-    private final ThreadLoop coordinating = ThreadLoop.named("coordinator");
+    private final Loop loop;
+    private final Loop coordinating;
+    private final Loop repairing;
     private final AtomicBoolean woken = new AtomicBoolean();
     private final Address address;
     private final Calls calls;
     private final Seats seats;
-    private final Function<Leadership, Repairer> startRepair;
+    private final Transport transport;
     private final RunPorts ports;
     private final Supplier<Membership> membership;
     private volatile @Nullable Leadership leadership;
@@ -45,20 +46,21 @@ final class ControlThread implements AutoCloseable {
     private boolean ticking;
     private volatile boolean closed;
 
-    ControlThread(
-            NodeSettings settings,
-            Path seatsFolder,
-            Calls calls,
+    ControlLoop(
+            ClusterConfig config,
+            Transport transport,
+            Machine machine,
             RunPorts ports,
-            Function<Leadership, Repairer> startRepair,
-            Supplier<Membership> membership)
-            throws IOException {
-        this.address = settings.address();
-        this.calls = calls;
+            Supplier<Membership> membership) {
+        this.transport = transport;
         this.ports = ports;
-        this.startRepair = startRepair;
         this.membership = membership;
-        this.seats = new Seats(seatsFolder, settings.config(), address, calls, this::wake);
+        address = Objects.requireNonNull(transport.self().address());
+        calls = new Calls(transport);
+        loop = machine.newLoop("control");
+        coordinating = machine.newLoop("coordinator");
+        repairing = machine.newLoop("repair");
+        seats = new Seats(machine.seats(), config, address, calls, loop, this::wake);
     }
 
     Seats seats() {
@@ -94,6 +96,7 @@ final class ControlThread implements AutoCloseable {
         loop.execute(this::resign);
         loop.close();
         coordinating.close();
+        repairing.close();
         seats.close();
     }
 
@@ -129,13 +132,13 @@ final class ControlThread implements AutoCloseable {
         }
     }
 
-    private void lead(Voter voter) {
+    private void lead(Replica voter) {
         long term = voter.leadingTerm();
         if (term >= 0) {
             Leadership begun = new Leadership(
                     new Leader(term, address), voter, calls, ports, membership.get(), loop, coordinating);
             leadership = begun;
-            repairer = startRepair.apply(begun);
+            repairer = new Repairer(transport, membership.get().directory(), begun, repairing);
         }
     }
 

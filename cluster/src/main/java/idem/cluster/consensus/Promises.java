@@ -1,4 +1,4 @@
-package idem.cluster.control;
+package idem.cluster.consensus;
 
 import idem.cluster.protocol.SeatReport;
 
@@ -6,7 +6,7 @@ import idem.cluster.protocol.SeatReport;
  * How far a server had got when it stopped. Unlike a new process, the one that ran it can tell whether the disk has
  * forgotten anything since.
  */
-record Promises(Fence fence, long term, long syncedIndex) {
+public record Promises(Fence fence, long term, long syncedIndex) {
     boolean areKeptBy(SeatReport disk) {
         return disk.term() >= term && disk.log().index() >= syncedIndex;
     }

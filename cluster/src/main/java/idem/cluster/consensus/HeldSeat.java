@@ -1,41 +1,38 @@
-package idem.cluster.control;
+package idem.cluster.consensus;
 
 import idem.cluster.net.ClusterConfig;
 import idem.cluster.net.DistinctLog;
 import idem.cluster.protocol.Calls;
 import idem.cluster.protocol.Seat;
-import java.io.File;
+import idem.cluster.time.Loop;
 import java.io.IOException;
 import java.nio.channels.OverlappingFileLockException;
-import java.nio.file.Files;
-import java.nio.file.Path;
 import java.time.Duration;
-import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** One seat on disk, and its server while it has one. */
-final class SeatFolder {
+/** One seat on disk, and its server while it has one. What changes it blocks on the disk. */
+final class HeldSeat {
     /** A seat that failed to load may only have been short of memory or space, so it is tried again. */
     private static final Duration RELOAD_GAP = Duration.ofSeconds(5);
 
-    private static final Logger LOG = LoggerFactory.getLogger(SeatFolder.class);
+    private static final Logger LOG = LoggerFactory.getLogger(HeldSeat.class);
 
     private final Seat seat;
-    private final Path folder;
+    private final SeatDisk disk;
     private final ClusterConfig config;
-    private final Reserve reserve;
+    private final Loop loop;
     private final Calls calls;
     private final Runnable onChange;
     private final DistinctLog log = new DistinctLog();
 
-    private volatile @Nullable Voter voter;
+    private volatile @Nullable Replica voter;
     private volatile boolean unreadable;
     private volatile boolean lockedOut;
     private volatile boolean retired;
@@ -44,26 +41,20 @@ final class SeatFolder {
     private long failedAtNs;
     private boolean closed;
 
-    SeatFolder(Seat seat, Path folder, ClusterConfig config, Reserve reserve, Calls calls, Runnable onChange) {
+    HeldSeat(Seat seat, SeatDisk disk, ClusterConfig config, Calls calls, Loop loop, Runnable onChange) {
         this.seat = seat;
-        this.folder = folder;
+        this.disk = disk;
         this.config = config;
-        this.reserve = reserve;
+        this.loop = loop;
         this.calls = calls;
         this.onChange = onChange;
-    }
-
-    static void create(Path folder) throws IOException {
-        Files.createDirectories(folder);
-        SealedFile.sync(folder.resolve(".."));
-        SealedFile.sync(folder.resolve("../.."));
     }
 
     String id() {
         return seat.id();
     }
 
-    Optional<Voter> voter() {
+    Optional<Replica> voter() {
         return Optional.ofNullable(voter);
     }
 
@@ -84,29 +75,26 @@ final class SeatFolder {
         retired = true;
     }
 
-    boolean isBlank() {
-        return contents(folder).size() <= 1;
-    }
-
     /** Starts a seat that has never promised anything, and so needs no fence. Only a new group's has {@code first} seats. */
     synchronized void openNew(List<Seat> first) throws IOException {
-        reserve.drawIfShort();
-        create(folder);
-        start(Fence.open(), first);
+        if (closed) {
+            throw new IOException("the node is stopping");
+        }
+        voter = disk.create(seat, first, Fence.open(loop::nanoTime), onChange);
     }
 
     /** Loads the seat if need be, and surveys its peers unless it is current. */
-    void reopen() {
+    CompletableFuture<?> reopen() {
         Reopening next = load();
-        if (next != null && voter().filter(open -> !open.report().current()).isPresent()) {
-            next.attempt();
-        }
+        return next != null && voter().filter(open -> !open.report().current()).isPresent()
+                ? next.attempt()
+                : CompletableFuture.completedFuture(null);
     }
 
     /** A server that has stopped may have more in memory than on its disk, so it is loaded again before it is of use. */
     synchronized void closeIfStopped() {
         if (voter().filter(open -> !open.isAlive()).isPresent()) {
-            voter().flatMap(Voter::diskFailure)
+            voter().flatMap(Replica::diskFailure)
                     .ifPresent(cause -> log.report(seat.address() + ": seat " + id()
                             + " closes, since its disk can't be written; check that it has space: " + cause));
             stop();
@@ -118,15 +106,11 @@ final class SeatFolder {
         stop();
     }
 
-    void delete() {
-        contents(folder).reversed().forEach(path -> path.toFile().delete());
-    }
-
     private synchronized @Nullable Reopening load() {
-        if (voter == null && !closed && (!unreadable || System.nanoTime() - failedAtNs > RELOAD_GAP.toNanos())) {
+        if (voter == null && !closed && (!unreadable || loop.nanoTime() - failedAtNs > RELOAD_GAP.toNanos())) {
             try {
-                reserve.drawIfShort();
-                Voter loaded = start(Fence.closed(), foundingSeats());
+                Replica loaded = disk.open(seat, foundingSeats(), Fence.closed(loop::nanoTime), onChange);
+                voter = loaded;
                 if (loaded.seating().all().equals(List.of(seat))) {
                     // A group of one has no peer to ask, and Ratis does not wait to elect it.
                     loaded.fence().lowerTo(Fence.NONE);
@@ -134,7 +118,7 @@ final class SeatFolder {
                 if (promised != null && promised.areKeptBy(loaded.report())) {
                     loaded.fence().inherit(promised.fence());
                 }
-                reopening = new Reopening(loaded, calls);
+                reopening = new Reopening(loaded, calls, loop);
                 unreadable = false;
             } catch (IOException | RuntimeException e) {
                 if (!unreadable) {
@@ -147,7 +131,7 @@ final class SeatFolder {
                 unreadable = true;
                 lockedOut = Stream.<Throwable>iterate(e, Objects::nonNull, Throwable::getCause)
                         .anyMatch(OverlappingFileLockException.class::isInstance);
-                failedAtNs = System.nanoTime();
+                failedAtNs = loop.nanoTime();
             }
         }
         return reopening;
@@ -155,24 +139,13 @@ final class SeatFolder {
 
     /** Once the log has been trimmed, the first configuration must not stand in for a later one that was lost. */
     private List<Seat> foundingSeats() {
-        boolean trimmed = contents(folder).stream()
-                .anyMatch(path -> path.toFile().getName().startsWith("snapshot."));
+
         List<Seat> founders = Seat.founding(config);
-        return founders.contains(seat) && !trimmed ? founders : List.of();
-    }
-
-    private Voter start(Fence fence, List<Seat> first) throws IOException {
-        if (closed) {
-            throw new IOException("the node is stopping");
-        }
-
-        Voter started = new Voter(seat, folder, first, config.founders().size(), fence, calls, onChange);
-        voter = started;
-        return started;
+        return founders.contains(seat) && !disk.isTrimmed(id()) ? founders : List.of();
     }
 
     private void stop() {
-        Voter open = voter;
+        Replica open = voter;
         voter = null;
         reopening = null;
         if (open != null) {
@@ -184,17 +157,5 @@ final class SeatFolder {
                 LOG.warn("{}: seat {} did not close cleanly", seat.address(), id(), e);
             }
         }
-    }
-
-    /** Lists the folder and everything in it, parents first. A running server may rename files meanwhile. */
-    static List<Path> contents(Path folder) {
-        List<Path> paths = new ArrayList<>(List.of(folder));
-        for (int i = 0; i < paths.size(); i++) {
-            File[] children = paths.get(i).toFile().listFiles();
-            if (children != null) {
-                Arrays.stream(children).map(File::toPath).forEach(paths::add);
-            }
-        }
-        return paths;
     }
 }

@@ -1,7 +1,8 @@
-package idem.cluster.control;
+package idem.cluster.consensus;
 
 import idem.cluster.protocol.LogPosition;
 import java.time.Duration;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -9,7 +10,7 @@ import org.jspecify.annotations.Nullable;
  * on disk may have forgotten votes and entries, so it is silent until a survey gives it a floor: a term and a log
  * position that are at least as high as anything it could have promised.
  */
-final class Fence {
+public final class Fence {
     /**
      * @param term the seat takes no part in this term or an earlier one, since it may have voted in them already
      * @param log the seat helps to elect nobody whose log ends before this, itself included
@@ -22,25 +23,28 @@ final class Fence {
     private static final Duration CAMPAIGN_DELAY = Duration.ofMillis(100);
 
     private volatile @Nullable Floor floor;
-    private volatile long openedAtNs = System.nanoTime();
+    private final LongSupplier nanoClock;
+    private volatile long openedAtNs;
 
-    private Fence(@Nullable Floor floor) {
+    private Fence(@Nullable Floor floor, LongSupplier nanoClock) {
         this.floor = floor;
+        this.nanoClock = nanoClock;
+        openedAtNs = nanoClock.getAsLong();
     }
 
-    static Fence open() {
-        return new Fence(NONE);
+    public static Fence open(LongSupplier nanoClock) {
+        return new Fence(NONE, nanoClock);
     }
 
-    static Fence closed() {
-        return new Fence(null);
+    public static Fence closed(LongSupplier nanoClock) {
+        return new Fence(null, nanoClock);
     }
 
     /** Every survey's floor is safe by itself, so the lowest is kept: a higher one may name a log that has since died. */
     synchronized void lowerTo(Floor surveyed) {
         Floor old = floor;
         if (old == null) {
-            openedAtNs = System.nanoTime();
+            openedAtNs = nanoClock.getAsLong();
         }
         floor = old == null
                 ? surveyed
@@ -56,22 +60,22 @@ final class Fence {
     }
 
     /** A pre-vote promises nothing and carries the term before the election's, so only its log is judged. */
-    boolean admitsCandidate(long term, LogPosition log, boolean preVote) {
+    public boolean admitsCandidate(long term, LogPosition log, boolean preVote) {
         Floor now = floor;
         return now != null && (preVote || term > now.term()) && log.compareTo(now.log()) >= 0;
     }
 
-    boolean mayCampaign() {
-        return System.nanoTime() - openedAtNs > CAMPAIGN_DELAY.toNanos();
+    public boolean mayCampaign() {
+        return nanoClock.getAsLong() - openedAtNs > CAMPAIGN_DELAY.toNanos();
     }
 
-    boolean admitsLeader(long term) {
+    public boolean admitsLeader(long term) {
         Floor now = floor;
         return now != null && term > now.term();
     }
 
     /** Says whether a seat with this log has forgotten nothing. A leader that the fence admitted has then written to it. */
-    boolean isCurrent(LogPosition log) {
+    public boolean isCurrent(LogPosition log) {
         Floor now = floor;
         return now != null && (now.equals(NONE) || log.term() > now.term());
     }

@@ -1,15 +1,14 @@
-package idem.cluster.control;
+package idem.cluster.consensus;
 
 import idem.cluster.net.Address;
 import idem.cluster.protocol.Calls;
 import idem.cluster.protocol.Reply;
 import idem.cluster.protocol.Request;
 import idem.cluster.protocol.Seat;
+import idem.cluster.time.Loop;
 import java.time.Duration;
-import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -17,44 +16,59 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** Surveys a closed seat's peers, to find a floor for its {@link Fence}. */
-final class Reopening {
+public final class Reopening {
     private static final Duration ANSWER_TIMEOUT = Duration.ofMillis(1500);
     /** How long a silent seat is waited for when the others' answers would do. */
     private static final Duration PATIENCE = Duration.ofSeconds(3);
 
     private static final Logger LOG = LoggerFactory.getLogger(Reopening.class);
 
-    private final Voter voter;
+    private final Replica voter;
     private final Calls calls;
-    private final long startedNs = System.nanoTime();
+    private final Loop loop;
+    private final long startedNs;
     private boolean complained;
 
-    Reopening(Voter voter, Calls calls) {
+    public Reopening(Replica voter, Calls calls, Loop loop) {
+        this.loop = loop;
+        startedNs = loop.nanoTime();
         this.voter = voter;
         this.calls = calls;
     }
 
-    /** Makes one survey, and blocks until it is over. */
-    void attempt() {
-        if (isAwayFromHome()) {
-            return;
+    /** Makes one survey, and completes when it is over. */
+    public CompletableFuture<?> attempt() {
+        return isAwayFromHome()
+                ? CompletableFuture.completedFuture(null)
+                : askTheRest(new Survey(voter.seat().id(), voter.report()), new HashSet<>(Set.of(voter.seat())));
+    }
+
+    /** An answer may name a later configuration, whose seats must then be asked too. */
+    private CompletableFuture<Void> askTheRest(Survey survey, Set<Seat> asked) {
+        List<Seat> rest = survey.electorate().stream()
+                .filter(seat -> !asked.contains(seat))
+                .toList();
+        if (rest.isEmpty()) {
+            conclude(survey);
+            return CompletableFuture.completedFuture(null);
         }
-        Survey survey = new Survey(voter.seat().id(), voter.report());
-        Set<Seat> asked = new HashSet<>(Set.of(voter.seat()));
-        while (!asked.containsAll(survey.electorate())) {
-            Map<Seat, CompletableFuture<Reply>> answers = new HashMap<>();
-            for (Seat seat : survey.electorate()) {
-                if (asked.add(seat)) {
-                    answers.put(seat, calls.send(seat.address(), new Request.Survey(seat.id()), ANSWER_TIMEOUT));
-                }
-            }
-            answers.forEach((seat, answer) -> {
-                if (answer.exceptionally(_ -> new Reply.Done()).join() instanceof Reply.Surveyed surveyed) {
-                    survey.add(seat.id(), surveyed.report());
-                }
-            });
-        }
-        boolean waited = System.nanoTime() - startedNs > PATIENCE.toNanos();
+        asked.addAll(rest);
+        CompletableFuture<?>[] answers = rest.stream()
+                .map(seat -> calls.send(seat.address(), new Request.Survey(seat.id()), ANSWER_TIMEOUT)
+                        .handleAsync(
+                                (reply, _) -> {
+                                    if (reply instanceof Reply.Surveyed surveyed) {
+                                        survey.add(seat.id(), surveyed.report());
+                                    }
+                                    return reply;
+                                },
+                                loop))
+                .toArray(CompletableFuture<?>[]::new);
+        return CompletableFuture.allOf(answers).thenCompose(_ -> askTheRest(survey, asked));
+    }
+
+    private void conclude(Survey survey) {
+        boolean waited = loop.nanoTime() - startedNs > PATIENCE.toNanos();
         Optional<Fence.Floor> floor = survey.floor(waited);
         floor.ifPresent(voter.fence()::lowerTo);
         if (floor.isEmpty() && waited && !complained) {

@@ -1,4 +1,4 @@
-package idem.cluster.control;
+package idem.cluster.consensus;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -78,7 +78,7 @@ class SurveyTest {
 
     @Test
     void aFenceKeepsASeatOutOfOldTermsAndAwayFromShortLogs() {
-        Fence fence = Fence.closed();
+        Fence fence = Fence.closed(System::nanoTime);
         assertThat(fence.admitsLeader(9)).isFalse();
         assertThat(fence.admitsCandidate(9, COMMITTED, true)).isFalse();
 

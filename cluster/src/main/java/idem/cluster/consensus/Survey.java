@@ -1,4 +1,4 @@
-package idem.cluster.control;
+package idem.cluster.consensus;
 
 import idem.cluster.net.Address;
 import idem.cluster.protocol.LogPosition;

@@ -1,0 +1,81 @@
+package idem.cluster.consensus;
+
+import idem.cluster.protocol.Calls;
+import idem.cluster.protocol.Reply;
+import idem.cluster.protocol.Request;
+import idem.cluster.protocol.Seat;
+import idem.cluster.protocol.SeatReport;
+import idem.cluster.protocol.Seating;
+import java.io.IOException;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
+
+/** Asks the other seats what they hold, to find whether a majority agree with this one. */
+public final class Quorum {
+    private final Seating seating;
+    private final Set<Seat> agreed = new HashSet<>();
+    private final CompletableFuture<Void> reached = new CompletableFuture<>();
+
+    private Quorum(Seating seating) {
+        this.seating = seating;
+    }
+
+    /**
+     * Completes if a majority have seen no later term. Then no later leader had been elected when the call began, so this
+     * one's ledger held everything that anyone had been told.
+     *
+     * <p>Ratis's own linearizable reads skip this round whenever the commit index has been confirmed once before, so a
+     * leader that has been cut off goes on answering them.
+     */
+    public static CompletableFuture<?> confirmsLeader(Replica leader, long term, Calls calls) {
+        Seating seating = leader.seating();
+        return leader.leadingTerm() == term
+                ? ask(leader.seat(), seating, calls, report -> report.term() <= term)
+                : CompletableFuture.failedFuture(new IOException("term " + term + " is over"));
+    }
+
+    /** Completes if a majority would elect a seat just now. */
+    static CompletableFuture<?> wouldElect(Replica candidate, Calls calls) {
+        SeatReport own = candidate.report();
+        return ask(
+                candidate.seat(),
+                own.seating(),
+                calls,
+                report -> report.term() <= own.term() && report.log().compareTo(own.log()) <= 0);
+    }
+
+    private static CompletableFuture<?> ask(Seat own, Seating seating, Calls calls, Predicate<SeatReport> agrees) {
+        Quorum quorum = new Quorum(seating);
+        quorum.count(own);
+        CompletableFuture<?>[] answers = seating.all().stream()
+                .filter(seat -> !seat.equals(own))
+                .map(seat -> calls.send(seat.address(), new Request.Survey(seat.id()), Replica.CALL_TIMEOUT)
+                        .thenAccept(reply -> {
+                            if (reply instanceof Reply.Surveyed(SeatReport report)
+                                    && report != null
+                                    && report.current()
+                                    && agrees.test(report)) {
+                                quorum.count(seat);
+                            }
+                        }))
+                .toArray(CompletableFuture<?>[]::new);
+        var _ = CompletableFuture.allOf(answers)
+                .whenComplete((_, _) -> quorum.reached.completeExceptionally(
+                        new IOException("too few voters agreed with seat " + own.id())));
+        return quorum.reached;
+    }
+
+    private synchronized void count(Seat seat) {
+        agreed.add(seat);
+        if (hasMajorityOf(seating.seats()) && (!seating.isChanging() || hasMajorityOf(seating.outgoing()))) {
+            reached.complete(null);
+        }
+    }
+
+    private boolean hasMajorityOf(List<Seat> seats) {
+        return seats.stream().filter(agreed::contains).count() > seats.size() / 2;
+    }
+}

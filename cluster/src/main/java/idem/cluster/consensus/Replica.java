@@ -1,0 +1,74 @@
+package idem.cluster.consensus;
+
+import idem.cluster.ledger.Entry;
+import idem.cluster.ledger.Ledger;
+import idem.cluster.protocol.Leader;
+import idem.cluster.protocol.Request;
+import idem.cluster.protocol.Seat;
+import idem.cluster.protocol.SeatReport;
+import idem.cluster.protocol.Seating;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One seat's running Raft server: Ratis on a real node, and a model of it in the simulator. It says nothing that its {@link
+ * Fence} forbids. It is thread-safe.
+ */
+public interface Replica extends AutoCloseable {
+    /** How long a call between seats may take. */
+    Duration CALL_TIMEOUT = Duration.ofSeconds(2);
+
+    Seat seat();
+
+    Fence fence();
+
+    /** Returns what this seat has applied. It is up to date only on a leader, once a {@link Quorum} has confirmed it. */
+    Ledger ledger();
+
+    /** Returns the term in which this seat leads, having applied all that earlier leaders committed, or else -1. */
+    long leadingTerm();
+
+    /** Completes once the entry has been committed in {@code term} and applied here. If it fails, it still may be. */
+    CompletableFuture<?> propose(long term, Entry entry);
+
+    /** Returns the latest configuration in this seat's log. */
+    Seating seating();
+
+    /** Returns the configuration if it has been committed, and no change is under way. */
+    Optional<Seating> committedSeating();
+
+    /** Changes who votes, once any new seat is up to date. This seat must stay. */
+    CompletableFuture<?> reseat(long term, List<Seat> seats);
+
+    /** With no heir, it only steps down. */
+    CompletableFuture<?> handOver(@Nullable Seat heir);
+
+    SeatReport report();
+
+    /** Returns the leader that this seat follows, if any. */
+    Optional<Leader> followed();
+
+    /** Lists the seats to which this leader should be sending its log, and for which it has no sender. */
+    List<Seat> neglected();
+
+    boolean isAlive();
+
+    Optional<Throwable> diskFailure();
+
+    /** It may be called once the server has stopped. */
+    Promises promises();
+
+    /** Answers a peer's call, and blocks until then. */
+    byte[] deliver(Request.Raft call) throws IOException;
+
+    /** Stands for election now, if it still follows that leader, instead of waiting for a timeout. It may block. */
+    void succeed(Leader failed) throws IOException;
+
+    /** Blocks until the seat's files may be opened again. */
+    @Override
+    void close() throws IOException;
+}

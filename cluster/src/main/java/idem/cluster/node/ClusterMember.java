@@ -1,0 +1,210 @@
+package idem.cluster.node;
+
+import idem.cluster.consensus.Seats;
+import idem.cluster.index.IndexFollower;
+import idem.cluster.leader.Leadership;
+import idem.cluster.leader.RunPorts;
+import idem.cluster.ledger.Applicant;
+import idem.cluster.ledger.NodeRecord;
+import idem.cluster.membership.Membership;
+import idem.cluster.net.Address;
+import idem.cluster.net.ClusterConfig;
+import idem.cluster.net.Label;
+import idem.cluster.net.LinkListener;
+import idem.cluster.net.Service;
+import idem.cluster.net.Transport;
+import idem.cluster.protocol.Calls;
+import idem.cluster.protocol.Reply;
+import idem.cluster.protocol.Request;
+import idem.cluster.protocol.View;
+import idem.cluster.store.BlobStore;
+import idem.cluster.time.Loop;
+import java.io.IOException;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * All of a node's protocols, put together: membership and health, its seats, the leader's desks while one of those leads, the
+ * store, and the hosts of runs. It is handed its network and its machine, so the simulator runs just what a real node does.
+ */
+public final class ClusterMember implements AutoCloseable {
+    private static final Logger LOG = LoggerFactory.getLogger(ClusterMember.class);
+
+    private final Applicant who;
+    private final Transport transport;
+    private final Machine machine;
+    private final Loop loop;
+    private final Loop storing;
+    private final ControlLoop control;
+    private final Membership membership;
+    private final IndexFollower indexFollower;
+    private final CompletableFuture<String> refusal = new CompletableFuture<>();
+    private volatile int disk = -1;
+    private @Nullable BlobStore store;
+    private volatile @Nullable Hosts hosts;
+
+    public ClusterMember(ClusterConfig config, Applicant who, Transport transport, Machine machine) {
+        this.who = who;
+        this.transport = transport;
+        this.machine = machine;
+        Calls calls = new Calls(transport);
+        Events events = new Events();
+        loop = machine.newLoop("membership");
+        storing = machine.newLoop("store");
+        control = new ControlLoop(config, transport, machine, events, this::membership);
+        membership = new Membership(
+                config, who, machine.history(), transport, control.seats(), loop, machine.isCrowded(), events);
+        indexFollower = new IndexFollower(machine.index(), calls, loop);
+    }
+
+    /** Returns at once. The node joins in the background, whenever it finds a leader. */
+    public void start() {
+        new Calls(transport).serve(this::answer);
+        transport.onMessage(Service.HOST, (_, label, packet) -> toHost(label, packet));
+
+        transport.onMessage(Service.COORDINATOR, (_, label, packet) -> toCoordinator(label, packet));
+        transport.addListener(new Events());
+        control.start();
+        membership.start();
+        indexFollower.start();
+    }
+
+    /** Completes, with the reason, if the cluster turns this node away for good. */
+    public CompletableFuture<String> refusal() {
+        return refusal;
+    }
+
+    public Membership membership() {
+        return membership;
+    }
+
+    Seats seats() {
+        return control.seats();
+    }
+
+    /** Returns -1 until the node has joined. */
+    int disk() {
+        return disk;
+    }
+
+    Optional<Hosts> hosts() {
+        return Optional.ofNullable(hosts);
+    }
+
+    /** The transport must have been closed. */
+    @Override
+    public void close() {
+        loop.close();
+        indexFollower.close();
+        control.close();
+        stopHosting();
+        if (store != null) {
+            store.close();
+        }
+        storing.close();
+    }
+
+    private CompletableFuture<Reply> answer(Request request) {
+        Leadership leadership = control.leadership();
+        return switch (request) {
+            case Request.ForLeader asked when leadership != null -> control.answer(leadership, asked);
+            case Request.ForLeader _, Request.WhoLeads _ ->
+                now(new Reply.Redirect(leadership != null ? leadership.leader() : membership.currentLeader()));
+            case Request.Identify _ -> now(new Reply.Identified(who));
+            case Request.Raft call -> seats().deliver(call);
+            case Request.Survey survey -> seats().survey(survey.seat());
+            case Request.TakeSeat take -> seats().take(take.seat());
+            case Request.FoundGroup found ->
+                found.era().equals(transport.era())
+                        ? seats().foundAlone()
+                        : now(new Reply.NotYet("it is in another era"));
+            case Request.Announce announce -> {
+                membership.announce(announce.leader());
+                yield now(new Reply.Done());
+            }
+            case Request.ForMachine asked -> machine.answer(asked);
+        };
+    }
+
+    private void toHost(Label label, byte[] packet) {
+        Hosts now = hosts;
+        if (now != null) {
+            now.receive(label, packet);
+        }
+    }
+
+    private void toCoordinator(Label label, byte[] packet) {
+        Leadership leadership = control.leadership();
+        if (leadership != null) {
+            leadership.receive(label.run(), label.fromNode(), packet);
+        }
+    }
+
+    private void stopHosting() {
+        Hosts old = hosts;
+        hosts = null;
+        if (old != null) {
+            old.close();
+        }
+    }
+
+    private static CompletableFuture<Reply> now(Reply reply) {
+        return CompletableFuture.completedFuture(reply);
+    }
+
+    /** Connects the parts, which know each other only by these interfaces. */
+    private final class Events implements Membership.Listener, LinkListener, RunPorts {
+        @Override
+        public void joined(NodeRecord self, long history) throws IOException {
+            machine.joined(history);
+            if (store == null) {
+                store = new BlobStore(
+                        machine.openVolume(), machine.index(), self.disk(), transport, membership.directory(), storing);
+            }
+            disk = self.disk();
+            Hosts old = hosts;
+            if (old == null || old.node() != self.node()) {
+                stopHosting();
+                hosts = new Hosts(self.node(), transport, membership, store, machine);
+                LOG.info("joined as {}", self);
+            }
+        }
+
+        @Override
+        public void viewed(View view) {
+            Objects.requireNonNull(hosts).follow(view);
+            indexFollower.viewed(view, membership.directory().live().size());
+        }
+
+        @Override
+        public void refused(String why) {
+            LOG.error("the node at {} can't join: {}", who.address(), why);
+            stopHosting();
+            refusal.complete(why);
+        }
+
+        @Override
+        public void leaderFailed(Address leader) {
+            seats().died(leader);
+        }
+
+        @Override
+        public void reset(Address peer) {
+            hosts().ifPresent(joined -> joined.connectionReset(peer));
+        }
+
+        @Override
+        public void refused(Address peer) {
+            seats().died(peer);
+        }
+
+        @Override
+        public Optional<Ports> forRun(long run) {
+            return hosts().map(joined -> joined.ports(run));
+        }
+    }
+}

@@ -1,0 +1,46 @@
+package idem.cluster.node;
+
+import idem.cluster.consensus.SeatDisk;
+import idem.cluster.index.ResultIndex;
+import idem.cluster.protocol.Reply;
+import idem.cluster.protocol.Request;
+import idem.cluster.store.Volume;
+import idem.cluster.time.Loop;
+import idem.engine.host.RunHost;
+import idem.engine.ports.BlobRef;
+import idem.engine.ports.Blobs;
+import idem.engine.ports.Network;
+import java.io.IOException;
+import java.util.concurrent.CompletableFuture;
+
+/** What a {@link ClusterMember} runs on: a real process and its data folder, or the simulator's models of them. */
+public interface Machine {
+    /**
+     * A run's host, which the machine ticks.
+     *
+     * @param release gives back its share of the machine, once it has been closed
+     */
+    record Hosted(RunHost host, Runnable release) {}
+
+    /** Makes a loop. It costs nothing until it is given a task. */
+    Loop newLoop(String name);
+
+    /** Says whether hundreds of nodes share this machine, and must spare its sockets and cores. */
+    boolean isCrowded();
+
+    SeatDisk seats();
+
+    ResultIndex index();
+
+    /** Returns the {@link idem.cluster.ledger.Roster#history} that the disk has been part of, or 0 if none. */
+    long history();
+
+    /** Notes, durably, the history that the disk has joined. */
+    void joined(long history) throws IOException;
+
+    Volume openVolume() throws IOException;
+
+    Hosted host(long run, int node, BlobRef plan, Network network, Blobs blobs);
+
+    CompletableFuture<Reply> answer(Request.ForMachine request);
+}
