@@ -1,6 +1,7 @@
 package idem.cluster.control;
 
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import org.apache.ratis.RaftConfigKeys;
@@ -10,7 +11,7 @@ import org.apache.ratis.util.SizeInBytes;
 import org.apache.ratis.util.TimeDuration;
 
 /** How Ratis is tuned for a small log, on machines whose cores are all busy with something else. */
-final class RatisSettings {
+public final class RatisSettings {
 
     /** A leader that is given more than it can send in one call, 4 MiB with Ratis's own fields, steps down. */
     static final int MOST_ENTRY_BYTES = (4 << 20) - 1024;
@@ -23,6 +24,11 @@ final class RatisSettings {
     private static final int MOST_EXTRA_MS = 2000;
 
     private RatisSettings() {}
+
+    /** Returns how long a seat waits, at least, for a silent leader of a cluster that was founded with so many nodes. */
+    public static Duration leastElectionTimeout(int nodes) {
+        return Duration.ofMillis(LEAST_TIMEOUT_MS + extraMs(nodes));
+    }
 
     /** Ratis reads its settings once, so they suit the {@code nodes} that the cluster was founded with. */
     static RaftProperties forSeatIn(Path folder, int nodes) {

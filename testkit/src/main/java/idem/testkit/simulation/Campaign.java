@@ -17,11 +17,16 @@ import java.util.stream.LongStream;
 public record Campaign(List<Verdict> failures, Coverage coverage) {
     /** Runs the schedules whose seeds count up from {@code firstSeed}, {@code threads} at a time. */
     public static Campaign run(Subject subject, long firstSeed, int schedules, int threads) {
+        return run(seed -> Simulation.run(subject, seed), firstSeed, schedules, threads);
+    }
+
+    /** Does the same with any simulator. */
+    public static Campaign run(LongFunction<Verdict> schedule, long firstSeed, int schedules, int threads) {
         var coverage = new Coverage();
         // The common pool won't do: preparing a submission waits for it.
         try (ExecutorService pool = Executors.newFixedThreadPool(threads)) {
             List<CompletableFuture<Verdict>> verdicts = LongStream.range(firstSeed, firstSeed + schedules)
-                    .mapToObj(seed -> CompletableFuture.supplyAsync(() -> Simulation.run(subject, seed), pool))
+                    .mapToObj(seed -> CompletableFuture.supplyAsync(() -> schedule.apply(seed), pool))
                     .toList();
             verdicts.forEach(verdict -> verdict.join().coverage().counts().forEach(coverage::add));
             return new Campaign(

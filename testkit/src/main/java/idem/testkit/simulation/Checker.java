@@ -7,7 +7,7 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** Holds a run to one promise. It reports each breach to the consumer that it is given. */
-interface Checker {
+public interface Checker {
     /** Looks at the state that clients see, just after {@code command} was committed. */
     default void committed(RunState before, @Nullable RunCommand command, RunState after, Consumer<String> breach) {}
 

@@ -18,7 +18,7 @@ import java.util.List;
  * @param faults how many strike, unless the run ends first
  * @param faultGapNs the most that passes between two of them
  */
-record Conditions(
+public record Conditions(
         int machines,
         int shards,
         HostSettings settings,
@@ -31,7 +31,7 @@ record Conditions(
         long faultGapNs) {
     private static final List<Integer> SHARD_COUNTS = List.of(1, 3, 3, 3, 7, 7, 7, 12);
 
-    static Conditions draw(Dice dice) {
+    public static Conditions draw(Dice dice) {
         long clockStepNs = dice.scale(MS / 20, 10 * MS);
         var tuning = new Tuning(
                 dice.oneIn(8) ? 0 : clockStepNs * dice.scale(1, 30),
@@ -60,6 +60,28 @@ record Conditions(
                 machines,
                 shards,
                 eager,
+                clockStepNs,
+                workerDelayNs,
+                latencyNs,
+                syncNs,
+                suspicionNs,
+                faults,
+                faultGapNs);
+    }
+
+    /** One-core machines with the main job's round trips of 2 to 5 ms, on which no fault strikes unless it is called for. */
+    public static Conditions standard(int machines) {
+        var tuning = new Tuning(4 * MS, 2, 1 << 24, false);
+        return new Conditions(
+                machines, 2 * machines, new HostSettings(1, 1 << 30, tuning), MS / 10, 0, 5 * MS / 2, 4 * MS, 0, 0, 0);
+    }
+
+    /** Returns these conditions on another number of machines. */
+    public Conditions on(int others) {
+        return new Conditions(
+                others,
+                shards,
+                settings,
                 clockStepNs,
                 workerDelayNs,
                 latencyNs,

@@ -15,11 +15,11 @@ public final class Coverage {
         return new TreeMap<>(counts);
     }
 
-    void count(String what) {
+    public void count(String what) {
         add(what, 1);
     }
 
-    synchronized void add(String what, long times) {
+    public synchronized void add(String what, long times) {
         counts.merge(what, times, Long::sum);
     }
 }

@@ -6,18 +6,18 @@ import java.util.List;
 import java.util.SplittableRandom;
 
 /** The only source of chance in a schedule. */
-final class Dice {
+public final class Dice {
     private final SplittableRandom random;
 
-    Dice(long seed) {
+    public Dice(long seed) {
         random = new SplittableRandom(seed);
     }
 
-    long anyLong() {
+    public long anyLong() {
         return random.nextLong();
     }
 
-    boolean oneIn(int odds) {
+    public boolean oneIn(int odds) {
         return random.nextInt(odds) == 0;
     }
 
@@ -25,24 +25,24 @@ final class Dice {
         return probability > 0 && random.nextDouble() < probability;
     }
 
-    int between(int least, int most) {
+    public int between(int least, int most) {
         return random.nextInt(least, most + 1);
     }
 
-    long upTo(long most) {
+    public long upTo(long most) {
         return random.nextLong(most + 1);
     }
 
     /** Draws a number whose order of magnitude is uniform. */
-    long scale(long least, long most) {
+    public long scale(long least, long most) {
         return (long) (least * StrictMath.pow((double) most / least, random.nextDouble()));
     }
 
-    <T> T pick(List<T> choices) {
+    public <T> T pick(List<T> choices) {
         return choices.get(random.nextInt(choices.size()));
     }
 
-    <T> List<T> shuffled(List<T> items) {
+    public <T> List<T> shuffled(List<T> items) {
         List<T> shuffled = new ArrayList<>(items);
         Collections.shuffle(shuffled, random);
         return shuffled;

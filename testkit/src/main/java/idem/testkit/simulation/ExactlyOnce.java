@@ -7,7 +7,7 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** Checks P3 by each object's history, whose hash covers every request that it served, in order. */
-record ExactlyOnce(Outcome expected) implements Checker {
+public record ExactlyOnce(Outcome expected) implements Checker {
     @Override
     public void stopped(RunState last, @Nullable Outcome outcome, Consumer<String> breach) {
         if (outcome == null) {

@@ -7,7 +7,7 @@ import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 
 /** A program cut into shards, as many schedules share it. */
-final class Layout {
+public final class Layout {
     /** Loading costs more than a schedule does. Two loaders still make state cross from one to the other. */
     private static final int LOADERS = 2;
 
@@ -20,6 +20,10 @@ final class Layout {
         planSha256 = Storage.sha256(submission.plan());
     }
 
+    public Submission submission() {
+        return submission;
+    }
+
     RunState submitTo(Storage storage) {
         return RunState.submitted(
                         storage.preload(planSha256, submission.plan()),
@@ -30,7 +34,7 @@ final class Layout {
                 .along(submission.line());
     }
 
-    LoadedProgram loadedOn(int node) {
+    public LoadedProgram loadedOn(int node) {
         return loaded.computeIfAbsent(node % LOADERS, _ -> new LoadedProgram(submission.plan()));
     }
 }

@@ -9,7 +9,7 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** Checks P1: each result as it is saved, and the rest of the answer at the end. */
-record SameAnswer(Subject subject) implements Checker {
+public record SameAnswer(Subject subject) implements Checker {
     @Override
     public void committed(RunState before, @Nullable RunCommand command, RunState after, Consumer<String> breach) {
         for (SavedResult result :

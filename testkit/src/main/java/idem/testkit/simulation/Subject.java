@@ -34,7 +34,7 @@ public final class Subject {
         return outcome;
     }
 
-    Layout inShards(int shards) {
+    public Layout inShards(int shards) {
         return layouts.computeIfAbsent(shards, _ -> new Layout(Submission.inShards(program, shards)));
     }
 }

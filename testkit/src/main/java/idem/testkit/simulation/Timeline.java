@@ -3,9 +3,9 @@ package idem.testkit.simulation;
 import java.util.PriorityQueue;
 
 /** Virtual time, and the events that are due. */
-final class Timeline {
-    static final long MS = 1_000_000;
-    static final long SECOND = 1000 * MS;
+public final class Timeline {
+    public static final long MS = 1_000_000;
+    public static final long SECOND = 1000 * MS;
 
     private final PriorityQueue<Event> events = new PriorityQueue<>();
     private long nowNs;
@@ -19,15 +19,15 @@ final class Timeline {
         }
     }
 
-    long nowNs() {
+    public long nowNs() {
         return nowNs;
     }
 
-    void after(long delayNs, Runnable action) {
+    public void after(long delayNs, Runnable action) {
         events.add(new Event(nowNs + delayNs, scheduled++, action));
     }
 
-    void step() {
+    public void step() {
         Event event = events.remove();
         nowNs = event.dueNs();
         witness(nowNs);
@@ -35,12 +35,12 @@ final class Timeline {
     }
 
     /** Adds a fact to the trace. */
-    void witness(long fact) {
+    public void witness(long fact) {
         trace = Long.rotateLeft((trace ^ fact) * 0x9E3779B97F4A7C15L, 29);
     }
 
     /** Returns a hash of the time of every event and the bytes of every packet so far. */
-    long trace() {
+    public long trace() {
         return trace;
     }
 }

@@ -19,9 +19,9 @@ import org.objectweb.asm.tree.MethodNode;
 import org.objectweb.asm.tree.VarInsnNode;
 
 /** A change to one method's bytecode. None adds a branch, so the method's stack map stays right. */
-record Patch(String owner, String method, Consumer<MethodNode> change) {
+public record Patch(String owner, String method, Consumer<MethodNode> change) {
     /** Runs {@code code} at the start of the method. */
-    static Patch prologue(String owner, String method, AbstractInsnNode... code) {
+    public static Patch prologue(String owner, String method, AbstractInsnNode... code) {
         return new Patch(owner, method, node -> node.instructions.insert(listOf(code)));
     }
 
@@ -32,7 +32,7 @@ record Patch(String owner, String method, Consumer<MethodNode> change) {
     }
 
     /** Has the method drop its result, and return what {@code code} pushes. */
-    static Patch result(String owner, String method, AbstractInsnNode... code) {
+    public static Patch result(String owner, String method, AbstractInsnNode... code) {
         return new Patch(owner, method, node -> {
             Type type = Type.getReturnType(node.desc);
             forEach(node, instruction -> instruction.getOpcode() == type.getOpcode(Opcodes.IRETURN), instruction -> {
@@ -41,6 +41,22 @@ record Patch(String owner, String method, Consumer<MethodNode> change) {
                 node.instructions.insertBefore(instruction, listOf(code));
             });
         });
+    }
+
+    /** Has a method without a result do nothing. */
+    public static Patch emptied(String owner, String method) {
+        return new Patch(owner, method, node -> {
+            node.instructions = listOf(new InsnNode(Opcodes.RETURN));
+            node.tryCatchBlocks.clear();
+            node.localVariables = null;
+        });
+    }
+
+    /** Replaces a small number wherever the method uses it. */
+    public static Patch number(String owner, String method, int old, int replacement) {
+        return new Patch(owner, method, node -> forEach(node,
+                instruction -> instruction instanceof IntInsnNode push && push.operand == old,
+                instruction -> node.instructions.set(instruction, new LdcInsnNode(replacement))));
     }
 
     /** Has the method call {@code hook} of {@link Hooks} in place of {@code callee}, with the receiver first. */

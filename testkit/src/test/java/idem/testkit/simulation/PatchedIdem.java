@@ -10,7 +10,7 @@ import org.objectweb.asm.ClassWriter;
 import org.objectweb.asm.tree.ClassNode;
 
 /** A second copy of all Idem's classes, some of them patched. The production code has no switch for its own bugs. */
-final class PatchedIdem extends ClassLoader {
+public final class PatchedIdem extends ClassLoader {
     private final List<Patch> patches;
 
     private PatchedIdem(List<Patch> patches) {
@@ -19,9 +19,14 @@ final class PatchedIdem extends ClassLoader {
     }
 
     /** Calls a static method of {@link Trials} in the copy. Only the JDK's types can be passed in or out. */
-    @SuppressWarnings("unchecked")
     static <T> T run(List<Patch> patches, String trial, Object... arguments) throws ReflectiveOperationException {
-        Class<?> trials = new PatchedIdem(patches).loadClass(Trials.class.getName());
+        return run(patches, Trials.class, trial, arguments);
+    }
+
+    /** Does the same for a method of another class. */
+    @SuppressWarnings("unchecked")
+    public static <T> T run(List<Patch> patches, Class<?> owner, String trial, Object... arguments) throws ReflectiveOperationException {
+        Class<?> trials = new PatchedIdem(patches).loadClass(owner.getName());
         var method = Stream.of(trials.getMethods())
                 .filter(each -> each.getName().equals(trial))
                 .findFirst()

@@ -24,8 +24,8 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /** A bundled example at a tiny size, and how to name it to {@code ./idem}. */
-record Workload(Class<? extends Program> program, Input input, String options) {
-    static List<Workload> examples() {
+public record Workload(Class<? extends Program> program, Input input, String options) {
+    public static List<Workload> examples() {
         return List.of(
                 sized(Hello.class),
                 inFolder(CatLoss.class, "catloss"),
@@ -37,14 +37,14 @@ record Workload(Class<? extends Program> program, Input input, String options) {
                 sized(Firehose.class, "requests=9000", "futures=600", "work=5"));
     }
 
-    static Workload example(String name) {
+    public static Workload example(String name) {
         return examples().stream()
                 .filter(workload -> workload.toString().startsWith(name))
                 .findFirst()
                 .orElseThrow();
     }
 
-    static Workload tangle(long seed) {
+    public static Workload tangle(long seed) {
         return sized(Tangle.class, "seed=" + seed);
     }
 
@@ -62,7 +62,7 @@ record Workload(Class<? extends Program> program, Input input, String options) {
     }
 
     /** Gives a program the rows of its {@code settings.csv}, each as {@code key=value}. */
-    static Workload sized(Class<? extends Program> program, String... settings) {
+    public static Workload sized(Class<? extends Program> program, String... settings) {
         String rows =
                 Stream.of(settings).map(row -> row.replace('=', ',') + "\n").collect(Collectors.joining());
         return new Workload(
@@ -76,7 +76,7 @@ record Workload(Class<? extends Program> program, Input input, String options) {
         return new Workload(program, new FolderInput(folder), " --input testkit/" + folder);
     }
 
-    Subject subject() {
+    public Subject subject() {
         return new Subject(() -> Verifier.check(ProgramSource.ofClass(program), input));
     }
 

@@ -1,0 +1,247 @@
+package idem.testkit.cluster;
+
+import idem.cluster.ledger.Entry;
+import idem.cluster.ledger.NodeRecord;
+import idem.cluster.ledger.RunRecord;
+import idem.cluster.net.ClusterConfig;
+import idem.cluster.protocol.RunStatus;
+import idem.engine.frames.StrandThread;
+import idem.engine.ports.BlobRef;
+import idem.engine.run.Phase;
+import idem.engine.run.RunCommand;
+import idem.engine.run.RunState;
+import idem.engine.run.SavedResult;
+import idem.engine.wire.RecordCodec;
+import idem.testkit.simulation.Checker;
+import idem.testkit.simulation.Conditions;
+import idem.testkit.simulation.Dice;
+import idem.testkit.simulation.ExactlyOnce;
+import idem.testkit.simulation.SameAnswer;
+import idem.testkit.simulation.Subject;
+import idem.testkit.simulation.Timeline;
+import idem.testkit.simulation.Verdict;
+import idem.testkit.simulation.Violation.Promise;
+import idem.verifier.outcome.Outcome;
+import java.util.EnumMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
+import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** One run of a program on whole simulated nodes, from the cluster's founding until it is at rest, with its checkers. */
+public final class ClusterSimulation {
+    private static final long LOOK_EVERY_NS = 50 * Timeline.MS;
+    /** How long a run may go without an entry in the log or a request served, once its faults are over. */
+    private static final long RUN_PATIENCE_NS = 600 * Timeline.SECOND;
+    /** Longer than a node that has lost a seat twice is passed over for the next. */
+    private static final long REST_PATIENCE_NS = 200 * Timeline.SECOND;
+
+    final World world;
+    final Client client;
+    final Subject subject;
+    private final long seed;
+    private final Map<Promise, Checker> checkers = new EnumMap<>(Promise.class);
+    private @Nullable RunState seen;
+    private long furthest;
+
+    ClusterSimulation(Subject subject, Conditions conditions, int directUpTo, long seed) {
+        this.subject = subject;
+        this.seed = seed;
+        world = new World(subject, conditions, directUpTo, new Dice(~seed));
+        client = new Client(world);
+        checkers.put(Promise.P1, new SameAnswer(subject));
+        checkers.put(Promise.P3, new ExactlyOnce(subject.outcome()));
+        world.history.observe(this::committed);
+    }
+
+    /**
+     * Runs the schedule of faults that {@code seed} stands for.
+     *
+     * @param nodes how many the cluster is founded with, or 0 for a few, as the seed says
+     */
+    public static Verdict run(Subject subject, int nodes, long seed) {
+        return onOwnThread(() -> {
+            Dice dice = new Dice(seed);
+            Conditions drawn = Conditions.draw(dice);
+            // Few nodes form a grid too in some schedules, since that is where a failure holds up others' packets.
+            boolean smallGrid = nodes == 0 && dice.oneIn(4);
+            int founders = nodes > 0 ? nodes : smallGrid ? dice.between(5, 14) : drawn.machines();
+            var simulation = new ClusterSimulation(
+                    subject, drawn.on(founders), smallGrid ? 0 : ClusterConfig.USUAL_DIRECT_UP_TO, seed);
+            return simulation.start()
+                    ? simulation.finish(new RandomFaults(simulation.world, simulation.client)::areOver)
+                    : simulation.verdict();
+        });
+    }
+
+    /** A checkpoint can hold an exception, whose stack trace would otherwise make the schedule depend on who called. */
+    static <T> T onOwnThread(Supplier<T> schedule) {
+        return CompletableFuture.supplyAsync(schedule, task -> new StrandThread(task, "schedule").start())
+                .join();
+    }
+
+    /** Waits for all the nodes to join, and submits the program. Says whether they did. */
+    boolean start() {
+        boolean joined = await("the cluster did not form", REST_PATIENCE_NS, this::isSettled);
+        if (joined) {
+            client.submit();
+        }
+        return joined;
+    }
+
+    /** Runs until the faults are over, the run has stopped and the cluster is at rest, and judges all that. */
+    Verdict finish(BooleanSupplier faultsAreOver) {
+        boolean ended =
+                await("a request of a fault's was never answered", 2 * RUN_PATIENCE_NS, faultsAreOver) && awaitEnd();
+        if (ended && await("the cluster did not settle", REST_PATIENCE_NS, this::isSettled)) {
+            judge(client.stopped().orElseThrow());
+            var _ = await("a saved result stayed short of copies", REST_PATIENCE_NS, this::isRepaired) && await("a voter stayed behind", REST_PATIENCE_NS, this::areVotersCurrent);
+        }
+        return verdict();
+    }
+
+    /** Runs until a condition holds, or a promise is broken. If the time runs out first, that breaks one. */
+    boolean await(String complaint, long patienceNs, BooleanSupplier condition) {
+        if (!holdsWithin(patienceNs, condition) && world.violations.isEmpty()) {
+            world.breach(Promise.PROGRESS).accept(complaint + " within " + patienceNs / Timeline.SECOND + " s");
+        }
+        return world.violations.isEmpty();
+    }
+
+    boolean holdsWithin(long patienceNs, BooleanSupplier condition) {
+        long deadlineNs = world.timeline.nowNs() + patienceNs;
+        while (!condition.getAsBoolean()) {
+            if (world.timeline.nowNs() >= deadlineNs || !world.violations.isEmpty()) {
+                return false;
+            }
+            for (long untilNs = world.timeline.nowNs() + LOOK_EVERY_NS; world.timeline.nowNs() < untilNs; ) {
+                world.timeline.step();
+            }
+        }
+        return true;
+    }
+
+    Verdict verdict() {
+        world.coverage.add("virtual seconds", world.timeline.nowNs() / Timeline.SECOND);
+        return new Verdict(seed, List.copyOf(world.violations), world.coverage, world.timeline.trace());
+    }
+
+    private boolean awaitEnd() {
+        while (client.stopped().isEmpty()) {
+            long before = requestsServed();
+            if (!await(
+                    "the run got no further",
+                    RUN_PATIENCE_NS,
+                    () -> client.stopped().isPresent() || requestsServed() > before)) {
+                return false;
+            }
+        }
+        return true;
+    }
+
+    private long requestsServed() {
+        furthest = client.cluster().stream()
+                .flatMap(status -> status.runs().stream())
+                .mapToLong(run ->
+                        Math.min(run.progress().requests(), subject.outcome().requests()))
+                .reduce(furthest, Math::max);
+        return furthest;
+    }
+
+    /** Says whether a client sees every node live as the process that now runs there, and every seat serving. */
+    boolean isSettled() {
+        return client.cluster()
+                .filter(status -> status.settled() && status.live().size() == world.servers.size())
+                .filter(status -> status.live().stream().allMatch(this::isRunning))
+                .isPresent();
+    }
+
+    private boolean isRunning(NodeRecord record) {
+        SimulatedNode node = world.serverAt(record.address()).node;
+        return node != null && node.links.self().life() == record.who().life();
+    }
+
+    private boolean isRepaired() {
+        return client.results.stream()
+                .allMatch(result -> world.copiesOf(result.blob().sha256()) >= Math.min(3, world.servers.size()));
+    }
+
+    private boolean areVotersCurrent() {
+        return world.history.seats().stream()
+                .map(seat -> world.serverAt(seat.address()).disk.seats.getOrDefault(seat.id(), SeatState.BLANK))
+                .allMatch(state -> state.log().compareTo(world.history.end()) >= 0);
+    }
+
+    private void judge(RunStatus status) {
+        RunState last = Objects.requireNonNull(seen);
+        world.coverage.count("runs " + last.phase().name().toLowerCase(Locale.ROOT));
+        if (last.phase() == Phase.FAILED) {
+            world.breach(Promise.P5).accept("the run failed though it could have been recovered: " + last.error());
+        }
+        if (!names(client.results).equals(names(last.results()))) {
+            world.breach(Promise.P2).accept("the client was told of other results than were saved");
+        }
+        client.results.forEach(result -> fetch("the saved result " + result.name(), result.blob()));
+        Outcome outcome = Optional.ofNullable(status.outcome())
+                .flatMap(blob -> fetch("the run's outcome", blob))
+                .map(RecordCodec.of(Outcome.class)::decode)
+                .orElse(null);
+        checkers.forEach((promise, checker) -> checker.stopped(last, outcome, world.breach(promise)));
+    }
+
+    private Optional<byte[]> fetch(String what, BlobRef blob) {
+        CompletableFuture<byte[]> fetched = client.fetch(blob);
+        if (await(what + " did not come", REST_PATIENCE_NS, fetched::isDone) && fetched.isCompletedExceptionally()) {
+            world.breach(Promise.P2)
+                    .accept(what + " can't be had: " + fetched.exceptionNow().getMessage());
+        }
+        return fetched.state() == Future.State.SUCCESS ? Optional.of(fetched.resultNow()) : Optional.empty();
+    }
+
+    private void committed(LogEntry entry) {
+        world.coverage.count(describe(entry));
+        RunState before = seen;
+        RunState after = entry.ledger.run(1).map(RunRecord::state).orElse(null);
+        seen = after;
+        if (entry.ledger.runs().size() > 1) {
+            world.breach(Promise.P3).accept("one submission made two runs");
+        }
+        if (before == null || after == null || !(entry.change instanceof Entry.Advance advance)) {
+            return;
+        }
+        checkers.forEach(
+                (promise, checker) -> checker.committed(before, advance.command(), after, world.breach(promise)));
+        int quorum = Math.min(3, world.conditions.machines()) / 2 + 1;
+        after.results().stream()
+                .skip(before.results().size())
+                .filter(result -> world.timesSynced(result.blob().sha256()) < quorum)
+                .forEach(result -> world.breach(Promise.P2)
+                        .accept(result.name() + " counts as saved, but has not been synced on a quorum"));
+    }
+
+    private static String describe(LogEntry entry) {
+        return switch (entry.change) {
+            case null ->
+                entry.previous == null || entry.previous.position.term() < entry.position.term()
+                        ? "elections"
+                        : "changes of voters";
+            case Entry.Suspect _ -> "verdicts";
+            case Entry.Revive _ -> "revivals";
+            case Entry.Move _ -> "repairs";
+            case Entry.Advance(long _, RunCommand.Reassign reassign) ->
+                "reassignments: "
+                        + reassign.cause().name().toLowerCase(Locale.ROOT).replace('_', ' ');
+            default -> "other entries";
+        };
+    }
+
+    private static List<String> names(List<SavedResult> results) {
+        return results.stream().map(SavedResult::name).toList();
+    }
+}

@@ -1,0 +1,76 @@
+package idem.testkit.cluster;
+
+import idem.cluster.ledger.Entry;
+import idem.cluster.ledger.Ledger;
+import idem.cluster.ledger.RunRecord;
+import idem.cluster.net.Address;
+import idem.cluster.protocol.Seat;
+import idem.cluster.protocol.Seating;
+import idem.engine.run.RunState;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** Every entry that any leader has logged, and the one sequence of them that has been committed. */
+final class History {
+    private final List<LogEntry> entries = new ArrayList<>();
+    private final List<LogEntry> committed = new ArrayList<>();
+    private final List<Consumer<LogEntry>> observers = new ArrayList<>();
+    private final Consumer<String> onFork;
+    private @Nullable Address leader;
+
+    History(Consumer<String> onFork) {
+        this.onFork = onFork;
+    }
+
+    LogEntry newEntry(@Nullable LogEntry previous, long term, @Nullable Entry change, Seating seating) {
+        entries.add(new LogEntry(entries.size(), previous, term, change, seating));
+        return entries.getLast();
+    }
+
+    LogEntry entry(int id) {
+        return entries.get(id);
+    }
+
+    /** Shows {@code observer} each entry when it is first committed. */
+    void observe(Consumer<LogEntry> observer) {
+        observers.add(observer);
+    }
+
+    void committed(LogEntry entry, Address by) {
+        for (LogEntry next : entry.since(Math.min(committed.size() - 1L, entry.position.index()) - 1)) {
+            int index = (int) next.position.index();
+            if (index == committed.size()) {
+                leader = by;
+                committed.add(next);
+                observers.forEach(observer -> observer.accept(next));
+            } else if (!committed.get(index).equals(next)) {
+                onFork.accept("entry " + index + " was committed, and the leader of term " + entry.position.term()
+                        + " has another");
+                return;
+            }
+        }
+    }
+
+    Ledger ledger() {
+        return committed.isEmpty() ? Ledger.EMPTY : committed.getLast().ledger;
+    }
+
+    Optional<RunState> run() {
+        return ledger().run(1).map(RunRecord::state);
+    }
+
+    LogPosition end() { return committed.getLast().position; }
+
+List<Seat> seats() {
+        return committed.getLast().seating.all();
+    }
+
+    /** Returns the last node to have committed anything, which may have fallen since. */
+    Address leader() {
+        return Objects.requireNonNull(leader);
+    }
+}

@@ -1,0 +1,50 @@
+package idem.testkit.cluster;
+
+import idem.cluster.index.RecordLog;
+import idem.cluster.store.Shelf;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+
+/** What one disk has synced. A write that its process did not live to finish has left nothing here. */
+final class ModelDisk implements RecordLog {
+    record Copy(String sha256, Shelf shelf) {}
+
+    final String folder;
+    final Map<Copy, byte[]> blobs = new LinkedHashMap<>();
+    final Map<String, SeatState> seats = new LinkedHashMap<>();
+    private final List<byte[]> index = new ArrayList<>();
+    long history;
+
+    ModelDisk(String folder) {
+        this.folder = folder;
+    }
+
+    /** Makes a backup. */
+    ModelDisk copy() {
+        var copy = new ModelDisk(folder);
+        copy.blobs.putAll(blobs);
+        copy.seats.putAll(seats);
+        copy.index.addAll(index);
+        copy.history = history;
+        return copy;
+    }
+
+    boolean hasLasting(String sha256) {
+        return blobs.containsKey(new Copy(sha256, new Shelf.Lasting()));
+    }
+
+    @Override
+    public void append(byte[] content) {
+        index.add(content);
+    }
+
+    @Override
+    public void sync() {}
+
+    @Override
+    public List<byte[]> readAll() {
+        return List.copyOf(index);
+    }
+}

@@ -1,0 +1,349 @@
+package idem.testkit.cluster;
+
+import idem.cluster.consensus.Fence;
+import idem.cluster.consensus.Promises;
+import idem.cluster.consensus.Replica;
+import idem.cluster.control.RatisSettings;
+import idem.cluster.ledger.Entry;
+import idem.cluster.ledger.Ledger;
+import idem.cluster.net.Transport;
+import idem.cluster.protocol.Calls;
+import idem.cluster.protocol.Leader;
+import idem.cluster.protocol.Reply;
+import idem.cluster.protocol.Request;
+import idem.cluster.protocol.Seat;
+import idem.cluster.protocol.SeatReport;
+import idem.cluster.protocol.Seating;
+import idem.cluster.time.Loop;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A model of Ratis: Raft with trial votes and joint configurations, whose calls cross the real transport and pass the real
+ * fence. Like a Ratis that is kept busy, a leader neither steps down nor gives up on a new seat by itself.
+ */
+final class ModelReplica implements Replica {
+    private static final long FIRST_TIMEOUT_MS = 100;
+    private static final long TIMEOUT_SPREAD_MS = 500;
+
+    private final World world;
+    private final ModelDisk disk;
+    private final Calls calls;
+    private final Loop loop;
+    private final Seat seat;
+    private final Seating first;
+    private final Fence fence;
+    private final Runnable onChange;
+    private final Duration leastTimeout;
+
+    private @Nullable ModelLeader leading;
+    private @Nullable Leader followed;
+    private Loop.Timer timeout = () -> {};
+    private Ledger ledger = Ledger.EMPTY;
+    private long heardNs;
+    private boolean everLed;
+    private boolean closed;
+
+    ModelReplica(
+            World world,
+            ModelDisk disk,
+            Transport transport,
+            Seat seat,
+            Seating first,
+            Fence fence,
+            Runnable onChange) {
+        this.world = world;
+        this.disk = disk;
+        this.seat = seat;
+        this.first = first;
+        this.fence = fence;
+        this.onChange = onChange;
+        calls = new Calls(transport);
+        loop = transport.loop();
+        leastTimeout =
+                RatisSettings.leastElectionTimeout(world.config.founders().size());
+        awaitLeader();
+    }
+
+    @Override
+    public Seat seat() {
+        return seat;
+    }
+
+    @Override
+    public Fence fence() {
+        return fence;
+    }
+
+    @Override
+    public Ledger ledger() {
+        return ledger;
+    }
+
+    @Override
+    public long leadingTerm() {
+        return leading != null && leading.isReady() && fence.admitsLeader(term()) ? term() : -1;
+    }
+
+    @Override
+    public CompletableFuture<?> propose(long term, Entry entry) {
+        return asLeaderOf(term, leader -> leader.propose(entry));
+    }
+
+    @Override
+    public Seating seating() {
+        LogEntry last = state().last();
+        return last == null ? first : last.seating;
+    }
+
+    @Override
+    public Optional<Seating> committedSeating() {
+        return Optional.ofNullable(leading).flatMap(ModelLeader::committedSeating);
+    }
+
+    @Override
+    public CompletableFuture<?> reseat(long term, List<Seat> seats) {
+        return asLeaderOf(term, leader -> leader.reseat(seats));
+    }
+
+    @Override
+    public CompletableFuture<?> handOver(@Nullable Seat heir) {
+        return asLeaderOf(term(), _ -> {
+            if (heir != null) {
+                return call(heir, new RaftCall.TakeOver(term()));
+            }
+            stepDown();
+            return CompletableFuture.completedFuture(null);
+        });
+    }
+
+    @Override
+    public SeatReport report() {
+        return new SeatReport(term(), state().log(), seating(), fence.isCurrent(state().log()));
+    }
+
+    @Override
+    public Optional<Leader> followed() {
+        return Optional.ofNullable(followed);
+    }
+
+    @Override
+    public List<Seat> neglected() { return leading == null ? List.of() : leading.neglected(); }
+
+    @Override
+    public boolean isAlive() {
+        return !closed;
+    }
+
+    @Override
+    public Optional<Throwable> diskFailure() {
+        return Optional.empty();
+    }
+
+    @Override
+    public Promises promises() {
+        return new Promises(fence, term(), state().log().index());
+    }
+
+    @Override
+    public byte[] deliver(Request.Raft request) throws IOException {
+        RaftCall call = RaftCall.CALLS.decode(request.body());
+        boolean admitted = switch (call) {
+            case RaftCall.Vote vote -> fence.admitsCandidate(vote.term(), vote.log(), vote.trial());
+            case RaftCall.Append append -> fence.admitsLeader(append.term());
+            case RaftCall.TakeOver _ -> true;
+        };
+        if (!admitted || closed) {
+            throw new IOException("seat " + seat.id() + " has not shown that it is current");
+        }
+        boolean granted = switch (call) {
+            case RaftCall.Vote vote -> vote.trial() ? wouldVoteFor(vote) : voteFor(vote);
+            case RaftCall.Append append -> append(append);
+            case RaftCall.TakeOver(long term) -> term == term() && stand(false);
+        };
+        return RaftCall.ANSWERS.encode(new RaftCall.Answer(term(), granted));
+    }
+
+    @Override
+    public void succeed(Leader failed) {
+        if (failed.equals(followed)) {
+            stand(false);
+        }
+    }
+
+    @Override
+    public void close() {
+        closed = true;
+        stepDown();
+    }
+
+    static boolean isMajority(Seating seating, Predicate<Seat> agrees) {
+        return Stream.of(seating.seats(), seating.outgoing())
+                .allMatch(seats ->
+                        seats.isEmpty() || seats.stream().filter(agrees).count() > seats.size() / 2);
+    }
+
+    /** Yields whether the call was granted. It does so on the loop, having heeded any later term. */
+    CompletableFuture<Boolean> call(Seat to, RaftCall call) {
+        var request = new Request.Raft(to.id(), Request.Raft.Kind.APPEND, RaftCall.CALLS.encode(call));
+        return calls.send(to.address(), request, CALL_TIMEOUT)
+                .handleAsync(
+                        (reply, _) -> {
+                            if (closed || !(reply instanceof Reply.Raft(byte[] body))) {
+                                return false;
+                            }
+                            RaftCall.Answer answer = RaftCall.ANSWERS.decode(body);
+                            enter(answer.term());
+                            return answer.granted();
+                        },
+                        loop);
+    }
+
+    /** Says whether the sender that is being made for a new seat dies. */
+    boolean losesSender() {
+        boolean doomed = world.doomedSenders > 0;
+        world.doomedSenders -= doomed ? 1 : 0;
+        return doomed;
+    }
+
+    LogEntry log(@Nullable Entry change, Seating seating) {
+        LogEntry entry = world.history.newEntry(state().last(), term(), change, seating);
+        save(term(), state().vote(), entry);
+        return entry;
+    }
+
+    void apply(LogEntry committed) {
+        world.history.committed(committed, seat.address());
+        ledger = committed.ledger;
+        onChange.run();
+    }
+
+    private CompletableFuture<?> asLeaderOf(long term, Function<ModelLeader, CompletableFuture<?>> step) {
+        return leading != null && leadingTerm() == term
+                ? step.apply(leading)
+                : CompletableFuture.failedFuture(new IOException("term " + term + " is over"));
+    }
+
+    private boolean wouldVoteFor(RaftCall.Vote vote) {
+        boolean loyal = leading != null || (followed != null && loop.nanoTime() - heardNs < leastTimeout.toNanos());
+        return !loyal && vote.log().compareTo(state().log()) >= 0;
+    }
+
+    private boolean voteFor(RaftCall.Vote vote) {
+        enter(vote.term());
+        boolean free = state().vote().isEmpty() || state().vote().equals(vote.candidate());
+        if (vote.term() < term() || !free || vote.log().compareTo(state().log()) < 0) {
+            return false;
+        }
+        save(term(), vote.candidate(), state().last());
+        awaitLeader();
+        return true;
+    }
+
+    private boolean append(RaftCall.Append append) {
+        enter(append.term());
+        if (append.term() < term()) {
+            return false;
+        }
+        LogEntry sent = world.history.entry(append.entry());
+        if (sent.position.compareTo(state().log()) > 0) {
+            save(term(), state().vote(), sent);
+        }
+        followed = new Leader(term(), append.leader());
+        heardNs = loop.nanoTime();
+        everLed = true;
+        awaitLeader();
+        return true;
+    }
+
+    /** Says whether it may. */
+    private boolean stand(boolean trial) {
+        awaitLeader();
+        long term = trial ? term() : term() + 1;
+        if (leading != null
+                || !seating().all().contains(seat)
+                || !fence.mayCampaign()
+                || !fence.admitsCandidate(term, state().log(), trial)) {
+            return false;
+        }
+        if (!trial) {
+            followed = null;
+            save(term, seat.id(), state().last());
+        }
+        var vote = new RaftCall.Vote(term, seat.id(), state().log(), trial);
+        Set<Seat> backers = new HashSet<>();
+        CompletableFuture<Void> won = new CompletableFuture<>();
+        for (Seat voter : seating().all()) {
+            var _ = (voter.equals(seat) ? CompletableFuture.completedFuture(true) : call(voter, vote))
+                    .thenAccept(granted -> {
+                        if (granted && backers.add(voter) && isMajority(seating(), backers::contains)) {
+                            won.complete(null);
+                        }
+                    });
+        }
+        var _ = won.thenRunAsync(() -> win(term, trial), loop);
+        return true;
+    }
+
+    private void win(long term, boolean trial) {
+        if (term != term() || closed || leading != null) {
+            return;
+        }
+        if (trial) {
+            stand(false);
+        } else {
+            timeout.cancel();
+            everLed = true;
+            leading = new ModelLeader(this, loop, term);
+            leading.begin();
+        }
+    }
+
+    private void enter(long term) {
+        if (term > term()) {
+            save(term, "", state().last());
+            followed = null;
+            if (leading != null) {
+                stepDown();
+            }
+        }
+    }
+
+    private void stepDown() {
+        ModelLeader deposed = leading;
+        leading = null;
+        awaitLeader();
+        if (deposed != null) {
+            deposed.end();
+        }
+    }
+
+    private void awaitLeader() {
+        timeout.cancel();
+        if (!closed && leading == null) {
+            Duration least = everLed ? leastTimeout : Duration.ofMillis(FIRST_TIMEOUT_MS);
+            timeout = loop.after(least.plusMillis(loop.random().nextLong(TIMEOUT_SPREAD_MS)), () -> stand(true));
+        }
+    }
+
+    private long term() {
+        return state().term();
+    }
+
+    private SeatState state() {
+        return disk.seats.getOrDefault(seat.id(), SeatState.BLANK);
+    }
+
+    private void save(long term, String vote, @Nullable LogEntry last) {
+        disk.seats.put(seat.id(), new SeatState(term, vote, last));
+    }
+}

@@ -1,0 +1,131 @@
+package idem.testkit.cluster;
+
+import idem.cluster.store.BlobAnswer;
+import idem.cluster.store.BlobRequest;
+import idem.cluster.store.LastingCopy;
+import idem.cluster.store.Shelf;
+import idem.cluster.store.Volume;
+import idem.cluster.time.Loop;
+import idem.engine.ports.Retention;
+import idem.testkit.simulation.Timeline;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.concurrent.Executor;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** A model of the files that hold one process's blobs. */
+final class ModelVolume implements Volume {
+    private final ModelDisk disk;
+    private final Executor io;
+    private final Loop clock;
+    private final Consumer<String> onLastingSynced;
+    private final long openedMs;
+    private final Map<Long, byte[]> drafts = new HashMap<>();
+    private final Map<String, Long> writtenMs = new HashMap<>();
+
+    ModelVolume(ModelDisk disk, Executor io, Loop clock, Consumer<String> onLastingSynced) {
+        this.disk = disk;
+        this.io = io;
+        this.clock = clock;
+        this.onLastingSynced = onLastingSynced;
+        openedMs = nowMs();
+    }
+
+    @Override
+    public Executor io() {
+        return io;
+    }
+
+    @Override
+    public void write(BlobRequest.Write write) {
+        byte[] draft = write.offset() == 0 ? new byte[write.size()] : drafts.remove(write.upload());
+        if (draft == null) {
+            throw new IllegalStateException("a piece of blob " + write.sha256() + " came out of turn");
+        }
+        System.arraycopy(write.piece(), 0, draft, write.offset(), write.piece().length);
+        if (write.offset() + write.piece().length < write.size()) {
+            drafts.put(write.upload(), draft);
+            return;
+        }
+        disk.blobs.put(new ModelDisk.Copy(write.sha256(), write.shelf()), draft);
+        if (write.shelf() instanceof Shelf.Lasting) {
+            writtenMs.put(write.sha256(), nowMs());
+            onLastingSynced.accept(write.sha256());
+        }
+    }
+
+    @Override
+    public byte @Nullable [] read(String sha256, int size, int offset) {
+        return find(sha256)
+                .map(whole -> Arrays.copyOfRange(whole, offset, Math.min(size, offset + BlobRequest.PIECE_BYTES)))
+                .orElse(null);
+    }
+
+    @Override
+    public boolean verify(String sha256) {
+        return find(sha256).isPresent();
+    }
+
+    @Override
+    public BlobAnswer.Stock stock() {
+        List<LastingCopy> lasting = new ArrayList<>();
+        Set<Long> runs = new TreeSet<>();
+        for (ModelDisk.Copy copy : disk.blobs.keySet()) {
+            switch (copy.shelf()) {
+                case Shelf.Lasting _ -> lasting.add(stamped(copy.sha256()));
+                case Shelf.Checkpoint checkpoint -> runs.add(checkpoint.run());
+            }
+        }
+        return new BlobAnswer.Stock(lasting, List.copyOf(runs), nowMs());
+    }
+
+    @Override
+    public void retainCheckpoints(long run, Retention retention) {
+        disk.blobs
+                .keySet()
+                .removeIf(copy -> copy.shelf() instanceof Shelf.Checkpoint(long of, int epoch)
+                        && of == run
+                        && !retention.keeps(epoch, copy.sha256()));
+    }
+
+    @Override
+    public void dropCheckpoints(long run) {
+        retainCheckpoints(run, new Retention(Integer.MAX_VALUE, new long[0]));
+    }
+
+    @Override
+    public void dropUnlessRewritten(LastingCopy orphan) {
+        if (stamped(orphan.sha256()).equals(orphan)) {
+            disk.blobs.remove(new ModelDisk.Copy(orphan.sha256(), new Shelf.Lasting()));
+        }
+    }
+
+    /** Drafts are in memory, and go with their process. */
+    @Override
+    public void dropAbandonedUploads() {}
+
+    @Override
+    public void close() {}
+
+    private Optional<byte[]> find(String sha256) {
+        return disk.blobs.entrySet().stream()
+                .filter(copy -> copy.getKey().sha256().equals(sha256))
+                .map(Map.Entry::getValue)
+                .findFirst();
+    }
+
+    private LastingCopy stamped(String sha256) {
+        return new LastingCopy(sha256, writtenMs.getOrDefault(sha256, openedMs));
+    }
+
+    private long nowMs() {
+        return clock.nanoTime() / Timeline.MS;
+    }
+}

@@ -1,0 +1,37 @@
+package idem.testkit.cluster;
+
+import idem.cluster.net.Address;
+import java.util.HashMap;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** A place in the network, with a disk. It outlives the nodes that run on it. */
+final class Server {
+    final Address address;
+    /** The servers to which its packets are lost, and how many faults say so. */
+    final Map<Server, Integer> cutTo = new HashMap<>();
+
+    final Traffic traffic = new Traffic();
+    ModelDisk disk;
+    /** How many times as long as a usual machine this one takes. */
+    double slowness;
+    /** A machine without power does not even refuse a connection. */
+    boolean powered = true;
+
+    /** Added to the time that each of its packets takes. */
+    long delayNs;
+    /** Added to the time that its seats take to sync. */
+    long logDelayNs;
+
+    @Nullable SimulatedNode node;
+
+    Server(Address address, ModelDisk disk, double slowness) {
+        this.address = address;
+        this.disk = disk;
+        this.slowness = slowness;
+    }
+
+    boolean reaches(Server other) {
+        return other.powered && (cutTo.isEmpty() || !cutTo.containsKey(other));
+    }
+}

@@ -1,0 +1,116 @@
+package idem.testkit.cluster;
+
+import idem.cluster.consensus.SeatDisk;
+import idem.cluster.index.ResultIndex;
+import idem.cluster.ledger.Applicant;
+import idem.cluster.net.Transport;
+import idem.cluster.node.ClusterMember;
+import idem.cluster.node.Machine;
+import idem.cluster.protocol.Reply;
+import idem.cluster.protocol.Request;
+import idem.cluster.store.Volume;
+import idem.cluster.time.Loop;
+import idem.engine.host.RunHost;
+import idem.engine.ports.BlobRef;
+import idem.engine.ports.Blobs;
+import idem.engine.ports.Network;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
+
+/** One life of one process: a production node, and the models that it is handed. */
+final class SimulatedNode implements Machine {
+    private static final Duration HOST_TICK = Duration.ofMillis(20);
+
+    final Core core;
+    final ModelLinks links;
+    final Worker worker;
+    final ClusterMember member;
+    private final World world;
+    private final ModelDisk disk;
+    final Transport transport;
+    private final ResultIndex index;
+
+    SimulatedNode(World world, Server server) {
+        this.world = world;
+        disk = server.disk;
+        core = world.newCore(server);
+        links = new ModelLinks(world, server, core, server.address);
+        worker = new Worker(core, world.conditions.clockStepNs());
+        transport = new Transport(links);
+        index = new ResultIndex(disk);
+        var who = new Applicant(links.self().life(), disk.folder, server.address, server.address.host(), 1);
+        member = new ClusterMember(world.config, who, transport, this);
+    }
+
+    @Override
+    public Loop newLoop(String name) {
+        return core;
+    }
+
+    @Override
+    public boolean isCrowded() {
+        return false;
+    }
+
+    @Override
+    public SeatDisk seats() {
+        return new ModelSeats(world, disk, task -> core.after(links.server.logDelayNs, () -> afterSync(task)), transport);
+    }
+
+    @Override
+    public ResultIndex index() {
+        return index;
+    }
+
+    @Override
+    public long history() {
+        return disk.history;
+    }
+
+    @Override
+    public void joined(long history) {
+        disk.history = history;
+    }
+
+    @Override
+    public Volume openVolume() {
+        return new ModelVolume(disk, this::afterSync, core, sha256 -> world.synced(sha256, disk));
+    }
+
+    @Override
+    public Hosted host(long run, int node, BlobRef plan, Network network, Blobs blobs) {
+        var host = new RunHost(
+                node,
+                plan,
+                network,
+                blobs,
+                worker,
+                worker::nanoTime,
+                world.conditions.settings(),
+                _ -> world.layout.loadedOn(node));
+        var released = new CompletableFuture<Void>();
+        tick(host, released);
+        return new Hosted(host, () -> released.complete(null));
+    }
+
+    @Override
+    public CompletableFuture<Reply> answer(Request.ForMachine request) {
+        return CompletableFuture.completedFuture(
+                new Reply.Refused("a simulated node has no process or files to describe"));
+    }
+
+    private void tick(RunHost host, Future<?> released) {
+        core.after(HOST_TICK, () -> {
+            if (!released.isDone()) {
+                tick(host, released);
+                host.tick();
+            }
+        });
+    }
+
+    /** Whatever touches the disk happens all at once, at the moment when it would have been synced. */
+    private void afterSync(Runnable task) {
+        core.after(world.dice.upTo(world.conditions.syncNs()), task);
+    }
+}

@@ -1,0 +1,171 @@
+package idem.testkit.cluster;
+
+import idem.cluster.net.Address;
+import idem.cluster.net.ClusterConfig;
+import idem.cluster.protocol.Seat;
+import idem.testkit.simulation.Conditions;
+import idem.testkit.simulation.Coverage;
+import idem.testkit.simulation.Dice;
+import idem.testkit.simulation.Layout;
+import idem.testkit.simulation.Subject;
+import idem.testkit.simulation.Timeline;
+import idem.testkit.simulation.Violation;
+import idem.testkit.simulation.Violation.Promise;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+
+/** The simulated servers and all that joins them, and what can be done to them. */
+final class World {
+    /** Machines of one kind differ this much in speed. */
+    private static final double SPEED_SPREAD = 3;
+
+    private static final int MOST_VIOLATIONS = 3;
+
+    final Timeline timeline = new Timeline();
+    final Coverage coverage = new Coverage();
+    final Dice dice;
+    final Conditions conditions;
+    final Layout layout;
+    final ClusterConfig config;
+    final History history = new History(breach(Promise.P2));
+    final List<Server> servers = new ArrayList<>();
+    final Set<Violation> violations = new LinkedHashSet<>();
+    /** How many of the next new seats lose the sender that their leader makes for them, as happens in Ratis. */
+int doomedSenders;
+
+private final Map<Address, Server> byAddress = new HashMap<>();
+    private final Map<String, Set<String>> everSyncedOn = new HashMap<>();
+    private int disks;
+
+    World(Subject subject, Conditions conditions, int directUpTo, Dice dice) {
+        this.dice = dice;
+        this.conditions = conditions;
+        layout = subject.inShards(conditions.shards());
+        while (servers.size() < conditions.machines()) {
+            addServer();
+        }
+        config = new ClusterConfig(
+                "simulated", servers.stream().map(server -> server.address).toList(), null, directUpTo);
+        Seat.founding(config)
+                .forEach(seat -> serverAt(seat.address()).disk.seats.put(seat.id(), SeatState.BLANK));
+        servers.forEach(server -> timeline.after(dice.upTo(300 * Timeline.MS), () -> boot(server)));
+    }
+
+    Server addServer() {
+        double slowness = 1 + (SPEED_SPREAD - 1) * dice.upTo(1000) / 1000;
+        var server = new Server(new Address("host" + servers.size(), 7000), newDisk(), slowness);
+        servers.add(server);
+        byAddress.put(server.address, server);
+        return server;
+    }
+
+    Server serverAt(Address address) {
+        return Objects.requireNonNull(byAddress.get(address));
+    }
+
+    Server leader() {
+        return serverAt(history.leader());
+    }
+
+    ModelDisk newDisk() {
+        return new ModelDisk("disk" + disks++);
+    }
+
+    Core newCore(Server server) {
+        return new Core(
+                timeline,
+                dice,
+                () -> server.slowness,
+                thrown -> breach(Promise.PROGRESS)
+                        .accept("a task threw " + thrown + " at "
+                                + Stream.of(thrown.getStackTrace()).limit(4).toList()));
+    }
+
+    void boot(Server server) {
+        if (server.node == null) {
+            server.powered = true;
+            server.node = new SimulatedNode(this, server);
+            server.node.member.start();
+            var _ = server.node
+                    .member
+                    .refusal()
+                    .thenAccept(why -> breach(Promise.PROGRESS).accept(server.address + " was turned away: " + why));
+        }
+    }
+
+    /** Ends a server's process, and loses what it had not synced. */
+    void kill(Server server, boolean powerStaysOn) {
+        SimulatedNode node = server.node;
+        if (node != null) {
+            server.node = null;
+            server.powered = powerStaysOn;
+            node.core.close();
+            node.links.close();
+        }
+    }
+
+    void pause(Server server, long durationNs) {
+        SimulatedNode node = server.node;
+        if (node != null) {
+            node.core.pause();
+            timeline.after(durationNs, node.core::resume);
+        }
+    }
+
+    /** Loses what some servers send to some others. Nobody is told when that ends. */
+    void cut(Collection<Server> senders, Collection<Server> receivers, long durationNs) {
+        for (Server from : senders) {
+            receivers.forEach(to -> from.cutTo.merge(to, 1, Integer::sum));
+            timeline.after(
+                    durationNs,
+                    () -> receivers.forEach(
+                            to -> from.cutTo.computeIfPresent(to, (_, cuts) -> cuts == 1 ? null : cuts - 1)));
+        }
+    }
+
+    void partition(List<Server> side, long durationNs) {
+        cut(side, others(side), durationNs);
+        cut(others(side), side, durationNs);
+    }
+
+    List<Server> others(List<Server> side) {
+        return servers.stream().filter(server -> !side.contains(server)).toList();
+    }
+
+    void reset(Server server) {
+        if (server.node != null) {
+            server.node.links.reset();
+        }
+    }
+
+    void synced(String sha256, ModelDisk disk) {
+        everSyncedOn.computeIfAbsent(sha256, _ -> new HashSet<>()).add(disk.folder);
+    }
+
+    /** Counts the disks that have ever synced a lasting blob. */
+    int timesSynced(String sha256) {
+        return everSyncedOn.getOrDefault(sha256, Set.of()).size();
+    }
+
+    /** Counts the disks that have it now. */
+    long copiesOf(String sha256) {
+        return servers.stream().filter(server -> server.disk.hasLasting(sha256)).count();
+    }
+
+    Consumer<String> breach(Promise promise) {
+        return detail -> {
+            if (violations.size() < MOST_VIOLATIONS) {
+                violations.add(new Violation(promise, detail));
+            }
+        };
+    }
+}

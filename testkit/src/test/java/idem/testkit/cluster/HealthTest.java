@@ -1,0 +1,162 @@
+package idem.testkit.cluster;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import static idem.testkit.cluster.Scene.seconds;
+
+/** How soon whole simulated nodes find a failure, and what they don't take for one. */
+@Execution(ExecutionMode.CONCURRENT)
+class HealthTest {
+    private static final int LARGE = Integer.getInteger("idem.nodes", 100);
+    private static final int OVERLOADED = 200;
+    private static final long SEED = Long.getLong("idem.seed", 1);
+    /** It has little to do, so that most judges must probe, and it outlasts every test. */
+    private static final Subject LIGHT = Periods.on(8, 3000);
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aTenthThatIsCutOffGetsOneVerdictAndThenReturns(boolean withTheLeader) {
+        var scene = new Scene(LIGHT, LARGE, SEED);
+        List<Server> victims = new ArrayList<>(scene.spares().subList(0, LARGE / 10));
+        if (withTheLeader) {
+            victims.set(0, scene.world.leader());
+            victims.set(1, scene.followers().getFirst());
+        }
+
+        scene.world.partition(victims, seconds(8));
+        double tookS = scene.await("the verdict", 1.5, () -> scene.verdicts.cover(victims));
+        scene.pass(8 - tookS);
+        double backS = scene.await("their return", 4, () -> live(scene) == LARGE);
+
+        System.out.printf(Locale.ROOT, "%d of %d: suspected in %.2f s, and back in %.2f s%n", victims.size(), LARGE, tookS, backS);
+        assertThat(scene.verdicts.entries()).isEqualTo(1);
+        assertThat(scene.verdicts.besides(victims)).isEmpty();
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"killed", "unplugged", "paused", "mute", "deaf"})
+    void oneNodeIsFoundHoweverItFails(String how) {
+        var scene = new Scene(LIGHT, 9, SEED);
+        List<Server> victim = scene.spares().subList(0, 1);
+        World world = scene.world;
+        switch (how) {
+            case "killed", "unplugged" -> world.kill(victim.getFirst(), how.equals("killed"));
+            case "paused" -> world.pause(victim.getFirst(), seconds(60));
+            case "mute" -> world.cut(victim, world.others(victim), seconds(60));
+            default -> world.cut(world.others(victim), victim, seconds(60));
+        }
+
+        scene.await("the verdict", how.equals("killed") ? 0.1 : 1.5, () -> scene.verdicts.cover(victim));
+        scene.pass(20);
+
+        assertThat(scene.verdicts.entries()).isEqualTo(1);
+        assertThat(live(scene)).isEqualTo(8);
+    }
+
+    @Test
+    void aLeadersOwnPauseCountsAgainstNobodyElse() {
+        var scene = new Scene(LIGHT, 9, SEED);
+        Server leader = scene.world.leader();
+        scene.world.pause(leader, seconds(15));
+
+        scene.await("the verdict", 1.5, () -> scene.verdicts.cover(List.of(leader)));
+        scene.pass(20);
+
+        assertThat(scene.verdicts.besides(List.of(leader))).isEmpty();
+        assertThat(live(scene)).isEqualTo(9);
+    }
+
+    @Test
+    void aVoterThatWasCutOffUnseatsNobody() {
+        var scene = new Scene(LIGHT, 5, SEED);
+        long term = scene.term();
+        scene.world.partition(scene.followers().subList(0, 2), seconds(8));
+
+        scene.pass(20);
+
+        assertThat(scene.term()).isEqualTo(term);
+    }
+
+    @Test
+    void aNodeThatHasLostItsJudgesButNotTheLeaderStays() {
+        var scene = new Scene(LIGHT, LARGE, SEED);
+        Server victim = scene.spares().getFirst();
+        List<Server> judges = judgesOf(scene, victim);
+        scene.world.cut(List.of(victim), judges, seconds(60));
+        scene.world.cut(judges, List.of(victim), seconds(60));
+
+        scene.pass(15);
+
+        assertThat(scene.verdicts.entries()).isZero();
+    }
+
+    @Test
+    void nodesThatFailWithAllTheirJudgesAreFoundToo() {
+        var scene = new Scene(LIGHT, LARGE, SEED);
+        List<Server> victims = scene.spares();
+        victims.forEach(victim -> scene.world.kill(victim, false));
+
+        scene.await("the verdicts", 25 + LARGE / 20.0, () -> scene.verdicts.cover(victims));
+
+        assertThat(scene.verdicts.besides(victims)).isEmpty();
+    }
+
+    @Test
+    void aResetOfEveryConnectionCostsAFewRoundTrips() {
+        var scene = new Scene(Periods.on(64, 200), 64, SEED);
+        scene.pass(3);
+        List<SavedResult> results = scene.simulation.client.results;
+        int before = results.size();
+        scene.pass(2);
+        int usual = results.size() - before;
+
+        scene.world.servers.forEach(scene.world::reset);
+        scene.pass(2);
+
+        assertThat(scene.verdicts.entries()).isZero();
+        assertThat(results.size() - before - usual).isGreaterThan(usual * 2 / 3);
+    }
+
+    /** Each node's speed changes every second, and it also stands still now and then, as in a long collection. */
+    @Test
+    void anOverloadEvictsNobodyAndAPauseIsFoundSoonAfterwards() {
+        var scene = new Scene(Periods.on(OVERLOADED, 200), OVERLOADED, SEED);
+        World world = scene.world;
+        long term = scene.term();
+        int before = scene.simulation.client.results.size();
+        long busyBeforeNs = busyNs(world);
+        for (int second = 0; second < 30; second++) {
+            for (Server server : world.servers) {
+                server.slowness = world.dice.scale(100, 1000);
+                if (world.dice.oneIn(10)) {
+                    world.pause(server, world.dice.upTo(seconds(1)));
+                }
+            }
+            scene.pass(1);
+        }
+        double busy = (double) (busyNs(world) - busyBeforeNs) / OVERLOADED / seconds(30);
+        System.out.printf(Locale.ROOT, "overloaded: packets took %.2f of the cores, and %d results came%n", busy, scene.simulation.client.results.size() - before);
+        world.servers.forEach(server -> server.slowness = 2);
+        scene.pass(3);
+
+        assertThat(busy).isGreaterThan(0.5);
+        assertThat(scene.verdicts.besides(List.of())).isEmpty();
+        assertThat(scene.term()).isEqualTo(term);
+
+        List<Server> victim = scene.spares().subList(0, 1);
+        world.pause(victim.getFirst(), seconds(60));
+        scene.await("the verdict", 15, () -> scene.verdicts.cover(victim));
+    }
+
+    private static long busyNs(World world) {
+        return world.servers.stream().mapToLong(server -> server.node.core.busyNs()).sum();
+    }
+
+    private static List<Server> judgesOf(Scene scene, Server server) {
+        return server.node.transport.grid().judgesOf(server.address).stream().map(scene.world::serverAt).toList();
+    }
+
+    private static long live(Scene scene) {
+        return scene.world.history.ledger().roster().disks().stream().filter(NodeRecord::isLive).count();
+    }
+}

@@ -1,0 +1,27 @@
+package idem.testkit.cluster;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import org.junit.jupiter.api.Test;
+
+/** The properties {@code idem.nodes}, {@code idem.periods} and {@code idem.seed} choose another run, such as one of 600 nodes. */
+class StandardFaultsTest {
+    private static final int NODES = Integer.getInteger("idem.nodes", 64);
+    private static final int PERIODS = Integer.getInteger("idem.periods", 800);
+    private static final long SEED = Long.getLong("idem.seed", 1);
+
+    @Test
+    void eachFaultGetsOneQuickVerdictAndHealthCostsLittle() {
+        FaultReport report = StandardFaults.run(Periods.on(NODES, PERIODS), NODES, SEED);
+        System.out.print(report.describe());
+
+        assertThat(report.verdict().violations()).isEmpty();
+        assertThat(report.costs()).hasSizeGreaterThanOrEqualTo(6).allSatisfy(cost -> {
+            assertThat(cost.verdicts()).as(cost.fault()).isEqualTo(cost.fault().endsWith("reset") ? 0 : 1);
+            assertThat(cost.bystanders()).as(cost.fault()).isZero();
+            assertThat(cost.verdictS()).as(cost.fault()).isLessThan(1.5);
+        });
+        assertThat((double) report.mostPeers()).isLessThanOrEqualTo(3 * Math.sqrt(NODES));
+        assertThat(report.quantile(FaultReport.Packets::health, 0.5)).isLessThan(10);
+    }
+}
