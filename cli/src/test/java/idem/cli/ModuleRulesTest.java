@@ -3,13 +3,16 @@ package idem.cli;
 import static com.tngtech.archunit.core.domain.JavaClass.Predicates.resideInAPackage;
 import static com.tngtech.archunit.core.domain.JavaClass.Predicates.resideOutsideOfPackages;
 import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.noClasses;
+import static org.assertj.core.api.Assertions.assertThat;
 
+import com.tngtech.archunit.core.domain.JavaAccess;
 import com.tngtech.archunit.core.domain.JavaClasses;
 import com.tngtech.archunit.core.importer.ClassFileImporter;
 import com.tngtech.archunit.core.importer.ImportOption;
 import java.io.ObjectInputStream;
 import java.io.ObjectOutputStream;
 import java.lang.reflect.Field;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
@@ -19,12 +22,24 @@ class ModuleRulesTest {
             .withImportOption(ImportOption.Predefined.DO_NOT_INCLUDE_TESTS)
             .importPackages("idem");
 
+    private static final Pattern REAL = Pattern.compile(String.join(
+            "|",
+            "System\\.(nanoTime|currentTimeMillis)",
+            "java\\.time\\.\\w+\\.now",
+            "Thread\\.(<init>|sleep|of|start)",
+            "Executors\\.",
+            "PoolExecutor\\.<init>",
+            "ThreadLoop\\.",
+            "LockSupport\\.",
+            "orTimeout|completeOnTimeout|delayedExecutor|parallel",
+            "ThreadLocalRandom\\.|Random\\.<init>\\(\\)|randomUUID|Math\\.random|shuffle\\(java.util.List\\)"));
+
     @Test
     void eachModuleSeesOnlyThoseBeforeIt() {
         seesOnly("api");
         seesOnly("workloads");
         seesOnly("verifier", "api");
-        seesOnly("testkit", "api", "verifier", "reference", "engine");
+        seesOnly("testkit", "api", "verifier", "reference", "engine", "cluster");
         seesOnly("cluster", "api", "verifier", "engine");
     }
 
@@ -67,6 +82,41 @@ class ModuleRulesTest {
                 .dependOnClassesThat()
                 .belongToAnyOf(Field.class)
                 .check(IDEM);
+    }
+
+    /** The simulator can run, and replay, only what is handed these. Clients and an operator's tools are not simulated. */
+    @Test
+    void onlyANodesAdaptersTouchRealTimeThreadsOrChance() {
+        Stream<String> touching = IDEM.stream()
+                .filter(resideInAPackage("idem.cluster..")
+                        .and(resideOutsideOfPackages("..client", "..local", "..recovery")))
+                .filter(type -> type.getCodeUnitAccessesFromSelf().stream().anyMatch(ModuleRulesTest::isReal))
+                .map(type -> type.getName().replaceAll(".*\\.|\\$.*", ""))
+                .distinct();
+
+        assertThat(touching)
+                .containsExactlyInAnyOrder(
+                        "ThreadLoop",
+                        "Sockets",
+                        "FreePorts",
+                        "Secrets",
+                        "SeatFolders",
+                        "Voter",
+                        "CarriedRpc",
+                        "BlobFolder",
+                        "DataFolder",
+                        "Node",
+                        "NodeRunner",
+                        "Workers",
+                        "FairPool",
+                        "MemoryGuard",
+                        "Watchdog");
+    }
+
+    private static boolean isReal(JavaAccess<?> access) {
+        String target = access.getTarget().getFullName();
+        return REAL.matcher(target).find()
+                || (target.matches(".*CompletableFuture\\.\\w+Async\\(.*") && !target.contains("Executor"));
     }
 
     private static void seesOnly(String module, String... others) {

@@ -15,6 +15,15 @@ class SimulateCommandTest {
     }
 
     @Test
+    void wholeNodesReplayToo() {
+        Object[] command = {"simulate", "tangle", "--set", "seed=7", "--nodes", 6, "--seed", 40};
+        Invocation first = Invocation.of(command);
+        assertThat(first.exitCode()).as(first.err()).isZero();
+        assertThat(first.out()).contains("elections", "tangle kept every promise (schedules: 1)");
+        assertThat(Invocation.of(command)).isEqualTo(first);
+    }
+
+    @Test
     void aRefusedProgramIsNotSimulated() {
         assertThat(Invocation.of("simulate", "racy").exitCode()).isEqualTo(3);
     }

@@ -54,7 +54,7 @@ final class Reserve {
         if (ballast.length() < WHOLE_BYTES && folder.getUsableSpace() > PLENTY_BYTES) {
             // Zeros take no room on a file system that compresses.
             byte[] noise = new byte[MIB];
-            new SplittableRandom().nextBytes(noise);
+            new SplittableRandom(ballast.length()).nextBytes(noise);
             try (RandomAccessFile file = new RandomAccessFile(ballast, "rw")) {
                 file.seek(file.length());
                 file.write(noise);

@@ -40,6 +40,11 @@ public final class IndexFollower implements AutoCloseable {
         this.calls = calls;
     }
 
+    /** Returns about how often a disk asks, in a cluster of so many nodes whose ledger keeps changing. */
+    public static Duration meanGap(int nodes) {
+        return LEAST_GAP.plus(GAP_PER_NODE.multipliedBy(nodes));
+    }
+
     public void start() {
         loop.after(LEAST_GAP, this::look);
     }

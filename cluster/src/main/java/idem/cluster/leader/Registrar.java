@@ -1,5 +1,6 @@
 package idem.cluster.leader;
 
+import idem.cluster.index.IndexFollower;
 import idem.cluster.ledger.Applicant;
 import idem.cluster.ledger.Entry;
 import idem.cluster.ledger.Ledger;
@@ -27,9 +28,6 @@ final class Registrar {
     private static final int NODES_PER_MS = 5;
     /** While hundreds of nodes arrive and no run needs them, each can wait this many times as long to be known. */
     private static final int ARRIVALS_FACTOR = 8;
-
-    /** A view that shows only that the ledger has moved on tells the disks to bring their indexes up to date. */
-    private static final long PROGRESS_GAP_MS = 1_000;
 
     private static final Duration CALL_TIMEOUT = Duration.ofSeconds(2);
     private static final Logger LOG = LoggerFactory.getLogger(Registrar.class);
@@ -62,13 +60,15 @@ final class Registrar {
         long sinceMs = Duration.ofNanos(term.loop().nanoTime() - issued.stamp().issuedNs())
                 .toMillis();
         long gapMs = ledger.roster().disks().size() / NODES_PER_MS;
+        // A view that shows only that the ledger has moved on tells the disks to bring their indexes up to date.
+        long progressGapMs =
+                IndexFollower.meanGap(ledger.roster().disks().size()).toMillis();
         if (!plans.keySet().equals(issued.plans().keySet())
                 || ledger.roster().history() != issued.stamp().history()
                 || (sinceMs >= gapMs && (changes || !seats.addresses().equals(issued.voters())))
-                || (sinceMs >= ARRIVALS_FACTOR * gapMs
-                        && (arrivals
-                                || (sinceMs >= PROGRESS_GAP_MS
-                                        && ledger.version() != issued.stamp().version())))) {
+                || (sinceMs >= ARRIVALS_FACTOR * gapMs && arrivals)
+                || (sinceMs >= progressGapMs
+                        && ledger.version() != issued.stamp().version())) {
             issued = issue(ledger);
         }
     }

@@ -72,8 +72,9 @@ final class Connection extends ChannelInboundHandlerAdapter {
         if (to != null && faults.cutTo().contains(to.address())) {
             return true;
         }
-        long nowNs = System.nanoTime();
-        if (!outbox.offer(frame, nowNs + (to == null ? 0 : faults.drawDelayNs()))) {
+        long nowNs = links.loop().nanoTime();
+        if (!outbox.offer(
+                frame, nowNs + (to == null ? 0 : faults.drawDelayNs(links.loop().random())))) {
             links.counters().framesDropped.increment();
             return false;
         }
@@ -288,7 +289,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
 
     /** Returns how long it is until there is more to write. */
     private long write(Channel open) {
-        long nowNs = System.nanoTime();
+        long nowNs = links.loop().nanoTime();
         for (int i = 0; i < BUFFERS_PER_TURN; i++) {
             ByteBuf bytes = open.isWritable() ? outbox.take(open.alloc(), nowNs) : null;
             if (bytes == null) {

@@ -1,7 +1,5 @@
 package idem.cluster.net;
 
-import java.security.SecureRandom;
-
 /**
  * The time between two recoveries of a cluster. Nodes of different eras never exchange more than a greeting, and the one
  * in the earlier era then leaves it for good.
@@ -22,7 +20,7 @@ public record Era(int number, long draw) implements Comparable<Era> {
     }
 
     public Era next() {
-        return new Era(number + 1, new SecureRandom().nextLong());
+        return new Era(number + 1, Secrets.drawLong());
     }
 
     public boolean isAfter(Era other) {

@@ -4,7 +4,6 @@ import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ThreadLocalRandom;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
@@ -53,7 +52,7 @@ public final class FaultInjection {
     private static void resetAtRandom(TcpLinks links) {
         double chance = links.faults().resetsPerSecond() * RESET_DRAW_MS / 1_000;
         if (chance > 0) {
-            links.resetIf(_ -> ThreadLocalRandom.current().nextDouble() < chance);
+            links.resetIf(_ -> links.loop().random().nextDouble() < chance);
         }
     }
 

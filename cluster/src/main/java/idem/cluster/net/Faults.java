@@ -2,7 +2,7 @@ package idem.cluster.net;
 
 import java.time.Duration;
 import java.util.Set;
-import java.util.concurrent.ThreadLocalRandom;
+import java.util.random.RandomGenerator;
 
 /**
  * Faults that a node inflicts on its own links with other nodes, for tests on one machine. Clients are spared.
@@ -41,8 +41,8 @@ public record Faults(
         return cutTo.contains(peer) || cutFrom.contains(peer);
     }
 
-    long drawDelayNs() {
-        long jitter = jitterMicros == 0 ? 0 : ThreadLocalRandom.current().nextLong(jitterMicros + 1);
+    long drawDelayNs(RandomGenerator random) {
+        long jitter = jitterMicros == 0 ? 0 : random.nextLong(jitterMicros + 1);
         return (delayMicros + jitter) * 1_000;
     }
 }

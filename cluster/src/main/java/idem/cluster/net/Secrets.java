@@ -19,6 +19,10 @@ final class Secrets {
         return HexFormat.of().formatHex(bits);
     }
 
+    static long drawLong() {
+        return new SecureRandom().nextLong();
+    }
+
     /** Writes a new file that is never, even briefly, readable by others. */
     static void write(Path file, String text) throws IOException {
         Files.deleteIfExists(file);

@@ -1,5 +1,7 @@
 package idem.cluster.net;
 
+import idem.cluster.time.Loop;
+import idem.cluster.time.ThreadLoop;
 import io.netty.bootstrap.Bootstrap;
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.channel.AdaptiveRecvByteBufAllocator;
@@ -59,6 +61,11 @@ final class Sockets implements AutoCloseable {
                 threads,
                 new DefaultThreadFactory("idem-net", true),
                 epoll ? EpollIoHandler.newFactory() : NioIoHandler.newFactory());
+    }
+
+    /** Returns a loop on one of the threads that serve the sockets. */
+    Loop sharedLoop() {
+        return new ThreadLoop(nextLoop());
     }
 
     EventLoop nextLoop() {

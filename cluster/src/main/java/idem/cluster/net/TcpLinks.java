@@ -1,7 +1,6 @@
 package idem.cluster.net;
 
 import idem.cluster.time.Loop;
-import idem.cluster.time.ThreadLoop;
 import io.netty.channel.EventLoop;
 import java.io.IOException;
 import java.net.ProtocolException;
@@ -12,7 +11,6 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.RejectedExecutionException;
-import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Predicate;
@@ -54,9 +52,10 @@ final class TcpLinks implements Links {
     TcpLinks(ClusterConfig config, @Nullable Address address, int threads, long heapBytes) throws IOException {
         this.heapBytes = heapBytes;
         this.config = config;
-        self = new Peer(address, ThreadLocalRandom.current().nextLong());
+
         sockets = new Sockets(config.credentials(), threads);
-        loop = new ThreadLoop(sockets.nextLoop());
+        loop = sockets.sharedLoop();
+        self = new Peer(address, loop.random().nextLong());
     }
 
     /** Opens a node's port. */
@@ -194,7 +193,7 @@ final class TcpLinks implements Links {
         if (wasEstablished) {
             counters.resets.increment();
         } else {
-            failedDialsNs.put(route, System.nanoTime());
+            failedDialsNs.put(route, loop.nanoTime());
         }
         routes.remove(route, connection);
         if (closed) {
@@ -260,7 +259,7 @@ final class TcpLinks implements Links {
         EventLoop thread = sockets.nextLoop();
         Connection connection = create(thread, route);
         Long failedNs = failedDialsNs.remove(route);
-        long waitNs = failedNs == null ? 0 : failedNs + REDIAL_AFTER_NS - System.nanoTime();
+        long waitNs = failedNs == null ? 0 : failedNs + REDIAL_AFTER_NS - loop.nanoTime();
         try {
             thread.schedule(() -> connect(route.address(), thread, connection), waitNs, TimeUnit.NANOSECONDS);
         } catch (RejectedExecutionException shutDown) {

@@ -74,7 +74,7 @@ public final class BlobFolder implements Volume {
         this.nanoClock = nanoClock;
         Path uploads = Files.createDirectories(folder.resolve("uploads"));
         io.allowCoreThreadTimeOut(true);
-        drafts = new Drafts(uploads);
+        drafts = new Drafts(uploads, nanoClock);
         copies = Files.createDirectories(folder.resolve(COPIES));
         sync(folder);
         sync(Objects.requireNonNull(folder.toAbsolutePath().getParent()));

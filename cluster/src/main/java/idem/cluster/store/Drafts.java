@@ -12,6 +12,7 @@ import java.util.Queue;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -25,12 +26,14 @@ final class Drafts {
     private static final Duration ABANDONED_AFTER = Duration.ofMinutes(5);
 
     private final Path folder;
+    private final LongSupplier nanoClock;
     private final Map<Long, Draft> byUpload = new ConcurrentHashMap<>();
     private final Queue<Path> spares = new ConcurrentLinkedQueue<>();
     private final AtomicLong names = new AtomicLong();
 
     /** Takes a folder that is empty. */
-    Drafts(Path folder) {
+    Drafts(Path folder, LongSupplier nanoClock) {
+        this.nanoClock = nanoClock;
         this.folder = folder;
     }
 
@@ -81,7 +84,7 @@ final class Drafts {
         private final long upload;
         private final Path path;
         private long writtenBytes;
-        private long writtenNs = System.nanoTime();
+        private long writtenNs = nanoClock.getAsLong();
         private boolean ended;
 
         Draft(long upload) {
@@ -103,7 +106,7 @@ final class Drafts {
                 file.seek(write.offset());
                 file.write(write.piece());
                 writtenBytes = Math.max(writtenBytes, (long) write.offset() + write.piece().length);
-                writtenNs = System.nanoTime();
+                writtenNs = nanoClock.getAsLong();
                 if (writtenBytes < write.size()) {
                     return null;
                 }
@@ -118,7 +121,7 @@ final class Drafts {
         }
 
         synchronized void dropIfAbandoned() throws IOException {
-            if (System.nanoTime() - writtenNs > ABANDONED_AFTER.toNanos()) {
+            if (nanoClock.getAsLong() - writtenNs > ABANDONED_AFTER.toNanos()) {
                 drop();
             }
         }

@@ -3,6 +3,7 @@ package idem.cluster.control;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import idem.cluster.protocol.LogPosition;
+import idem.cluster.time.Tasks;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;

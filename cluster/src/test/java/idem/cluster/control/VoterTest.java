@@ -3,7 +3,6 @@ package idem.cluster.control;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import idem.cluster.consensus.Fence;
-import idem.cluster.ledger.Applicant;
 import idem.cluster.ledger.Entry;
 import idem.cluster.net.ClusterConfig;
 import idem.cluster.net.FreePorts;

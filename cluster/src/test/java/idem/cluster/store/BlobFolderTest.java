@@ -69,7 +69,7 @@ class BlobFolderTest {
     @Test
     void aBlobDoesNotAgeByTheTimeOfDay() throws IOException {
         Content blob = Content.of(new Shelf.Lasting(), bytes(100));
-        folder.write(blob.writes().iterator().next());
+        folder.write(blob.writes(1).iterator().next());
         Files.setLastModifiedTime(root.resolve("copies").resolve(blob.sha256()), FileTime.fromMillis(1));
 
         BlobAnswer.Stock stock = folder.stock();

@@ -101,7 +101,8 @@ public final class ClusterSimulation {
                 await("a request of a fault's was never answered", 2 * RUN_PATIENCE_NS, faultsAreOver) && awaitEnd();
         if (ended && await("the cluster did not settle", REST_PATIENCE_NS, this::isSettled)) {
             judge(client.stopped().orElseThrow());
-            var _ = await("a saved result stayed short of copies", REST_PATIENCE_NS, this::isRepaired) && await("a voter stayed behind", REST_PATIENCE_NS, this::areVotersCurrent);
+            var _ = await("a saved result stayed short of copies", REST_PATIENCE_NS, this::isRepaired)
+                    && await("a voter stayed behind", REST_PATIENCE_NS, this::areVotersCurrent);
         }
         return verdict();
     }

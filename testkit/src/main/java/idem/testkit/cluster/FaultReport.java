@@ -9,7 +9,7 @@ import java.util.function.ToDoubleFunction;
 /**
  * What the standard faults cost a run. Times are virtual.
  *
- * @param calmGapS the mean time between two results in a run without faults
+ * @param calmGapS the mean time between two results in a run without faults, if that lasted long enough to tell
  * @param nodes what each node sent in that run, by its number, and the leader's apart
  * @param mostPeers the most nodes that any one was connected to, just before a fault
  */
@@ -40,6 +40,9 @@ public record FaultReport(
     }
 
     public String describe() {
+        if (!Double.isFinite(calmGapS)) {
+            return "The faults could not be timed: that takes a program which saves results steadily for over 20 virtual seconds.\n";
+        }
         var text = new StringBuilder();
         var out = new Formatter(text, Locale.ROOT);
         out.format("%d nodes, with a result every %.3f s without faults%n", nodes.size(), calmGapS);

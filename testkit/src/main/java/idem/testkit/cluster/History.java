@@ -4,6 +4,7 @@ import idem.cluster.ledger.Entry;
 import idem.cluster.ledger.Ledger;
 import idem.cluster.ledger.RunRecord;
 import idem.cluster.net.Address;
+import idem.cluster.protocol.LogPosition;
 import idem.cluster.protocol.Seat;
 import idem.cluster.protocol.Seating;
 import idem.engine.run.RunState;
@@ -63,9 +64,11 @@ final class History {
         return ledger().run(1).map(RunRecord::state);
     }
 
-    LogPosition end() { return committed.getLast().position; }
+    LogPosition end() {
+        return committed.getLast().position;
+    }
 
-List<Seat> seats() {
+    List<Seat> seats() {
         return committed.getLast().seating.all();
     }
 

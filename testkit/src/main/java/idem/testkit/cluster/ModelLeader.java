@@ -28,7 +28,8 @@ final class ModelLeader {
     private final Map<Seat, Long> confirmed = new HashMap<>();
     private final Set<Seat> beingCalled = new HashSet<>();
     private final Map<Long, CompletableFuture<Void>> proposals = new TreeMap<>();
-    private final Set<Seat> withoutSender = new HashSet<>(); private final long firstIndex;
+    private final Set<Seat> withoutSender = new HashSet<>();
+    private final long firstIndex;
     private LogEntry last;
     private @Nullable LogEntry applied;
     /** The seats that a change under way is to end with. */
@@ -62,9 +63,11 @@ final class ModelLeader {
                 .filter(seating -> seating.equals(last.seating) && !seating.isChanging());
     }
 
-    List<Seat> neglected() { return last.seating.seats().stream().filter(withoutSender::contains).toList(); }
+    List<Seat> neglected() {
+        return last.seating.seats().stream().filter(withoutSender::contains).toList();
+    }
 
-CompletableFuture<?> propose(Entry change) {
+    CompletableFuture<?> propose(Entry change) {
         var proposal = new CompletableFuture<Void>();
         last = replica.log(change, last.seating);
         proposals.put(last.position.index(), proposal);

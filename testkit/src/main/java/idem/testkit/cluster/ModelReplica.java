@@ -137,7 +137,9 @@ final class ModelReplica implements Replica {
     }
 
     @Override
-    public List<Seat> neglected() { return leading == null ? List.of() : leading.neglected(); }
+    public List<Seat> neglected() {
+        return leading == null ? List.of() : leading.neglected();
+    }
 
     @Override
     public boolean isAlive() {

@@ -37,7 +37,9 @@ final class RandomFaults {
         BROKEN_WIRE,
         RESET,
         OVERLOAD,
-        NEW_VOTER_KILLED, SENDER_DIES, DRAIN,
+        NEW_VOTER_KILLED,
+        SENDER_DIES,
+        DRAIN,
         JOIN
     }
 
@@ -98,7 +100,8 @@ final class RandomFaults {
             case RESET -> some().forEach(world::reset);
             case OVERLOAD -> some().forEach(this::overload);
             case NEW_VOTER_KILLED -> killNewVoter();
-            case SENDER_DIES -> world.doomedSenders = 1; case DRAIN -> drain(victim.address);
+            case SENDER_DIES -> world.doomedSenders = 1;
+            case DRAIN -> drain(victim.address);
             case JOIN -> {
                 if (world.servers.size() < world.conditions.machines() + MOST_JOINS) {
                     world.boot(world.addServer());

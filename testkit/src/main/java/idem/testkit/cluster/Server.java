@@ -23,7 +23,8 @@ final class Server {
     /** Added to the time that its seats take to sync. */
     long logDelayNs;
 
-    @Nullable SimulatedNode node;
+    @Nullable
+    SimulatedNode node;
 
     Server(Address address, ModelDisk disk, double slowness) {
         this.address = address;

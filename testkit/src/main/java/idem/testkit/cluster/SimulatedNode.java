@@ -55,7 +55,8 @@ final class SimulatedNode implements Machine {
 
     @Override
     public SeatDisk seats() {
-        return new ModelSeats(world, disk, task -> core.after(links.server.logDelayNs, () -> afterSync(task)), transport);
+        return new ModelSeats(
+                world, disk, task -> core.after(links.server.logDelayNs, () -> afterSync(task)), transport);
     }
 
     @Override

@@ -56,14 +56,8 @@ public final class StandardFaults {
             int before = calm.savedNs.size();
             calm.world.servers.forEach(server -> server.traffic.clear());
             calm.pass(GAP_NS);
-            if (calm.hasStopped() || calm.savedNs.size() == before) {
-                throw new IllegalArgumentException(
-                        "the standard faults need a program that goes on saving results for a minute, and this one saved "
-                                + calm.savedNs.size() + " in " + calm.world.timeline.nowNs() / Timeline.SECOND + " s "
-                                + calm.world.violations);
-            }
-            return new StandardFaults(subject, nodes, seed)
-                    .strikeToTheEnd(seconds(GAP_NS) / (calm.savedNs.size() - before), calm.world);
+            double calmGapS = calm.hasStopped() ? Double.NaN : seconds(GAP_NS) / (calm.savedNs.size() - before);
+            return new StandardFaults(subject, nodes, seed).strikeToTheEnd(calmGapS, calm.world);
         });
     }
 

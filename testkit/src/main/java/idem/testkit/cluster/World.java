@@ -40,9 +40,9 @@ final class World {
     final List<Server> servers = new ArrayList<>();
     final Set<Violation> violations = new LinkedHashSet<>();
     /** How many of the next new seats lose the sender that their leader makes for them, as happens in Ratis. */
-int doomedSenders;
+    int doomedSenders;
 
-private final Map<Address, Server> byAddress = new HashMap<>();
+    private final Map<Address, Server> byAddress = new HashMap<>();
     private final Map<String, Set<String>> everSyncedOn = new HashMap<>();
     private int disks;
 

@@ -1,8 +1,19 @@
 package idem.testkit.cluster;
 
+import static idem.testkit.cluster.Scene.seconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import static idem.testkit.cluster.Scene.seconds;
+import idem.cluster.ledger.NodeRecord;
+import idem.engine.run.SavedResult;
+import idem.testkit.simulation.Subject;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.parallel.Execution;
+import org.junit.jupiter.api.parallel.ExecutionMode;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** How soon whole simulated nodes find a failure, and what they don't take for one. */
 @Execution(ExecutionMode.CONCURRENT)
@@ -28,7 +39,13 @@ class HealthTest {
         scene.pass(8 - tookS);
         double backS = scene.await("their return", 4, () -> live(scene) == LARGE);
 
-        System.out.printf(Locale.ROOT, "%d of %d: suspected in %.2f s, and back in %.2f s%n", victims.size(), LARGE, tookS, backS);
+        System.out.printf(
+                Locale.ROOT,
+                "%d of %d: suspected in %.2f s, and back in %.2f s%n",
+                victims.size(),
+                LARGE,
+                tookS,
+                backS);
         assertThat(scene.verdicts.entries()).isEqualTo(1);
         assertThat(scene.verdicts.besides(victims)).isEmpty();
     }
@@ -135,7 +152,11 @@ class HealthTest {
             scene.pass(1);
         }
         double busy = (double) (busyNs(world) - busyBeforeNs) / OVERLOADED / seconds(30);
-        System.out.printf(Locale.ROOT, "overloaded: packets took %.2f of the cores, and %d results came%n", busy, scene.simulation.client.results.size() - before);
+        System.out.printf(
+                Locale.ROOT,
+                "overloaded: packets took %.2f of the cores, and %d results came%n",
+                busy,
+                scene.simulation.client.results.size() - before);
         world.servers.forEach(server -> server.slowness = 2);
         scene.pass(3);
 
@@ -149,14 +170,20 @@ class HealthTest {
     }
 
     private static long busyNs(World world) {
-        return world.servers.stream().mapToLong(server -> server.node.core.busyNs()).sum();
+        return world.servers.stream()
+                .mapToLong(server -> server.node.core.busyNs())
+                .sum();
     }
 
     private static List<Server> judgesOf(Scene scene, Server server) {
-        return server.node.transport.grid().judgesOf(server.address).stream().map(scene.world::serverAt).toList();
+        return server.node.transport.grid().judgesOf(server.address).stream()
+                .map(scene.world::serverAt)
+                .toList();
     }
 
     private static long live(Scene scene) {
-        return scene.world.history.ledger().roster().disks().stream().filter(NodeRecord::isLive).count();
+        return scene.world.history.ledger().roster().disks().stream()
+                .filter(NodeRecord::isLive)
+                .count();
     }
 }

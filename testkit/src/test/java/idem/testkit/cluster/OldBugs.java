@@ -2,6 +2,24 @@ package idem.testkit.cluster;
 
 import static idem.testkit.cluster.Scene.seconds;
 
+import idem.cluster.net.Address;
+import idem.cluster.protocol.Calls;
+import idem.cluster.protocol.Reply;
+import idem.cluster.protocol.Request;
+import idem.engine.ports.BlobRef;
+import idem.testkit.simulation.Campaign;
+import idem.testkit.simulation.Subject;
+import idem.testkit.simulation.Verdict;
+import idem.testkit.simulation.Workload;
+import java.time.Duration;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+
 /** The schedules that show old bugs. Each returns what went wrong, or nothing, and may run in a patched copy of Idem. */
 public final class OldBugs {
     private static final int MOST_SEEDS = 400;
@@ -13,7 +31,8 @@ public final class OldBugs {
     public static Optional<String> search() {
         Subject subject = Workload.example("tally").subject();
         for (long seed = 0; seed < MOST_SEEDS; seed += SEEDS_AT_ONCE) {
-            Campaign campaign = Campaign.run(each -> ClusterSimulation.run(subject, 0, each), seed, SEEDS_AT_ONCE, SEEDS_AT_ONCE);
+            Campaign campaign =
+                    Campaign.run(each -> ClusterSimulation.run(subject, 0, each), seed, SEEDS_AT_ONCE, SEEDS_AT_ONCE);
             if (!campaign.failures().isEmpty()) {
                 Verdict first = campaign.failures().getFirst();
                 return Optional.of("seed " + first.seed() + ": " + first.violations());
@@ -26,7 +45,9 @@ public final class OldBugs {
         return play(new Scene(Periods.on(5, 20), 5, 1), scene -> {
             scene.finish();
             BlobRef blob = scene.simulation.client.results.getFirst().blob();
-            List<Server> holders = scene.world.servers.stream().filter(server -> server.disk.hasLasting(blob.sha256())).toList();
+            List<Server> holders = scene.world.servers.stream()
+                    .filter(server -> server.disk.hasLasting(blob.sha256()))
+                    .toList();
             holders.getFirst().disk.blobs.clear();
             drain(scene, holders.getLast(), 60);
             if (scene.world.copiesOf(blob.sha256()) < 3) {
@@ -38,12 +59,16 @@ public final class OldBugs {
     public static Optional<String> drainWithASlowLog() {
         return play(new Scene(Periods.on(4, 600), 4, 1), scene -> {
             scene.finish();
-            Server fullest = Collections.max(scene.world.servers, Comparator.comparing(server -> server.disk.blobs.size()));
+            Server fullest =
+                    Collections.max(scene.world.servers, Comparator.comparing(server -> server.disk.blobs.size()));
             scene.world.servers.forEach(server -> server.logDelayNs = seconds(0.6));
             scene.simulation.client.ask(new Request.Drain(fullest.address, true), Reply.Done.class);
-            scene.await("the copies", 10, () -> scene.simulation.client.results.stream()
-                    .map(result -> result.blob().sha256())
-                    .allMatch(blob -> !fullest.disk.hasLasting(blob) || scene.world.copiesOf(blob) == 4));
+            scene.await(
+                    "the copies",
+                    10,
+                    () -> scene.simulation.client.results.stream()
+                            .map(result -> result.blob().sha256())
+                            .allMatch(blob -> !fullest.disk.hasLasting(blob) || scene.world.copiesOf(blob) == 4));
         });
     }
 
@@ -64,7 +89,12 @@ public final class OldBugs {
             World world = scene.world;
             Server caller = scene.spares().getFirst();
             List<Address> neighbours = caller.node.transport.grid().neighboursOf(caller.address);
-            world.cut(List.of(caller), neighbours.subList(0, neighbours.size() / 2).stream().map(world::serverAt).toList(), seconds(600));
+            world.cut(
+                    List.of(caller),
+                    neighbours.subList(0, neighbours.size() / 2).stream()
+                            .map(world::serverAt)
+                            .toList(),
+                    seconds(600));
             CompletableFuture<?> chain = CompletableFuture.completedFuture(null);
             for (Server callee : world.others(List.of(caller))) {
                 chain = chain.thenCompose(_ -> callUntilAnswered(caller, callee));
@@ -96,7 +126,10 @@ public final class OldBugs {
     private static CompletableFuture<Reply> callUntilAnswered(Server caller, Server callee) {
         return new Calls(caller.node.transport)
                 .send(callee.address, new Request.Locate(""), Duration.ofSeconds(30))
-                .exceptionallyCompose(_ -> caller.node.core.pause(Duration.ofMillis(50)).thenCompose(_ -> callUntilAnswered(caller, callee)));
+                .exceptionallyCompose(_ -> caller.node
+                        .core
+                        .pause(Duration.ofMillis(50))
+                        .thenCompose(_ -> callUntilAnswered(caller, callee)));
     }
 
     private static void drain(Scene scene, Server server, double mostSeconds) {

@@ -1,7 +1,18 @@
 package idem.testkit.cluster;
 
 import static org.assertj.core.api.Assertions.assertThat;
+
+import idem.testkit.simulation.Patch;
+import idem.testkit.simulation.PatchedIdem;
+import java.util.List;
+import java.util.Optional;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.parallel.Execution;
+import org.junit.jupiter.api.parallel.ExecutionMode;
+import org.objectweb.asm.Opcodes;
 import org.objectweb.asm.tree.InsnNode;
+import org.objectweb.asm.tree.MethodInsnNode;
+import org.objectweb.asm.tree.VarInsnNode;
 
 /** Plants again the bugs that real clusters once had. Random schedules find some, and the rest have a schedule of their own. */
 @Execution(ExecutionMode.CONCURRENT)
@@ -27,8 +38,11 @@ class OldBugsTest {
 
     @Test
     void aDeposedLeaderThatAnswersReads() throws Exception {
-        var done = new MethodInsnNode(Opcodes.INVOKESTATIC, FUTURE, "completedFuture", "(Ljava/lang/Object;)L" + FUTURE + ";");
-        assertFound("P2: a read showed", Patch.result(CLUSTER + "leader/Reads", "confirm", new InsnNode(Opcodes.ACONST_NULL), done));
+        var done = new MethodInsnNode(
+                Opcodes.INVOKESTATIC, FUTURE, "completedFuture", "(Ljava/lang/Object;)L" + FUTURE + ";");
+        assertFound(
+                "P2: a read showed",
+                Patch.result(CLUSTER + "leader/Reads", "confirm", new InsnNode(Opcodes.ACONST_NULL), done));
     }
 
     @Test
@@ -38,23 +52,34 @@ class OldBugsTest {
 
     @Test
     void repairThatWaitsForACommitAfterEachCopy() throws Exception {
-        assertShown("drainWithASlowLog", "the copies did not come", Patch.number(CLUSTER + "store/Repairer", "repairMore", 256, 32));
+        assertShown(
+                "drainWithASlowLog",
+                "the copies did not come",
+                Patch.number(CLUSTER + "store/Repairer", "repairMore", 256, 32));
     }
 
     @Test
     void repairsThatAllShareANarrowWindow() throws Exception {
-        Patch noRoomNeeded = Patch.prologue(CLUSTER + "store/FetchWindow", "beginRepair", new InsnNode(Opcodes.ICONST_0), new VarInsnNode(Opcodes.ISTORE, 1));
+        Patch noRoomNeeded = Patch.prologue(
+                CLUSTER + "store/FetchWindow",
+                "beginRepair",
+                new InsnNode(Opcodes.ICONST_0),
+                new VarInsnNode(Opcodes.ISTORE, 1));
         assertShown("repairFromSlowHolders", "the first copies did not come", noRoomNeeded);
     }
 
     @Test
     void pairsThatEachFindTheirWayAlone() throws Exception {
-        assertShown("callsAcrossBrokenLinks", "the last answer did not come", Patch.emptied(CLUSTER + "overlay/Router", "sweep"));
+        assertShown(
+                "callsAcrossBrokenLinks",
+                "the last answer did not come",
+                Patch.emptied(CLUSTER + "overlay/Router", "sweep"));
     }
 
     @Test
     void aSpareThatIsOfferedSeatAfterSeat() throws Exception {
-        assertShown("soleSpareThatKeepsDying", "leaders their terms", always(CLUSTER + "leader/SeatKeeper", "hasWaited"));
+        assertShown(
+                "soleSpareThatKeepsDying", "leaders their terms", always(CLUSTER + "leader/SeatKeeper", "hasWaited"));
     }
 
     private static Patch always(String owner, String method) {

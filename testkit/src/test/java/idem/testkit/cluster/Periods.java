@@ -30,10 +30,13 @@ public final class Periods implements Program {
         void add(int period, long amount);
     }
 
-    static Subject on(int nodes, int periods) { return on(nodes, periods, 1); }
+    static Subject on(int nodes, int periods) {
+        return on(nodes, periods, 1);
+    }
 
-/** A result is its figure, repeated so many times. */
-static Subject on(int nodes, int periods, int repeats) { return Workload.sized(Periods.class, "nodes=" + nodes, "periods=" + periods, "repeats=" + repeats)
+    /** A result is its figure, repeated so many times. */
+    static Subject on(int nodes, int periods, int repeats) {
+        return Workload.sized(Periods.class, "nodes=" + nodes, "periods=" + periods, "repeats=" + repeats)
                 .subject();
     }
 
@@ -68,7 +71,13 @@ static Subject on(int nodes, int periods, int repeats) { return Workload.sized(P
             wiring.define(books.get(book), new Book(claimants[book], group));
         }
         wiring.define(
-                group, new Group(books.size(), Integer.parseInt(cells[5]), Integer.parseInt(cells[7]), regions, wiring.publisher("period-*")));
+                group,
+                new Group(
+                        books.size(),
+                        Integer.parseInt(cells[5]),
+                        Integer.parseInt(cells[7]),
+                        regions,
+                        wiring.publisher("period-*")));
         for (Stage each : regions) {
             each.open(0, 1);
         }
@@ -123,13 +132,15 @@ static Subject on(int nodes, int periods, int repeats) { return Workload.sized(P
 
     private static final class Group implements Account {
         private final int books;
-        private final int periods; private final int repeats;
+        private final int periods;
+        private final int repeats;
         private final List<Stage> regions;
         private final Publisher results;
         private int totals;
         private long index;
 
-        Group(int books, int periods, int repeats, List<Stage> regions, Publisher results) { this.repeats = repeats;
+        Group(int books, int periods, int repeats, List<Stage> regions, Publisher results) {
+            this.repeats = repeats;
             this.books = books;
             this.periods = periods;
             this.regions = regions;

@@ -1,5 +1,12 @@
 package idem.testkit.cluster;
 
+import idem.cluster.net.ClusterConfig;
+import idem.testkit.simulation.Conditions;
+import idem.testkit.simulation.Subject;
+import idem.testkit.simulation.Timeline;
+import java.util.List;
+import java.util.function.BooleanSupplier;
+
 /** A simulated cluster under the main job's conditions, in which a test strikes when and where it likes. */
 final class Scene {
     final ClusterSimulation simulation;
@@ -47,7 +54,9 @@ final class Scene {
     }
 
     List<Server> voters() {
-        return world.history.seats().stream().map(seat -> world.serverAt(seat.address())).toList();
+        return world.history.seats().stream()
+                .map(seat -> world.serverAt(seat.address()))
+                .toList();
     }
 
     List<Server> followers() {

@@ -14,6 +14,8 @@ import org.objectweb.asm.tree.ClassNode;
 import org.objectweb.asm.tree.FieldInsnNode;
 import org.objectweb.asm.tree.InsnList;
 import org.objectweb.asm.tree.InsnNode;
+import org.objectweb.asm.tree.IntInsnNode;
+import org.objectweb.asm.tree.LdcInsnNode;
 import org.objectweb.asm.tree.MethodInsnNode;
 import org.objectweb.asm.tree.MethodNode;
 import org.objectweb.asm.tree.VarInsnNode;
@@ -54,9 +56,13 @@ public record Patch(String owner, String method, Consumer<MethodNode> change) {
 
     /** Replaces a small number wherever the method uses it. */
     public static Patch number(String owner, String method, int old, int replacement) {
-        return new Patch(owner, method, node -> forEach(node,
-                instruction -> instruction instanceof IntInsnNode push && push.operand == old,
-                instruction -> node.instructions.set(instruction, new LdcInsnNode(replacement))));
+        return new Patch(
+                owner,
+                method,
+                node -> forEach(
+                        node,
+                        instruction -> instruction instanceof IntInsnNode push && push.operand == old,
+                        instruction -> node.instructions.set(instruction, new LdcInsnNode(replacement))));
     }
 
     /** Has the method call {@code hook} of {@link Hooks} in place of {@code callee}, with the receiver first. */

@@ -25,7 +25,8 @@ public final class PatchedIdem extends ClassLoader {
 
     /** Does the same for a method of another class. */
     @SuppressWarnings("unchecked")
-    public static <T> T run(List<Patch> patches, Class<?> owner, String trial, Object... arguments) throws ReflectiveOperationException {
+    public static <T> T run(List<Patch> patches, Class<?> owner, String trial, Object... arguments)
+            throws ReflectiveOperationException {
         Class<?> trials = new PatchedIdem(patches).loadClass(owner.getName());
         var method = Stream.of(trials.getMethods())
                 .filter(each -> each.getName().equals(trial))
