@@ -23,6 +23,8 @@ public interface SeatDisk extends AutoCloseable {
     Replica create(Seat seat, List<Seat> first, Fence fence, Runnable onChange) throws IOException;
 
     /**
+     * Starts a seat's server.
+     *
      * @param first the group's first configuration, if the seat is in it and has all of its log; otherwise empty
      * @param onChange called, on any thread, when the ledger changes or the seat comes to lead
      */

@@ -66,7 +66,6 @@ final class Voter implements Replica {
 
     private final Seat seat;
     private final Fence fence;
-    private final Calls calls;
     private final WatchedThreads threads = new WatchedThreads();
     private final CarriedRpc rpc;
     private final SeatStorage files;
@@ -90,7 +89,6 @@ final class Voter implements Replica {
             throws IOException {
         this.seat = seat;
         this.fence = fence;
-        this.calls = calls;
         this.rpc = new CarriedRpc(seat, calls, fence, this::addressOf);
         this.files = new SeatStorage(folder, GROUP);
         this.machine = new LedgerMachine(files, onChange);

@@ -18,13 +18,17 @@ import java.util.Set;
 import java.util.function.Predicate;
 
 /**
- * Turns accusations into verdicts, for one term of a leader. A node is suspected if it leaves a challenge unanswered, for a
- * time that is the shorter the more judges accuse it, as in Lifeguard. A verdict waits a moment for other cases that are
+ * Turns accusations into verdicts, for one term of a leader. A node is suspected if it leaves a challenge unanswered, for
+ * several times as long as others take, and for longer the fewer judges accuse it, as in Lifeguard. A verdict waits a moment for other cases that are
  * open, so that a rack is recovered from once, as in Rapid.
  */
 final class CutDetector {
     private static final long TICK_MS = 25;
     private static final long LEAST_WINDOW_MS = 250;
+    /** A node has this many times as long to answer as most others take. */
+    private static final int MARGIN = 8;
+    /** The gap between roll calls while nobody is accused. */
+    private static final long QUIET_GAP_MS = 2_000;
     /** The extra time that a node has to answer, by how many accuse it. One judge may just have a broken link. */
     private static final long[] GRACE_MS = {8_000, 2_000, 0};
     /** One node in this many may fail at once and be found as quickly as one alone. More than that tell of overload. */
@@ -60,14 +64,13 @@ final class CutDetector {
     /** For each node that has been late with an answer, so that one slow machine does not delay every verdict. */
     private final Map<Integer, AdaptiveTimeout> windows = new HashMap<>();
 
-    private final AdaptiveTimeout ownWindow;
+    private final RollCall rollCall = new RollCall();
     private final Set<Integer> answered = new LinkedHashSet<>();
     private final Map<Integer, NodeRecord> members = new HashMap<>();
     private List<NodeRecord> records = List.of();
     private List<NodeRecord> live = List.of();
     private long nowMs;
-    private long tickedNs;
-    private int called;
+
     private boolean committing;
     private boolean closed;
 
@@ -75,8 +78,7 @@ final class CutDetector {
         this.transport = transport;
         this.court = court;
         loop = transport.loop();
-        ownWindow = new AdaptiveTimeout(LEAST_WINDOW_MS, loop);
-        tickedNs = loop.nanoTime();
+
         tick();
     }
 
@@ -96,6 +98,7 @@ final class CutDetector {
                     open.refusals.add(accusation.judge());
                 }
                 lastAccusedMs.put(node, nowMs);
+                rollCall.strikeOff(node, false, nowMs);
             }
         }
     }
@@ -110,6 +113,7 @@ final class CutDetector {
     void hear(Signal.Answer answer) {
         cases.remove(answer.node());
         answered.add(answer.node());
+        rollCall.strikeOff(answer.node(), true, nowMs);
         long delayMs = Duration.ofNanos(loop.nanoTime() - answer.sinceNs()).toMillis();
         windows.computeIfAbsent(answer.node(), _ -> new AdaptiveTimeout(LEAST_WINDOW_MS, loop))
                 .observe(delayMs);
@@ -124,16 +128,18 @@ final class CutDetector {
             return;
         }
         loop.after(Duration.ofMillis(TICK_MS), this::tick);
-        long nowNs = loop.nanoTime();
-        ownWindow.observe(Duration.ofNanos(nowNs - tickedNs).toMillis());
-        tickedNs = nowNs;
+
         nowMs += TICK_MS;
         refresh();
         lastAccusedMs.values().removeIf(atMs -> nowMs - atMs > ACCUSATION_LASTS_MS);
-        // Nodes that fail along with all their judges have no accuser, so everybody is also called in turn.
-        if (nowMs % LEAST_WINDOW_MS == 0 && !live.isEmpty()) {
-            callOn(live.get(called++ % live.size()));
-        }
+        // A roll call also finds the nodes that failed along with all their judges, and so have no accuser.
+        boolean anyAccused = cases.values().stream().anyMatch(open -> open.weight() > 0);
+        rollCall.begin(
+                        live,
+                        node -> !cases.containsKey(node.node()),
+                        anyAccused ? LEAST_WINDOW_MS : QUIET_GAP_MS,
+                        nowMs)
+                .forEach(this::open);
         for (Case open : cases.values()) {
             if (nowMs >= open.nextChallengeMs) {
                 open.nextChallengeMs = 2 * nowMs - open.sinceMs;
@@ -182,7 +188,7 @@ final class CutDetector {
         long furtherAccused = Math.max(0, lastAccusedMs.size() - 1 - live.size() / NODES_PER_CASUALTY);
         return nowMs
                 - open.sinceMs
-                - Math.max(ownWindow.millis(), window == null ? 0 : window.millis())
+                - Math.max(MARGIN * rollCall.usualDelayMs(nowMs), window == null ? LEAST_WINDOW_MS : window.millis())
                 - MS_PER_FURTHER_ACCUSED * furtherAccused;
     }
 
@@ -196,7 +202,7 @@ final class CutDetector {
         Case open = new Case(node);
         open.sinceMs = nowMs;
         open.sinceNs = loop.nanoTime();
-        open.nextChallengeMs = nowMs + 2 * TICK_MS;
+        open.nextChallengeMs = nowMs + Math.max(LEAST_WINDOW_MS / 2, 2 * rollCall.usualDelayMs(nowMs));
         cases.put(node.node(), open);
         answered.remove(node.node());
         challenge(node, open.sinceNs);

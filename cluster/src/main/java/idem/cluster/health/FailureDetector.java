@@ -23,12 +23,12 @@ final class FailureDetector {
     private static final long TICK_MS = 100;
     /** Ticks last this many times as long while the duties are calm. */
     private static final int CALM_FACTOR = 3;
-    /** The gap between probes, and between repeats of whatever is unanswered. */
+    /** How long a node may be quiet before it is probed, and the first gap before anything is repeated. */
     private static final long REPEAT_MS = 200;
 
     private static final long LEAST_TIMEOUT_MS = 600;
     /** A complaint that the leader ignores for this long has probably gone to one that has fallen. */
-    private static final long UNHEEDED_MS = 3_000;
+    private static final long UNHEEDED_MS = 10_000;
 
     private static final class Watch {
         final NodeRecord node;
@@ -123,8 +123,10 @@ final class FailureDetector {
         }
         if (duties.self().isLive() && watches.values().stream().noneMatch(watch -> watch.accused)) {
             contentMs = nowMs;
-        } else if (news || nowMs % REPEAT_MS == 0) {
+        } else if (news || isRepeatDue(nowMs - contentMs)) {
             complain();
+        } else if (nowMs % REPEAT_MS == 0) {
+            moveAgainstLeader();
         }
         if (nowMs - contentMs >= UNHEEDED_MS) {
             contentMs = nowMs;
@@ -145,7 +147,7 @@ final class FailureDetector {
             return false;
         }
         watch.quietMs += TICK_MS;
-        if (watch.quietMs % REPEAT_MS == 0) {
+        if (isRepeatDue(watch.quietMs)) {
             probe(watch.node.address());
         }
         boolean due = !watch.accused && watch.quietMs - REPEAT_MS >= timeout.millis();
@@ -165,10 +167,14 @@ final class FailureDetector {
                     new Signal.Accusation(self, refused.isEmpty() && isDeaf() ? List.of(self) : silent, refused);
             transport.sendEveryWay(leader, Service.HEALTH, accusation.encode());
         }
+        moveAgainstLeader();
+    }
+
+    private void moveAgainstLeader() {
         if (missesLeader()) {
             byte[] motion = new Signal.LeaderSilent(duties.leader().term()).encode();
             duties.voters().stream()
-                    .filter(voter -> !voter.equals(leader))
+                    .filter(voter -> !voter.equals(duties.leader().address()))
                     .forEach(voter -> transport.send(voter, Service.HEALTH, Label.NONE, motion));
         }
     }
@@ -191,6 +197,11 @@ final class FailureDetector {
         return leader != null
                 && leader.accused
                 && duties.voters().contains(duties.self().address());
+    }
+
+    /** The gaps double, up to eight times the first, so that an overload is not fed by the search for its victims. */
+    private static boolean isRepeatDue(long sinceMs) {
+        return sinceMs % Math.clamp(Long.highestOneBit(sinceMs / REPEAT_MS) * REPEAT_MS, REPEAT_MS, 8 * REPEAT_MS) == 0;
     }
 
     private boolean isDeaf() {

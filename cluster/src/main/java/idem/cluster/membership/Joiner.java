@@ -60,6 +60,11 @@ final class Joiner {
         }
     }
 
+    void stop() {
+        seeking = false;
+        attempts++;
+    }
+
     /** Tries a leader that the search might never have asked. */
     void hint(Leader leader) {
         if (seeking && leader.term() > hintedTerm) {
@@ -81,17 +86,15 @@ final class Joiner {
         }
         // It is set beforehand, in case acting on the reply throws.
         long turnMs = 1000L * applicant.crowd() / SEARCHES_PER_SECOND;
-        Loop.Timer retry = loop.after(
-                Duration.ofMillis(pauseMs + turnMs / 2 + loop.random().nextLong(turnMs + 1)), () -> {
-                    if (attempt == attempts) {
-                        hintedTerm = -1;
-                        attempt(search.find());
-                    }
-                });
+        loop.after(Duration.ofMillis(pauseMs + turnMs / 2 + loop.random().nextLong(turnMs + 1)), () -> {
+            if (attempt == attempts) {
+                hintedTerm = -1;
+                attempt(search.find());
+            }
+        });
         pauseMs = Math.min(pauseMs * 3 / 2, LONGEST_PAUSE_MS);
         if (reply != null && applicant.accepts(reply)) {
-            retry.cancel();
-            seeking = false;
+            stop();
             search.succeeded();
         }
     }

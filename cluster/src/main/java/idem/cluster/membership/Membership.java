@@ -153,7 +153,8 @@ public final class Membership {
             transport.follow(directory.grid(config, news.voters()));
         }
         NodeRecord self = directory.recordOf(disk);
-        if (self.who().equals(who) && !self.standing().isRetired()) {
+        boolean member = self.who().equals(who) && !self.standing().isRetired();
+        if (member) {
             List<NodeRecord> live =
                     directory.records().stream().filter(NodeRecord::isLive).toList();
             health.follow(Duties.of(
@@ -176,6 +177,9 @@ public final class Membership {
         } catch (RuntimeException | OutOfMemoryError e) {
             view = before;
             throw e;
+        }
+        if (member) {
+            joiner.stop();
         }
     }
 

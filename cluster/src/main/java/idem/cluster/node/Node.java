@@ -90,7 +90,8 @@ public final class Node implements AutoCloseable {
                 settings.cores());
         var machine = new RealMachine(new SeatFolders(data.control(), settings.config(), new Calls(transport)));
         member = new ClusterMember(settings.config(), who, transport, machine);
-        watchdog = new Watchdog(settings, data.probe(), transport, this::breakdown, workers.suspects(), System::nanoTime);
+        watchdog =
+                new Watchdog(settings, data.probe(), transport, this::breakdown, workers.suspects(), System::nanoTime);
         transport.addListener(machine);
         member.start();
         watchdog.start();

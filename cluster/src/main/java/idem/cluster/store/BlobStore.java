@@ -163,7 +163,7 @@ public final class BlobStore implements AutoCloseable {
         public void retainCheckpoints(Retention retention) {
             if (retention.openEpoch() > Retention.EVERYTHING.openEpoch()) {
                 restarts.epochOpened(retention.openEpoch());
-                layers.epochOpened(retention.openEpoch());
+                layers.epochOpened();
             }
             service.retainCheckpoints(run, retention);
         }

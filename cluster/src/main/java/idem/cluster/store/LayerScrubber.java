@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicInteger;
 
 /**
  * Has the holders of one run's checkpoints check the layers that this node's shards still build on. It is thread-safe.
@@ -15,7 +16,7 @@ import java.util.concurrent.ConcurrentHashMap;
  * bad copy, which it does by writing the layer's content anew.
  */
 final class LayerScrubber {
-    /** Shards mention their layers once an epoch, but an epoch may be abandoned before they have. */
+    /** Shards mention their layers once an epoch, but an epoch may be abandoned before they have. Epochs' numbers have gaps, so they are counted here. */
     private static final int EPOCHS_REMEMBERED = 2;
 
     private record Layer(int epoch, BlobRef blob) {}
@@ -25,14 +26,14 @@ final class LayerScrubber {
     private final Disks disks;
     private final Map<Layer, Integer> lastUsedEpochs = new ConcurrentHashMap<>();
     private final Set<Layer> damaged = ConcurrentHashMap.newKeySet();
-    private volatile int openEpoch;
+    private final AtomicInteger epochsOpened = new AtomicInteger();
 
     LayerScrubber(Disks disks) {
         this.disks = disks;
     }
 
-    void epochOpened(int epoch) {
-        openEpoch = epoch;
+    void epochOpened() {
+        int epoch = epochsOpened.incrementAndGet();
         lastUsedEpochs.values().removeIf(lastUsed -> lastUsed < epoch - EPOCHS_REMEMBERED);
         damaged.retainAll(lastUsedEpochs.keySet());
     }
@@ -40,7 +41,7 @@ final class LayerScrubber {
     /** Says whether no holder has been found without a sound copy, and notes that the layer is worth checking. */
     boolean seemsSound(int epoch, BlobRef blob) {
         Layer layer = new Layer(epoch, blob);
-        lastUsedEpochs.put(layer, openEpoch);
+        lastUsedEpochs.put(layer, epochsOpened.get());
         return !damaged.contains(layer);
     }
 

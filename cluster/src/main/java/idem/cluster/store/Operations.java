@@ -11,7 +11,7 @@ import java.util.function.Consumer;
 /** The operations that stop together. It is thread-safe. */
 final class Operations implements AutoCloseable {
     private final Loop loop;
-    private final Set<CompletableFuture<?>> unfinished = Collections.synchronizedSet(new LinkedHashSet<>());
+    private final Set<Operation<?>> unfinished = Collections.synchronizedSet(new LinkedHashSet<>());
 
     Operations(Loop loop) {
         this.loop = loop;
@@ -20,8 +20,8 @@ final class Operations implements AutoCloseable {
     /** Takes an operation's first step on the loop. Cancelling the future stops it. */
     <T> CompletableFuture<T> start(Consumer<Operation<T>> firstStep) {
         Operation<T> operation = new Operation<>(loop);
-        unfinished.add(operation.result);
-        var _ = operation.result.whenComplete((_, _) -> unfinished.remove(operation.result));
+        unfinished.add(operation);
+        var _ = operation.result.whenComplete((_, _) -> unfinished.remove(operation));
         operation.run(() -> firstStep.accept(operation));
         return operation.result;
     }
@@ -29,6 +29,6 @@ final class Operations implements AutoCloseable {
     /** Cancels what is still under way. */
     @Override
     public void close() {
-        List.copyOf(unfinished).forEach(operation -> operation.cancel(false));
+        List.copyOf(unfinished).forEach(operation -> operation.result.cancel(false));
     }
 }

@@ -9,12 +9,11 @@ import java.util.function.ToDoubleFunction;
 /**
  * What the standard faults cost a run. Times are virtual.
  *
- * @param calmGapS the mean time between two results in a run without faults, if that lasted long enough to tell
+ * @param calmGapS the mean time between two results in a run without faults, or in the best ten seconds with them, if that lasted long enough to tell
  * @param nodes what each node sent in that run, by its number, and the leader's apart
- * @param mostPeers the most nodes that any one was connected to, just before a fault
+ *
  */
-public record FaultReport(
-        Verdict verdict, double calmGapS, List<Cost> costs, List<Packets> nodes, Packets leader, long mostPeers) {
+public record FaultReport(Verdict verdict, double calmGapS, List<Cost> costs, List<Packets> nodes, Packets leader) {
     /**
      * One fault, and the ten seconds after it.
      *
@@ -23,9 +22,17 @@ public record FaultReport(
      * @param bystanders how many healthy nodes they suspected
      * @param stallS the longest wait for a result, less the usual one
      * @param lostS how much of the ten seconds the results that came in them fall short of
+     * @param mostPeers the most nodes that any one was connected to at their end
      */
     public record Cost(
-            String fault, int victims, double verdictS, int verdicts, int bystanders, double stallS, double lostS) {}
+            String fault,
+            int victims,
+            double verdictS,
+            int verdicts,
+            int bystanders,
+            double stallS,
+            double lostS,
+            long mostPeers) {}
 
     /** Writes a second, as {@link Traffic} divides them. */
     public record Packets(double all, double control, double health) {}
@@ -45,16 +52,23 @@ public record FaultReport(
         }
         var text = new StringBuilder();
         var out = new Formatter(text, Locale.ROOT);
-        out.format("%d nodes, with a result every %.3f s without faults%n", nodes.size(), calmGapS);
+        out.format("%d nodes, with a result every %.3f s at best%n", nodes.size(), calmGapS);
         out.format(
-                "%-22s %7s %9s %8s %10s %7s %6s%n",
-                "fault", "victims", "suspected", "verdicts", "bystanders", "stall", "lost");
+                "%-22s %7s %9s %8s %10s %7s %6s %6s%n",
+                "fault", "victims", "suspected", "verdicts", "bystanders", "stall", "lost", "peers");
         for (Cost cost : costs) {
             out.format(
-                    "%-22s %7d %7.2f s %8d %10d %5.2f s %4.2f s%n",
-                    cost.fault, cost.victims, cost.verdictS, cost.verdicts, cost.bystanders, cost.stallS, cost.lostS);
+                    "%-22s %7d %7.2f s %8d %10d %5.2f s %4.2f s %6d%n",
+                    cost.fault,
+                    cost.victims,
+                    cost.verdictS,
+                    cost.verdicts,
+                    cost.bystanders,
+                    cost.stallS,
+                    cost.lostS,
+                    cost.mostPeers);
         }
-        out.format("A fault cost %.2f s on average. No node had more than %d peers.%n", meanLostS(), mostPeers);
+        out.format("A fault cost %.2f s on average.%n", meanLostS());
         out.format("%-22s %7s %7s %7s%n", "packets a second", "median", "most", "leader");
         describe(out, "all", Packets::all);
         describe(out, "control", Packets::control);

@@ -44,6 +44,9 @@ final class ModelSocket {
     /** What has been written and has yet to get through, each as what it does on arrival. */
     private final Queue<Runnable> unsent = new ArrayDeque<>();
 
+    /** What has arrived and is yet to be read. One read takes all of it, so no connection waits for another's backlog. */
+    private final Queue<Runnable> unread = new ArrayDeque<>();
+
     private List<Frame> outbox = new ArrayList<>();
     private @Nullable ModelSocket other;
     private long writeDueNs = Long.MAX_VALUE;
@@ -167,7 +170,7 @@ final class ModelSocket {
         links.server.traffic.count(packet);
         core.spend(PACKET_NS + NS_PER_BYTE * bytes);
         transmit(() -> peer.arrive(this, () -> {
-            peer.core.spend(PACKET_NS + NS_PER_BYTE * bytes);
+            peer.core.spend(NS_PER_BYTE * bytes);
             peer.heardSinceSweep = true;
             peer.links.received(peer, links.self(), packet, bytes);
         }));
@@ -202,12 +205,15 @@ final class ModelSocket {
     private void arrive(ModelSocket sender, Runnable reading) {
         if (closed) {
             sender.hangUpFrom(this);
-        } else {
-            core.execute(() -> {
-                if (!closed) {
-                    reading.run();
-                }
-            });
+        } else if (unread.add(reading) && unread.size() == 1) {
+            core.execute(this::read);
+        }
+    }
+
+    private void read() {
+        core.spend(PACKET_NS);
+        for (Runnable reading = unread.poll(); reading != null && !closed; reading = unread.poll()) {
+            reading.run();
         }
     }
 

@@ -13,6 +13,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Locale;
 import java.util.Objects;
+import java.util.function.DoubleFunction;
 
 /** Plays the main job's six faults in turn, one every ten seconds from the first result to the last, and times them. */
 public final class StandardFaults {
@@ -63,8 +64,9 @@ public final class StandardFaults {
 
     private FaultReport strikeToTheEnd(double calmGapS, World calm) {
         awaitFirstResult();
-        List<FaultReport.Cost> costs = new ArrayList<>();
-        long mostPeers = 0;
+        List<DoubleFunction<FaultReport.Cost>> costs = new ArrayList<>();
+        double usualGapS = calmGapS;
+
         for (int turn = 0; !hasStopped(); turn++) {
             Fault fault = Fault.values()[turn % Fault.values().length];
             long startNs = world.timeline.nowNs();
@@ -73,18 +75,21 @@ public final class StandardFaults {
             List<Server> victims = strike(fault);
             pass(GAP_NS);
             if (!hasStopped()) {
-                costs.add(cost(fault, victims, startNs, before, calmGapS));
-                mostPeers = world.servers.stream()
-                        .map(server -> server.node)
-                        .filter(Objects::nonNull)
-                        .mapToLong(node -> node.links.peers())
-                        .reduce(mostPeers, Math::max);
+                costs.add(cost(fault, victims, startNs, before));
+                // Moves can leave a run faster than it was without faults, and that must not hide what the other faults
+                // cost.
+                usualGapS = Math.min(usualGapS, seconds(GAP_NS) / (savedNs.size() - before));
             }
         }
         List<FaultReport.Packets> nodes =
                 calm.servers.stream().map(StandardFaults::packetsOf).toList();
+        double gapS = usualGapS;
         return new FaultReport(
-                simulation.finish(() -> true), calmGapS, costs, nodes, packetsOf(calm.leader()), mostPeers);
+                simulation.finish(() -> true),
+                gapS,
+                costs.stream().map(cost -> cost.apply(gapS)).toList(),
+                nodes,
+                packetsOf(calm.leader()));
     }
 
     private List<Server> strike(Fault fault) {
@@ -140,22 +145,36 @@ public final class StandardFaults {
                 .orElseGet(world::leader);
     }
 
-    private FaultReport.Cost cost(Fault fault, List<Server> victims, long startNs, int savedBefore, double calmGapS) {
+    /** Measures the time since a fault, and returns its cost as a function of the usual gap between results. */
+    private DoubleFunction<FaultReport.Cost> cost(Fault fault, List<Server> victims, long startNs, int savedBefore) {
         long longestNs = 0;
         long previousNs = startNs;
         for (long atNs : savedNs.subList(savedBefore, savedNs.size())) {
             longestNs = Math.max(longestNs, atNs - previousNs);
             previousNs = atNs;
         }
-        longestNs = Math.max(longestNs, world.timeline.nowNs() - previousNs);
-        return new FaultReport.Cost(
-                fault.name().toLowerCase(Locale.ROOT).replace('_', ' '),
+        double longestS = seconds(Math.max(longestNs, world.timeline.nowNs() - previousNs));
+        double spanS = seconds(world.timeline.nowNs() - startNs);
+        int saved = savedNs.size() - savedBefore;
+        double verdictS = verdicts.secondsTo(victims, startNs);
+        int entries = verdicts.entries();
+        int bystanders = verdicts.besides(victims).size();
+        long peers = world.servers.stream()
+                .map(server -> server.node)
+                .filter(Objects::nonNull)
+                .mapToLong(node -> node.links.peers())
+                .max()
+                .orElse(0);
+        String name = fault.name().toLowerCase(Locale.ROOT).replace('_', ' ');
+        return gapS -> new FaultReport.Cost(
+                name,
                 victims.size(),
-                verdicts.secondsTo(victims, startNs),
-                verdicts.entries(),
-                verdicts.besides(victims).size(),
-                Math.max(0, seconds(longestNs) - calmGapS),
-                seconds(world.timeline.nowNs() - startNs) - calmGapS * (savedNs.size() - savedBefore));
+                verdictS,
+                entries,
+                bystanders,
+                Math.max(0, longestS - gapS),
+                spanS - gapS * saved,
+                peers);
     }
 
     private void awaitFirstResult() {

@@ -134,16 +134,19 @@ class HealthTest {
         assertThat(results.size() - before - usual).isGreaterThan(usual * 2 / 3);
     }
 
-    /** Each node's speed changes every second, and it also stands still now and then, as in a long collection. */
-    @Test
-    void anOverloadEvictsNobodyAndAPauseIsFoundSoonAfterwards() {
+    /** Each node's speed changes every second, and it also stands still now and then, as in a long collection. Voters that are spared
+     * can commit a verdict at any moment. Those that are not take seconds to answer each other, and Raft holds elections.
+     */
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void anOverloadEvictsNobodyAndAPauseIsFoundSoonAfterwards(boolean votersSpared) {
         var scene = new Scene(Periods.on(OVERLOADED, 200), OVERLOADED, SEED);
         World world = scene.world;
         long term = scene.term();
         int before = scene.simulation.client.results.size();
         long busyBeforeNs = busyNs(world);
         for (int second = 0; second < 30; second++) {
-            for (Server server : world.servers) {
+            for (Server server : votersSpared ? world.others(scene.voters()) : world.servers) {
                 server.slowness = world.dice.scale(100, 1000);
                 if (world.dice.oneIn(10)) {
                     world.pause(server, world.dice.upTo(seconds(1)));
@@ -162,11 +165,12 @@ class HealthTest {
 
         assertThat(busy).isGreaterThan(0.5);
         assertThat(scene.verdicts.besides(List.of())).isEmpty();
-        assertThat(scene.term()).isEqualTo(term);
+        assertThat(scene.term() == term || !votersSpared).isTrue();
 
         List<Server> victim = scene.spares().subList(0, 1);
         world.pause(victim.getFirst(), seconds(60));
-        scene.await("the verdict", 15, () -> scene.verdicts.cover(victim));
+        double tookS = scene.await("the verdict", 15, () -> scene.verdicts.cover(victim));
+        System.out.printf(Locale.ROOT, "a pause just after the overload was found in %.2f s%n", tookS);
     }
 
     private static long busyNs(World world) {

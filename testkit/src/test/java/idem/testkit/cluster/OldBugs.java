@@ -6,7 +6,6 @@ import idem.cluster.net.Address;
 import idem.cluster.protocol.Calls;
 import idem.cluster.protocol.Reply;
 import idem.cluster.protocol.Request;
-import idem.engine.ports.BlobRef;
 import idem.testkit.simulation.Campaign;
 import idem.testkit.simulation.Subject;
 import idem.testkit.simulation.Verdict;
@@ -42,15 +41,19 @@ public final class OldBugs {
     }
 
     public static Optional<String> drainAfterAHolderLostItsCopies() {
-        return play(new Scene(Periods.on(5, 20), 5, 1), scene -> {
+        return play(new Scene(Periods.on(3, 300), 3, 1), scene -> {
             scene.finish();
-            BlobRef blob = scene.simulation.client.results.getFirst().blob();
-            List<Server> holders = scene.world.servers.stream()
-                    .filter(server -> server.disk.hasLasting(blob.sha256()))
+            World world = scene.world;
+            Server drained = scene.followers().getFirst();
+            List<String> blobs = scene.simulation.client.results.stream()
+                    .map(result -> result.blob().sha256())
+                    .filter(drained.disk::hasLasting)
                     .toList();
-            holders.getFirst().disk.blobs.clear();
-            drain(scene, holders.getLast(), 60);
-            if (scene.world.copiesOf(blob.sha256()) < 3) {
+            Server robbed = scene.followers().getLast();
+            robbed.delayNs = seconds(0.1);
+            robbed.disk.blobs.clear();
+            drain(scene, drained, 60);
+            if (blobs.stream().anyMatch(blob -> world.copiesOf(blob) < 3)) {
                 throw new AssertionError("the drain ended with one copy on the nodes that stay");
             }
         });

@@ -20,8 +20,8 @@ class StandardFaultsTest {
             assertThat(cost.verdicts()).as(cost.fault()).isEqualTo(cost.fault().endsWith("reset") ? 0 : 1);
             assertThat(cost.bystanders()).as(cost.fault()).isZero();
             assertThat(cost.verdictS()).as(cost.fault()).isLessThan(1.5);
+            assertThat((double) cost.mostPeers()).as(cost.fault()).isLessThanOrEqualTo(3 * Math.sqrt(NODES));
         });
-        assertThat((double) report.mostPeers()).isLessThanOrEqualTo(3 * Math.sqrt(NODES));
         assertThat(report.quantile(FaultReport.Packets::health, 0.5)).isLessThan(10);
     }
 }

@@ -1,0 +1,71 @@
+package idem.cluster.health;
+
+import idem.cluster.ledger.NodeRecord;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.Predicate;
+import java.util.stream.LongStream;
+
+/**
+ * Picks a few nodes that nobody accuses, in turn, to be challenged together. How long most of them take to answer is what
+ * an accused node is measured against, so an overload of the leader, the network or the nodes convicts nobody.
+ */
+final class RollCall {
+    private static final int NODES_PER_ROUND = 8;
+    private static final int ROUNDS_REMEMBERED = 4;
+    /** A prime, so that everybody has a turn, and those of one round are far apart in the grid. */
+    private static final int STRIDE = 7_919;
+    /** A round that takes longer is given up, so that the dead are found even if they are most. */
+    private static final long LONGEST_ROUND_MS = 1_500;
+
+    private final Set<Integer> awaited = new HashSet<>();
+    private int answers;
+    private int next;
+    private long begunMs;
+    /** How long the latest rounds took. The longest counts, since one round may have been lucky. */
+    private final long[] tookMs = new long[ROUNDS_REMEMBERED];
+
+    private int rounds;
+
+    /** Returns the nodes to challenge, if the last round is over and began at least {@code gapMs} ago. */
+    List<NodeRecord> begin(List<NodeRecord> live, Predicate<NodeRecord> unaccused, long gapMs, long nowMs) {
+        if (nowMs - begunMs < (awaited.isEmpty() ? gapMs : LONGEST_ROUND_MS)) {
+            return List.of();
+        }
+        if (!awaited.isEmpty()) {
+            end(nowMs);
+        }
+        List<NodeRecord> called = new ArrayList<>();
+        for (int i = 0; i < live.size() && called.size() < NODES_PER_ROUND; i++) {
+            next = (next + STRIDE) % live.size();
+            Optional.of(live.get(next)).filter(unaccused).ifPresent(called::add);
+        }
+        called.forEach(node -> awaited.add(node.node()));
+        answers = 0;
+        begunMs = nowMs;
+        return called;
+    }
+
+    /** Stops waiting for a node, which has answered or has been accused. */
+    void strikeOff(int node, boolean answered, long nowMs) {
+        if (awaited.remove(node)) {
+            answers += answered ? 1 : 0;
+            if (answers >= 3 * awaited.size()) {
+                end(nowMs);
+            }
+        }
+    }
+
+    /** Returns how long it takes three quarters of the nodes to answer. */
+    long usualDelayMs(long nowMs) {
+        return LongStream.of(tookMs).reduce(awaited.isEmpty() ? 0 : nowMs - begunMs, Math::max);
+    }
+
+    private void end(long nowMs) {
+        awaited.clear();
+        tookMs[rounds++ % ROUNDS_REMEMBERED] = nowMs - begunMs;
+    }
+}
