@@ -10,6 +10,9 @@ final class Chunk {
     final long offsetBytes;
     final int length;
 
+    /** Whether it is part of a queue: it will last for some images and then go, along with those that are as old. */
+    boolean queued;
+
     /** How far back in the chain the blob that holds it is: 0 for the new blob. */
     int age;
 

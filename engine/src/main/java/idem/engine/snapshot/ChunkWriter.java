@@ -35,7 +35,7 @@ final class ChunkWriter {
     }
 
     /** Appends part of a primitive array, which must not change before {@link #finish}. */
-    void addArray(Object array, long fromBytes, long lengthBytes) {
+    void addArray(Object array, long fromBytes, long lengthBytes, boolean queued) {
         heapBytes += lengthBytes;
         if (window.length == 0) {
             window = new byte[Chunk.ARRAY_BYTES];
@@ -49,16 +49,20 @@ final class ChunkWriter {
             }
             ChunkName name = ChunkName.of(window, 0, length);
             Chunk chunk = distinct.get(name);
-            arrays.add(chunk != null ? chunk : admit(new Chunk(name, array, fromBytes + done, length)));
+            chunk = chunk != null ? chunk : admit(new Chunk(name, array, fromBytes + done, length));
+            chunk.queued |= queued;
+            arrays.add(chunk);
         }
     }
 
     Image finish() {
         long[] liveBytes = new long[previous.length() + 1];
+        long[] queuedBytes = new long[liveBytes.length];
         for (Chunk chunk : distinct.values()) {
             liveBytes[chunk.age] += chunk.length;
+            queuedBytes[chunk.age] += chunk.queued ? chunk.length : 0;
         }
-        Compaction plan = Compaction.of(previous, liveBytes);
+        Compaction plan = Compaction.of(previous, liveBytes, queuedBytes);
         List<Chunk> fresh = new ArrayList<>();
         List<Chunk> survivors = new ArrayList<>();
         int keptAgeShift = plan.apart() ? 1 : 0;
@@ -66,7 +70,7 @@ final class ChunkWriter {
             int keptSince = plan.kept() >> (previous.length() - chunk.age);
             if ((keptSince & 1) == 1) {
                 chunk.age = Integer.bitCount(keptSince) + keptAgeShift;
-            } else if (chunk.age > 0 && plan.apart()) {
+            } else if ((chunk.age > 0 || chunk.queued) && plan.apart()) {
                 place(chunk, 1, survivors);
             } else {
                 place(chunk, 0, fresh);

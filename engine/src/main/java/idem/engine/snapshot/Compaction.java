@@ -11,8 +11,11 @@ import java.util.List;
  * within a quarter of the image. Most chunks are gone by the next image, but those that survive tend to last. Stored
  * apart, they make a blob that is worth keeping, where among new chunks they would be stored again and again.
  *
+ * <p>{@linkplain Chunk#queued Queued} chunks are known to last, so they are stored apart from the start. A blob that is
+ * kept for them will soon go by itself, so it is not given up for being small, or for a little garbage.
+ *
  * @param kept as in {@link Image}
- * @param apart whether the survivors get a blob of their own
+ * @param apart whether the survivors and the new queued chunks get a blob of their own
  */
 record Compaction(int kept, boolean apart) {
     /** The most earlier blobs that an image may need. With two of its own, the chain still has a bit for each. */
@@ -30,10 +33,16 @@ record Compaction(int kept, boolean apart) {
     /** Fewer cost less to store once more than another blob does. */
     private static final int LEAST_APART_BYTES = 64 << 10;
 
-    private record Candidate(int position, long liveBytes, long storedBytes) {}
+    /** These would be stored many times more. */
+    private static final int LEAST_QUEUED_APART_BYTES = 16 << 10;
 
-    /** Takes the bytes that the image has in common with each blob, by age; those of age 0 are in none. */
-    static Compaction of(ImageChain previous, long[] liveBytes) {
+    /** A blob is kept for its queued chunks until they are this small a part of it. */
+    private static final int STORED_BYTES_PER_QUEUED_BYTE = 3;
+
+    private record Candidate(int position, long liveBytes, long storedBytes, boolean queued) {}
+
+    /** Takes the bytes that the image has in common with each blob, and how many are queued, by age; those of age 0 are in none. */
+    static Compaction of(ImageChain previous, long[] liveBytes, long[] queuedBytes) {
         long trifleBytes = liveBytes[0] / FRESH_BYTES_PER_TRIFLE;
         long oldBytes = 0;
         List<Candidate> kept = new ArrayList<>();
@@ -41,18 +50,29 @@ record Compaction(int kept, boolean apart) {
             BlobIndex blob = previous.aged(age);
             oldBytes += liveBytes[age];
             if (blob.isReliable() && liveBytes[age] > Math.min(trifleBytes, SMALL_BYTES)) {
-                kept.add(new Candidate(previous.length() - age, liveBytes[age], blob.storedBytes()));
+                kept.add(new Candidate(
+                        previous.length() - age,
+                        liveBytes[age],
+                        blob.storedBytes(),
+                        STORED_BYTES_PER_QUEUED_BYTE * queuedBytes[age] > blob.storedBytes()));
             }
         }
+        List<Candidate> queued =
+                kept.stream().filter(Candidate::queued).limit(MOST_KEPT / 2).toList();
+        kept.removeAll(queued);
         limitGarbage(kept, (liveBytes[0] + oldBytes) / IMAGE_BYTES_PER_GARBAGE_BYTE);
-        limitCount(kept);
+        limitCount(kept, MOST_KEPT - queued.size());
+        kept.addAll(queued);
         int bits = 0;
         long survivorBytes = oldBytes;
         for (Candidate blob : kept) {
             bits |= 1 << blob.position;
             survivorBytes -= blob.liveBytes;
         }
-        return new Compaction(bits, survivorBytes > Math.max(LEAST_APART_BYTES, 2 * trifleBytes));
+        return new Compaction(
+                bits,
+                queuedBytes[0] > LEAST_QUEUED_APART_BYTES
+                        || survivorBytes > Math.max(LEAST_APART_BYTES, 2 * trifleBytes));
     }
 
     private static void limitGarbage(List<Candidate> kept, long mostBytes) {
@@ -68,17 +88,18 @@ record Compaction(int kept, boolean apart) {
     }
 
     /** Merging only the smallest would leave them all alike, and then a large share would be stored again every time. */
-    private static void limitCount(List<Candidate> kept) {
+    private static void limitCount(List<Candidate> kept, int most) {
         kept.sort(Comparator.comparingLong(Candidate::liveBytes));
         long mergedBytes = 0;
-        while (!kept.isEmpty() && (isCrowded(kept) || isWorthMerging(kept.getFirst(), mergedBytes, kept.size()))) {
+        while (!kept.isEmpty()
+                && (isCrowded(kept, most) || isWorthMerging(kept.getFirst(), mergedBytes, kept.size()))) {
             mergedBytes += kept.removeFirst().liveBytes;
         }
     }
 
-    private static boolean isCrowded(List<Candidate> smallestFirst) {
+    private static boolean isCrowded(List<Candidate> smallestFirst, int most) {
         int count = smallestFirst.size();
-        return count > MOST_KEPT || (count > MOST_SMALL && smallestFirst.get(MOST_SMALL).liveBytes < SMALL_BYTES);
+        return count > most || (count > MOST_SMALL && smallestFirst.get(MOST_SMALL).liveBytes < SMALL_BYTES);
     }
 
     /** Disks hold both the old blobs and the merged one for a while, so large ones are not all merged at once. */

@@ -58,6 +58,12 @@ public final class ImageReader {
         return values;
     }
 
+    public int[] readQueuedInts() {
+        int[] values = new int[in.readLength()];
+        in.readQueuedArray(values, (long) values.length * Integer.BYTES);
+        return values;
+    }
+
     public long[] readLongs() {
         long[] values = new long[in.readLength()];
         in.readArray(values, (long) values.length * Long.BYTES);

@@ -61,6 +61,12 @@ public final class ImageWriter {
         out.writeArray(values, (long) from * Integer.BYTES, (long) (to - from) * Integer.BYTES);
     }
 
+    /** Writes an element of a queue: the next few images will probably have it too, and the later ones will not. */
+    public void writeQueuedInts(int[] values) {
+        out.writeCount(values.length);
+        out.writeQueuedArray(values, (long) values.length * Integer.BYTES);
+    }
+
     public void writeLongs(long[] values) {
         out.writeCount(values.length);
         out.writeArray(values, 0, (long) values.length * Long.BYTES);

@@ -69,6 +69,14 @@ final class StreamReader {
         }
     }
 
+    void readQueuedArray(Object array, long lengthBytes) {
+        if (lengthBytes >= StreamWriter.LARGE_QUEUED_BYTES) {
+            chunks.fill(array, lengthBytes);
+        } else {
+            readArray(array, lengthBytes);
+        }
+    }
+
     private void copyTo(Object array, int lengthBytes) {
         for (int done = 0; done < lengthBytes; ) {
             if (position == end) {

@@ -17,6 +17,9 @@ final class StreamWriter {
     /** The size from which an array has its own chunks. Below it, a chunk's bookkeeping would be 1% or more. */
     static final int LARGE_BYTES = 4096;
 
+    /** The same for a queue's arrays, which the stream would store again and again. */
+    static final int LARGE_QUEUED_BYTES = 256;
+
     private static final int MIN_CHUNK_BYTES = 16 * 1024;
     private static final int MAX_CHUNK_BYTES = 64 * 1024;
     private static final int CUT_BITS = 13;
@@ -71,13 +74,21 @@ final class StreamWriter {
     /** Writes part of a primitive array, which must not change before {@link #finish}. */
     void writeArray(Object array, long fromBytes, long lengthBytes) {
         if (lengthBytes >= LARGE_BYTES) {
-            chunks.addArray(array, fromBytes, lengthBytes);
+            chunks.addArray(array, fromBytes, lengthBytes, false);
             return;
         }
         int length = (int) lengthBytes;
         reserve(length);
         ArrayBytes.copy(array, fromBytes, buffer, used, length);
         used += length;
+    }
+
+    void writeQueuedArray(Object array, long lengthBytes) {
+        if (lengthBytes >= LARGE_QUEUED_BYTES) {
+            chunks.addArray(array, 0, lengthBytes, true);
+        } else {
+            writeArray(array, 0, lengthBytes);
+        }
     }
 
     Image finish() {

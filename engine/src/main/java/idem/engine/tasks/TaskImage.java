@@ -68,7 +68,7 @@ public final class TaskImage {
     public static void read(TaskQueue queue, LoadedProgram program, ImageReader in) {
         for (int ages = in.readInt(); ages > 0; ages--) {
             long number = in.readLong();
-            int[] words = in.readInts();
+            int[] words = in.readQueuedInts();
             int at = 0;
             for (int left = in.readInt(); left > 0; left--) {
                 var name = new FutureName(in.readLong(), number);
@@ -100,7 +100,7 @@ public final class TaskImage {
             System.arraycopy(own, 0, words, at, own.length);
             at += own.length;
         }
-        out.writeInts(words, 0, at);
+        out.writeQueuedInts(words);
     }
 
     private static void writeTask(Task task, ImageWriter out) {

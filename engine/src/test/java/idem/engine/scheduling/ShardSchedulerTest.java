@@ -4,10 +4,15 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import idem.engine.futures.FutureName;
 import idem.engine.ports.Threads;
+import idem.engine.tasks.NextTask;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Queue;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Shards that always have more to do share one worker. */
 class ShardSchedulerTest {
@@ -84,9 +89,83 @@ class ShardSchedulerTest {
         assertThat(other.slices).isBetween(480, 540);
     }
 
+    @Test
+    void backgroundTasksGetOnlyWhatIsLeftOldestFirst() {
+        var young = new ShardWithTasks(8, false);
+        var old = new ShardWithTasks(7, false);
+        work(100);
+        assertThat(old.slices).isEqualTo(100);
+
+        var busy = new BusyShard(null);
+        work(100);
+        assertThat(busy.slices).isEqualTo(100);
+        assertThat(young.slices).isZero();
+    }
+
+    @Test
+    void awaitedTasksShareWithBusyObjectsOldestFirstButStarveNobody() {
+        var young = new ShardWithTasks(8, true);
+        var old = new ShardWithTasks(7, true);
+        var busy = new BusyShard(null);
+        work(900);
+        assertThat(busy.slices).isBetween(280, 320);
+        assertThat(young.slices).isBetween(5, 30);
+        assertThat(old.slices).isGreaterThan(550);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void mailCutsATaskShortAndIsSeenToNext(boolean awaited) {
+        var young = new ShardWithTasks(8, awaited);
+        var old = new ShardWithTasks(7, awaited);
+        work(10);
+        List<Boolean> wanted = new ArrayList<>();
+        old.duringSlice = () -> {
+            wanted.add(old.seat.areUrgentlyWanted());
+            young.mail = true;
+            young.seat.expedite();
+            wanted.add(old.seat.areUrgentlyWanted());
+        };
+        work(2);
+        assertThat(wanted).containsExactly(false, true);
+        assertThat(young.mail).isFalse();
+    }
+
+    @Test
+    void aShardsBusyObjectsDoNotStarveItsAwaitedTasks() {
+        var shard = new ShardWithTasks(7, true);
+        shard.objects = true;
+        work(1000);
+        assertThat(shard.slices).isBetween(450, 550);
+    }
+
     private void work(int turns) {
         for (int i = 0; i < turns; i++) {
             tasks.remove().run();
+        }
+    }
+
+    private final class ShardWithTasks {
+        boolean mail;
+        boolean objects;
+        int slices;
+        Runnable duringSlice = () -> {};
+        private final ShardScheduler.Seat seat = scheduler.newSeat(() -> mail);
+        private final NextTask task;
+
+        ShardWithTasks(long number, boolean awaited) {
+            task = new NextTask(number, awaited);
+            seat.execute(this::takeTurn, new Demand(objects, null, task));
+        }
+
+        private void takeTurn() {
+            mail = false;
+            if (seat.work() == Work.TASKS) {
+                slices++;
+                duringSlice.run();
+            }
+            nowNs += seat.work() == Work.TASKS || objects ? SLICE_NS : 0;
+            seat.execute(this::takeTurn, new Demand(objects, null, task));
         }
     }
 

@@ -5,8 +5,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import idem.verifier.heap.StaticObjects;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Deque;
 import java.util.List;
 import java.util.Objects;
 import java.util.Random;
@@ -170,6 +172,32 @@ class ImageTest {
     }
 
     @Test
+    void aQueuesElementsAreStoredOnceThoughMuchElseChanges() {
+        int rounds = 60;
+        int addedEachRound = 15;
+        int elementInts = 700;
+        int changingLongs = 6000;
+        Deque<int[]> queue = new ArrayDeque<>();
+        for (int round = 0; round < rounds; round++) {
+            for (int i = 0; i < addedEachRound; i++) {
+                queue.addLast(random.ints(elementInts).toArray());
+            }
+            while (queue.size() > 100) {
+                queue.removeFirst();
+            }
+            ImageWriter out = new ImageWriter(STATICS, chain);
+            queue.forEach(out::writeQueuedInts);
+            out.writeLongs(random.longs(changingLongs).toArray());
+            store(out.finish());
+        }
+        long queuedBytes = (long) rounds * addedEachRound * elementInts * Integer.BYTES;
+        assertThat(writtenBytes - (long) rounds * changingLongs * Long.BYTES).isLessThan(queuedBytes * 11 / 10);
+        assertThat(stored).hasSizeLessThan(10);
+        ImageReader in = new ImageReader(STATICS, stored);
+        queue.forEach(element -> assertThat(in.readQueuedInts()).isEqualTo(element));
+    }
+
+    @Test
     void equalHeapsGiveEqualBytes() {
         List<byte[]> blobs = IntStream.range(0, 2)
                 .mapToObj(_ -> {
@@ -221,7 +249,10 @@ class ImageTest {
     private Image checkpoint(Object state) {
         ImageWriter out = new ImageWriter(STATICS, chain);
         out.writeGraph(state, NONE);
-        Image image = out.finish();
+        return store(out.finish());
+    }
+
+    private Image store(Image image) {
         stored = Image.select(stored, image.kept());
         Stream.of(image.survivors(), image.blob()).filter(Objects::nonNull).forEach(blob -> {
             stored.add(blob);

@@ -4,7 +4,7 @@ package idem.examples.catloss;
  * How far the assessments run ahead of the claims. Sampling needs no index, so while a fault holds up the claims, every
  * other machine can go on with the samples that it has been sent.
  *
- * <p>All of it grows from nothing, so that the first results wait for no later period.
+ * <p>All of it grows from nothing, so that the first result waits for no later period.
  *
  * @param lag how many periods a policy has assessed and not yet claimed
  */
@@ -16,7 +16,10 @@ record Lookahead(int periods, int lag) {
 
     private static final int BURSTS_PER_LAG = 12;
 
-    /** Until the lag is reached, so many periods are assessed for each that is claimed. */
+    /** The last of these needs the index that comes with the first result, so nothing later is sent before that. */
+    private static final int PERIODS_IN_STEP = 3;
+
+    /** After those, and until the lag is reached, so many periods are assessed for each that is claimed. */
     private static final int RAMP = 4;
 
     static Lookahead none(Settings settings) {
@@ -30,7 +33,10 @@ record Lookahead(int periods, int lag) {
 
     /** Returns how many periods a policy claims before it serves anything after the first {@code ended}. */
     int claimedAfter(int ended) {
-        return ended == periods ? periods : Math.max(ended - lag, Math.ceilDiv(ended, RAMP));
+        if (ended <= PERIODS_IN_STEP || ended == periods) {
+            return ended;
+        }
+        return Math.max(ended - lag, PERIODS_IN_STEP + (ended - PERIODS_IN_STEP) / RAMP);
     }
 
     /** Returns how many periods the catalogue sends together, so that they travel in a few large packets. */

@@ -1,0 +1,129 @@
+package idem.testkit.simulation;
+
+import static idem.testkit.simulation.Timeline.SECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import idem.api.Future;
+import idem.api.Idem;
+import idem.api.Program;
+import idem.api.Publisher;
+import idem.api.Wiring;
+import idem.engine.run.Phase;
+import idem.examples.common.Scramble;
+import idem.examples.common.Sizes;
+import java.util.ArrayDeque;
+import java.util.Queue;
+import org.junit.jupiter.api.Test;
+
+class TasksTest {
+    private static final int STEPS = 60;
+
+    @Test
+    void aNodeWorksAheadWhileWhatItWaitsForIsStalled() {
+        long lostInStepNs = timeLostToAStall(0);
+        long lostAheadNs = timeLostToAStall(STEPS / 2);
+        assertThat(lostInStepNs).isGreaterThan(SECOND / 2);
+        assertThat(lostAheadNs).isLessThan(lostInStepNs / 4);
+    }
+
+    @Test
+    void waitingArgumentsAndResultsAreStoredOnlyOnce() {
+        int words = 10_000;
+        var script = new Script(Workload.sized(Paced.class, "lag=" + STEPS / 2, "words=" + words, "work=20000"), 3, 2);
+        assertThat(script.finish().violations()).isEmpty();
+        long allArgumentsBytes = (long) STEPS * words * Long.BYTES;
+        assertThat(script.state().committedEpoch()).isGreaterThan(12);
+        assertThat(script.count("checkpoint_image_bytes")).isLessThan(2 * allArgumentsBytes);
+    }
+
+    @Test
+    void aLongTaskGoesOnFromItsCheckpoint() {
+        var script = new Script(Workload.sized(Paced.class, "steps=2", "work=400000"), 3, 2);
+        script.runUntilSaved(1);
+        long firstNs = script.cluster.timeline.nowNs();
+        script.runUntil(() -> script.cluster.timeline.nowNs() > firstNs * 19 / 10);
+        script.cluster.crash(script.machineOf("worker"));
+        script.runUntilSaved(2);
+        assertThat(script.cluster.timeline.nowNs()).isLessThan(firstNs * 25 / 10);
+        assertThat(script.finish().violations()).isEmpty();
+        assertThat(script.state().phase()).isEqualTo(Phase.FINISHED);
+    }
+
+    private static long timeLostToAStall(int lag) {
+        return timeToFinish(lag, SECOND * 3 / 4) - timeToFinish(lag, 0);
+    }
+
+    private static long timeToFinish(int lag, long stallNs) {
+        var script = new Script(Workload.sized(Paced.class, "lag=" + lag), 3, 3);
+        script.runUntilSaved(STEPS / 4);
+        Node clock = script.machineOf("clock").node;
+        assertThat(clock).isNotSameAs(script.machineOf("worker").node);
+        clock.pause();
+        script.cluster.timeline.after(stallNs, clock::resume);
+        script.runUntilSaved(STEPS);
+        long endNs = script.cluster.timeline.nowNs();
+        assertThat(script.finish().violations()).isEmpty();
+        return endNs;
+    }
+
+    /** A worker that needs a task's result and a tick from elsewhere for each step, and starts the task {@code lag} early. */
+    public static final class Paced implements Program {
+        public interface Clock {
+            Future<Integer> tick(int step);
+        }
+
+        public interface Starter {
+            void start();
+        }
+
+        record Job(long[] words, long work) {
+            long[] run() {
+                for (long i = 0; i < work; i++) {
+                    words[0] = Scramble.mix(words[0] + i);
+                }
+                for (int i = 1; i < words.length; i++) {
+                    words[i] += words[0];
+                }
+                return words;
+            }
+        }
+
+        @Override
+        public void wire(Wiring wiring) {
+            var sizes = new Sizes(wiring.input(), "steps", "lag", "words", "work");
+            Clock clock = wiring.create("clock", Clock.class, Future::of);
+            var worker = new Worker(
+                    sizes.get("steps", 1, STEPS),
+                    sizes.get("lag", 0, 0),
+                    sizes.get("words", 1, 1),
+                    sizes.get("work", 0, 2_000),
+                    clock,
+                    wiring.publisher("step-*"));
+            wiring.create("worker", Starter.class, worker).start();
+        }
+
+        private record Worker(int steps, int lag, int words, long work, Clock clock, Publisher results)
+                implements Starter {
+            @Override
+            public void start() {
+                Queue<Future<long[]>> started = new ArrayDeque<>();
+                for (int step = 0; step < steps; step++) {
+                    while (started.size() <= lag && step + started.size() < steps) {
+                        started.add(Idem.task(Job::run, jobOf(step + started.size())));
+                    }
+                    int tick = clock.tick(step).get();
+                    results.publish(
+                            "step-" + tick, Long.toString(started.remove().get()[words - 1]));
+                }
+            }
+
+            private Job jobOf(int step) {
+                long[] noise = new long[words];
+                for (int i = 0; i < words; i++) {
+                    noise[i] = Scramble.mix((long) step * words + i);
+                }
+                return new Job(noise, work);
+            }
+        }
+    }
+}
