@@ -78,6 +78,10 @@ No trial lost a result or changed one. The steps that were not reached are write
 A power cut on one node alone was added afterwards, and all 164 of its trials passed. So did 152 of damage, once closed
 segments were among the 19 kinds of file. Where every voter's log or snapshot is damaged, the trial recovers the cluster first.
 
+With the hang fixed, every power cut and every step on `voters` or a snapshot was tried again on `237f962`. Of 1,332 trials, 1,330
+passed and one was not reached. In the last, during founding, a node was never started again after its power cut. The cause was not
+recorded. The likeliest is that a thread it left behind wrote to its folder while the sweep was restoring that, which the sweep now prevents.
+
 To see that the sweep can fail, fixes were taken out. Without the sync of a new segment's name, 3 of 3 power cuts lost the
 ledger. Without `Newcomer`, `TornTail` and `Promises`, 3 of 18 power cuts while one node became two left no leader.
 
