@@ -14,7 +14,6 @@ import java.util.Collection;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
@@ -46,7 +45,7 @@ public final class Directory implements DiskDirectory {
             return;
         }
         Map<Integer, NodeRecord> byDisk = new TreeMap<>(index.byDisk());
-        records.forEach(node -> byDisk.merge(node.disk(), node, (a, b) -> a.changedAt() >= b.changedAt() ? a : b));
+        records.forEach(node -> byDisk.merge(node.disk(), node, Directory::newer));
         List<NodeRecord> known = byDisk.values().stream()
                 .filter(node -> !node.standing().isRetired())
                 .toList();
@@ -86,8 +85,9 @@ public final class Directory implements DiskDirectory {
         return Collections.unmodifiableCollection(index.byDisk().values());
     }
 
-    NodeRecord recordOf(int disk) {
-        return Objects.requireNonNull(index.byDisk().get(disk));
+    /** Returns this record, or the one for its disk that has followed it. */
+    NodeRecord latest(NodeRecord node) {
+        return newer(node, index.byDisk().getOrDefault(node.disk(), node));
     }
 
     public List<Integer> nodesAt(Address address) {
@@ -130,6 +130,10 @@ public final class Directory implements DiskDirectory {
             }
             throw new UncheckedIOException(new IOException("no leader said where blob " + sha256 + " is"));
         });
+    }
+
+    private static NodeRecord newer(NodeRecord one, NodeRecord other) {
+        return one.changedAt() >= other.changedAt() ? one : other;
     }
 
     /** The store keeps a copy, and compares it at every call. A copy of a list of this kind is the list itself. */

@@ -65,7 +65,9 @@ public final class Membership {
     private volatile boolean leaderDoubted;
 
     private long history;
-    private int disk;
+    /** The record that the node joined with. The directory gets it only with all before it, which fix its place. */
+    private @Nullable NodeRecord admitted;
+
     private boolean refused;
 
     /**
@@ -135,8 +137,7 @@ public final class Membership {
         View held = view;
         View latest = held != null && held.stamp().isAfter(whole.stamp()) ? held : whole;
         directory.update(whole.changed());
-        directory.update(List.of(self));
-        disk = self.disk();
+        admitted = self;
         listener.joined(self, whole.stamp().history());
         history = whole.stamp().history();
         follow(latest.after(held == null ? 0 : held.stamp().version(), directory.records()));
@@ -152,7 +153,7 @@ public final class Membership {
                 || !news.voters().equals(transport.grid().voters())) {
             transport.follow(directory.grid(config, news.voters()));
         }
-        NodeRecord self = directory.recordOf(disk);
+        NodeRecord self = directory.latest(Objects.requireNonNull(admitted));
         boolean member = self.who().equals(who) && !self.standing().isRetired();
         if (member) {
             List<NodeRecord> live =

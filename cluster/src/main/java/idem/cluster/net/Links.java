@@ -54,7 +54,7 @@ public interface Links extends AutoCloseable {
     long bytesFromNodes();
 
     /**
-     * Names the nodes with which this one exchanges data. A control connection to any other is closed once it is idle.
+     * Names the nodes with which this one exchanges data. A connection to any other is closed once it is idle.
      */
     void neighboursAre(Set<Address> neighbours);
 

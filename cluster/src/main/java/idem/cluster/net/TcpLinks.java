@@ -235,7 +235,7 @@ final class TcpLinks implements Links {
     /** Every node calls the leader to join, and the leader must not be left with all of them for peers. */
     private void closeIdle() {
         routes.forEach((route, connection) -> {
-            if (route.lane() == Lane.CONTROL && !neighbours.contains(route.address())) {
+            if (!neighbours.contains(route.address())) {
                 connection.closeIfIdle();
             }
         });

@@ -112,10 +112,10 @@ final class Pair {
     }
 
     /** Hears that the connection to {@code hop} has broken, and says whether the pending calls are lost with it. */
-    synchronized boolean connectionBroke(Address hop, boolean wasOpen) {
+    synchronized boolean connectionBroke(Address hop, boolean wasOpen, Grid latest) {
         boolean first = path.firstHop().equals(hop);
         if (wasOpen && (first || receipts.cameThrough(hop)) && isWorthSeeking()) {
-            sendInOrder(Frame.ofSignal(Frame.Kind.RESUME));
+            send(Frame.ofSignal(Frame.Kind.RESUME), latest);
         } else if (first && search == null && confirmed < sent) {
             search = new Search(self, peer, limits);
         }

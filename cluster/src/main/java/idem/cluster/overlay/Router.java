@@ -106,7 +106,7 @@ public final class Router {
 
     public void connectionBroke(Address hop, boolean wasOpen, IOException why) {
         for (Pair pair : pairs.values()) {
-            if (pair.connectionBroke(hop, wasOpen)) {
+            if (pair.connectionBroke(hop, wasOpen, grid)) {
                 pair.calls().fail(why);
             }
         }

@@ -2,7 +2,6 @@ package idem.testkit.cluster;
 
 import idem.cluster.net.Address;
 import idem.cluster.net.Frame;
-import idem.cluster.net.Lane;
 import idem.cluster.net.Peer;
 import idem.cluster.net.PendingCalls;
 import idem.cluster.net.Route;
@@ -103,7 +102,7 @@ final class ModelSocket {
     }
 
     void closeIfIdle(Set<Address> neighbours) {
-        boolean spare = route != null && route.lane() == Lane.CONTROL && !neighbours.contains(route.address());
+        boolean spare = route != null && !neighbours.contains(route.address());
         if (spare && other != null && !heardSinceSweep && calls.isEmpty()) {
             fail("the connection was idle");
         }
