@@ -7,7 +7,7 @@ import idem.audit.record.Checker;
 import idem.audit.record.Logbook;
 import idem.audit.record.Observation;
 import idem.audit.record.Promise;
-import idem.cluster.net.ClusterConfig;
+import idem.cluster.transport.ClusterConfig;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

@@ -6,7 +6,7 @@ import idem.bench.faults.Schedule;
 import idem.bench.faults.StandardFaults;
 import idem.bench.jobs.Job;
 import idem.cluster.local.NodeOptions;
-import idem.cluster.net.Faults;
+import idem.cluster.transport.Faults;
 import java.time.Duration;
 import java.util.List;
 import org.jspecify.annotations.Nullable;

@@ -1,7 +1,7 @@
 package idem.bench;
 
 import idem.cluster.local.NodeOptions;
-import idem.cluster.net.Faults;
+import idem.cluster.transport.Faults;
 import java.util.List;
 
 /** Nodes that are light enough for sixteen to share two cores. */

@@ -1,7 +1,7 @@
 package idem.cli;
 
 import idem.cluster.local.LocalCluster;
-import idem.cluster.net.Reach;
+import idem.cluster.transport.Reach;
 import java.io.IOException;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;

@@ -2,8 +2,8 @@ package idem.cli;
 
 import idem.cli.report.Json;
 import idem.cluster.client.ClusterClient;
-import idem.cluster.net.Address;
 import idem.cluster.protocol.ClusterStatus;
+import idem.cluster.transport.Address;
 import java.util.List;
 import java.util.stream.Collectors;
 import picocli.CommandLine.Command;

@@ -1,10 +1,10 @@
 package idem.cli;
 
 import idem.cluster.client.ClusterClient;
-import idem.cluster.net.ClusterConfig;
-import idem.cluster.net.Reach;
-import idem.cluster.net.TurnedAwayException;
 import idem.cluster.protocol.ClusterStatus;
+import idem.cluster.transport.ClusterConfig;
+import idem.cluster.transport.Reach;
+import idem.cluster.transport.TurnedAwayException;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.file.Path;

@@ -1,10 +1,10 @@
 package idem.cli;
 
 import idem.cluster.local.LocalRoll;
-import idem.cluster.net.ClusterConfig;
 import idem.cluster.node.DiskReader;
 import idem.cluster.recovery.Findings;
 import idem.cluster.recovery.FoundRun;
+import idem.cluster.transport.ClusterConfig;
 import idem.engine.ports.BlobRef;
 import java.io.IOException;
 import java.nio.file.Path;

@@ -1,6 +1,6 @@
 package idem.cli;
 
-import idem.cluster.net.Build;
+import idem.cluster.transport.Build;
 import java.io.PrintWriter;
 import java.nio.charset.StandardCharsets;
 import picocli.CommandLine;

@@ -1,9 +1,9 @@
 package idem.cli;
 
 import idem.cluster.local.NodeOptions;
-import idem.cluster.net.ClusterConfig;
-import idem.cluster.net.Faults;
-import idem.cluster.net.FreePorts;
+import idem.cluster.transport.ClusterConfig;
+import idem.cluster.transport.Faults;
+import idem.cluster.transport.FreePorts;
 import java.io.IOException;
 import java.io.StringReader;
 import java.nio.file.Files;

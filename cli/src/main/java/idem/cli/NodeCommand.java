@@ -1,12 +1,12 @@
 package idem.cli;
 
-import idem.cluster.net.Address;
-import idem.cluster.net.ClusterConfig;
-import idem.cluster.net.Reach;
-import idem.cluster.net.TurnedAwayException;
 import idem.cluster.node.Node;
 import idem.cluster.node.NodeRunner;
 import idem.cluster.node.NodeSettings;
+import idem.cluster.transport.Address;
+import idem.cluster.transport.ClusterConfig;
+import idem.cluster.transport.Reach;
+import idem.cluster.transport.TurnedAwayException;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;

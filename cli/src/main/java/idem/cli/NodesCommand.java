@@ -2,8 +2,8 @@ package idem.cli;
 
 import idem.cluster.client.ClusterClient;
 import idem.cluster.ledger.NodeRecord;
-import idem.cluster.net.Address;
 import idem.cluster.protocol.ClusterStatus;
+import idem.cluster.transport.Address;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;

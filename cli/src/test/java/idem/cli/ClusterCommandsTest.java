@@ -2,12 +2,12 @@ package idem.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import idem.cluster.net.Address;
-import idem.cluster.net.ClusterConfig;
-import idem.cluster.net.FreePorts;
-import idem.cluster.net.Transport;
 import idem.cluster.node.Node;
 import idem.cluster.node.NodeSettings;
+import idem.cluster.transport.Address;
+import idem.cluster.transport.ClusterConfig;
+import idem.cluster.transport.FreePorts;
+import idem.cluster.transport.Transport;
 import java.io.File;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;

@@ -5,12 +5,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import idem.cluster.client.ClusterClient;
 import idem.cluster.ledger.NodeRecord;
-import idem.cluster.net.Address;
-import idem.cluster.net.ClusterConfig;
-import idem.cluster.net.FaultInjection;
-import idem.cluster.net.Faults;
-import idem.cluster.net.Transport;
 import idem.cluster.protocol.RunStatus;
+import idem.cluster.transport.Address;
+import idem.cluster.transport.ClusterConfig;
+import idem.cluster.transport.FaultInjection;
+import idem.cluster.transport.Faults;
+import idem.cluster.transport.Transport;
 import idem.engine.run.Phase;
 import java.io.IOException;
 import java.nio.file.Files;

@@ -7,7 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.example.jam.Jam;
 import com.example.jam.Wedge;
 import idem.cluster.local.LocalNode;
-import idem.cluster.net.Address;
+import idem.cluster.transport.Address;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 

@@ -2,12 +2,12 @@ package idem.audit.faults;
 
 import idem.audit.record.Promise;
 import idem.cluster.local.LocalNode;
-import idem.cluster.net.Address;
-import idem.cluster.net.ClusterConfig;
-import idem.cluster.net.Service;
-import idem.cluster.net.Transport;
 import idem.cluster.protocol.Calls;
 import idem.cluster.protocol.Request;
+import idem.cluster.transport.Address;
+import idem.cluster.transport.ClusterConfig;
+import idem.cluster.transport.Service;
+import idem.cluster.transport.Transport;
 import java.io.IOException;
 import java.net.Socket;
 import java.nio.ByteBuffer;

@@ -1,9 +1,9 @@
 package idem.audit.faults;
 
 import idem.cluster.local.LocalNode;
-import idem.cluster.net.Address;
-import idem.cluster.net.Faults;
 import idem.cluster.protocol.RunStatus;
+import idem.cluster.transport.Address;
+import idem.cluster.transport.Faults;
 import idem.engine.run.Phase;
 import java.io.IOException;
 import java.time.Duration;

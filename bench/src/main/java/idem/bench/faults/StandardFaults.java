@@ -2,7 +2,7 @@ package idem.bench.faults;
 
 import idem.bench.jobs.Job;
 import idem.cluster.local.LocalNode;
-import idem.cluster.net.Faults;
+import idem.cluster.transport.Faults;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;

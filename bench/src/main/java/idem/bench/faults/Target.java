@@ -2,8 +2,8 @@ package idem.bench.faults;
 
 import idem.cluster.local.FaultInjector;
 import idem.cluster.local.LocalNode;
-import idem.cluster.net.Address;
-import idem.cluster.net.Faults;
+import idem.cluster.transport.Address;
+import idem.cluster.transport.Faults;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;

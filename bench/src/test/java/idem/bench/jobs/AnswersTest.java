@@ -2,7 +2,7 @@ package idem.bench.jobs;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import idem.cluster.net.Build;
+import idem.cluster.transport.Build;
 import idem.engine.wire.RecordCodec;
 import idem.examples.hello.Hello;
 import idem.workloads.PlainLoop;

@@ -2,15 +2,15 @@ package idem.cluster.client;
 
 import idem.cluster.membership.Directory;
 import idem.cluster.membership.LeaderSearch;
-import idem.cluster.net.Address;
-import idem.cluster.net.ClusterConfig;
-import idem.cluster.net.Era;
 import idem.cluster.protocol.Calls;
 import idem.cluster.protocol.ClusterStatus;
 import idem.cluster.protocol.Leader;
 import idem.cluster.protocol.Reply;
 import idem.cluster.protocol.Request;
 import idem.cluster.time.Loop;
+import idem.cluster.transport.Address;
+import idem.cluster.transport.ClusterConfig;
+import idem.cluster.transport.Era;
 import java.time.Duration;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;

@@ -1,10 +1,10 @@
 package idem.cluster.consensus;
 
-import idem.cluster.net.ClusterConfig;
-import idem.cluster.net.DistinctLog;
 import idem.cluster.protocol.Calls;
 import idem.cluster.protocol.Seat;
 import idem.cluster.time.Loop;
+import idem.cluster.transport.ClusterConfig;
+import idem.cluster.transport.DistinctLog;
 import java.io.IOException;
 import java.nio.channels.OverlappingFileLockException;
 import java.time.Duration;

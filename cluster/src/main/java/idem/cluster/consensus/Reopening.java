@@ -1,11 +1,11 @@
 package idem.cluster.consensus;
 
-import idem.cluster.net.Address;
 import idem.cluster.protocol.Calls;
 import idem.cluster.protocol.Reply;
 import idem.cluster.protocol.Request;
 import idem.cluster.protocol.Seat;
 import idem.cluster.time.Loop;
+import idem.cluster.transport.Address;
 import java.time.Duration;
 import java.util.HashSet;
 import java.util.List;

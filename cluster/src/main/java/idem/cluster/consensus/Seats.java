@@ -1,7 +1,5 @@
 package idem.cluster.consensus;
 
-import idem.cluster.net.Address;
-import idem.cluster.net.ClusterConfig;
 import idem.cluster.protocol.Calls;
 import idem.cluster.protocol.Leader;
 import idem.cluster.protocol.Reply;
@@ -9,6 +7,8 @@ import idem.cluster.protocol.Request;
 import idem.cluster.protocol.Seat;
 import idem.cluster.time.Loop;
 import idem.cluster.time.Tasks;
+import idem.cluster.transport.Address;
+import idem.cluster.transport.ClusterConfig;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;

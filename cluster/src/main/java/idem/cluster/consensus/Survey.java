@@ -1,10 +1,10 @@
 package idem.cluster.consensus;
 
-import idem.cluster.net.Address;
 import idem.cluster.protocol.LogPosition;
 import idem.cluster.protocol.Seat;
 import idem.cluster.protocol.SeatReport;
 import idem.cluster.protocol.Seating;
+import idem.cluster.transport.Address;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;

@@ -2,10 +2,10 @@ package idem.cluster.health;
 
 import idem.cluster.ledger.Entry;
 import idem.cluster.ledger.NodeRecord;
-import idem.cluster.net.Service;
-import idem.cluster.net.Transport;
 import idem.cluster.time.AdaptiveTimeout;
 import idem.cluster.time.Loop;
+import idem.cluster.transport.Service;
+import idem.cluster.transport.Transport;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.HashSet;

@@ -1,9 +1,9 @@
 package idem.cluster.health;
 
 import idem.cluster.ledger.NodeRecord;
-import idem.cluster.net.Address;
 import idem.cluster.overlay.Grid;
 import idem.cluster.protocol.Leader;
+import idem.cluster.transport.Address;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;

@@ -1,13 +1,13 @@
 package idem.cluster.health;
 
 import idem.cluster.ledger.NodeRecord;
-import idem.cluster.net.Address;
-import idem.cluster.net.Label;
-import idem.cluster.net.Peer;
-import idem.cluster.net.Service;
-import idem.cluster.net.Transport;
 import idem.cluster.time.AdaptiveTimeout;
 import idem.cluster.time.Loop;
+import idem.cluster.transport.Address;
+import idem.cluster.transport.Label;
+import idem.cluster.transport.Peer;
+import idem.cluster.transport.Service;
+import idem.cluster.transport.Transport;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.LinkedHashMap;

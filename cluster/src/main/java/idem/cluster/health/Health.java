@@ -2,12 +2,12 @@ package idem.cluster.health;
 
 import idem.cluster.ledger.Entry;
 import idem.cluster.ledger.Roster;
-import idem.cluster.net.Address;
-import idem.cluster.net.Label;
-import idem.cluster.net.LinkListener;
-import idem.cluster.net.Service;
-import idem.cluster.net.Transport;
 import idem.cluster.time.Loop;
+import idem.cluster.transport.Address;
+import idem.cluster.transport.Label;
+import idem.cluster.transport.LinkListener;
+import idem.cluster.transport.Service;
+import idem.cluster.transport.Transport;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;

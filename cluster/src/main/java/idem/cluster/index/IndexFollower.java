@@ -1,13 +1,13 @@
 package idem.cluster.index;
 
 import idem.cluster.ledger.IndexUpdate;
-import idem.cluster.net.DistinctLog;
 import idem.cluster.protocol.Calls;
 import idem.cluster.protocol.Leader;
 import idem.cluster.protocol.Reply;
 import idem.cluster.protocol.Request;
 import idem.cluster.protocol.View;
 import idem.cluster.time.Loop;
+import idem.cluster.transport.DistinctLog;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;

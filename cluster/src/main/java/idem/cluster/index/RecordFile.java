@@ -1,6 +1,6 @@
 package idem.cluster.index;
 
-import idem.cluster.control.SealedFile;
+import idem.cluster.consensus.ratis.SealedFile;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;

@@ -1,6 +1,6 @@
 package idem.cluster.ledger;
 
-import idem.cluster.net.Address;
+import idem.cluster.transport.Address;
 
 /**
  * One life of a node's process, as it introduces itself.

@@ -1,6 +1,6 @@
 package idem.cluster.ledger;
 
-import idem.cluster.net.Era;
+import idem.cluster.transport.Era;
 import idem.engine.run.RunCommand;
 import idem.engine.run.RunState;
 import java.util.List;

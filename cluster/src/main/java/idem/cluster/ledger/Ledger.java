@@ -1,6 +1,6 @@
 package idem.cluster.ledger;
 
-import idem.cluster.net.Era;
+import idem.cluster.transport.Era;
 import idem.engine.ports.BlobRef;
 import idem.engine.run.SavedResult;
 import java.util.ArrayList;

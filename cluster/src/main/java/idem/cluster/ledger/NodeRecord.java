@@ -1,7 +1,7 @@
 package idem.cluster.ledger;
 
-import idem.cluster.net.Address;
 import idem.cluster.store.Disk;
+import idem.cluster.transport.Address;
 
 /**
  * A disk, and the latest process to have joined with it.

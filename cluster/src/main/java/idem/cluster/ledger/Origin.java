@@ -11,7 +11,7 @@ import java.util.stream.Stream;
  * @param jar the program as it was submitted
  * @param codeSha256 of the classes that passed the check, which covers libraries outside the jar too
  * @param inputs an encoded {@link InputHashes}, which has no bound and so stays out of the log
- * @param build the only one that may run it, as {@link idem.cluster.net.Build#describe} puts it
+ * @param build the only one that may run it, as {@link idem.cluster.transport.Build#describe} puts it
  * @param submittedAtMillis by the client's wall clock; it is only ever shown
  */
 public record Origin(

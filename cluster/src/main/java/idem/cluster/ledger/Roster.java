@@ -1,6 +1,6 @@
 package idem.cluster.ledger;
 
-import idem.cluster.net.Address;
+import idem.cluster.transport.Address;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;

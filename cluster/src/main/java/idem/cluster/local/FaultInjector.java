@@ -1,6 +1,6 @@
 package idem.cluster.local;
 
-import idem.cluster.net.Faults;
+import idem.cluster.transport.Faults;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

@@ -1,8 +1,8 @@
 package idem.cluster.local;
 
-import idem.cluster.net.Address;
 import idem.cluster.node.Crowding;
 import idem.cluster.protocol.Seat;
+import idem.cluster.transport.Address;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;

@@ -1,8 +1,8 @@
 package idem.cluster.local;
 
-import idem.cluster.net.Address;
-import idem.cluster.net.ClusterConfig;
-import idem.cluster.net.FreePorts;
+import idem.cluster.transport.Address;
+import idem.cluster.transport.ClusterConfig;
+import idem.cluster.transport.FreePorts;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

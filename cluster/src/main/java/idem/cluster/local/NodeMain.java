@@ -1,8 +1,8 @@
 package idem.cluster.local;
 
-import idem.cluster.net.ClusterConfig;
 import idem.cluster.node.NodeRunner;
 import idem.cluster.node.NodeSettings;
+import idem.cluster.transport.ClusterConfig;
 import idem.verifier.UnsuitableJvmException;
 import java.io.IOException;
 import java.io.OutputStream;

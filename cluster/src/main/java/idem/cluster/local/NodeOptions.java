@@ -1,7 +1,7 @@
 package idem.cluster.local;
 
 import com.sun.management.OperatingSystemMXBean;
-import idem.cluster.net.Faults;
+import idem.cluster.transport.Faults;
 import java.lang.management.ManagementFactory;
 import java.nio.file.Path;
 import java.util.ArrayList;

@@ -1,13 +1,13 @@
 package idem.cluster.membership;
 
 import idem.cluster.ledger.NodeRecord;
-import idem.cluster.net.Address;
-import idem.cluster.net.ClusterConfig;
 import idem.cluster.overlay.Grid;
 import idem.cluster.protocol.Reply;
 import idem.cluster.protocol.Request;
 import idem.cluster.store.Disk;
 import idem.cluster.store.DiskDirectory;
+import idem.cluster.transport.Address;
+import idem.cluster.transport.ClusterConfig;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.Collection;

@@ -1,13 +1,13 @@
 package idem.cluster.membership;
 
-import idem.cluster.net.Address;
-import idem.cluster.net.Label;
-import idem.cluster.net.Service;
-import idem.cluster.net.Transport;
 import idem.cluster.overlay.Grid;
 import idem.cluster.protocol.Leader;
 import idem.cluster.protocol.View;
 import idem.cluster.time.Loop;
+import idem.cluster.transport.Address;
+import idem.cluster.transport.Label;
+import idem.cluster.transport.Service;
+import idem.cluster.transport.Transport;
 import idem.engine.wire.RecordCodec;
 import java.time.Duration;
 import java.util.List;

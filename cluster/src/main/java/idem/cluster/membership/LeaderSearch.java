@@ -1,12 +1,12 @@
 package idem.cluster.membership;
 
-import idem.cluster.net.Address;
-import idem.cluster.net.ClusterConfig;
 import idem.cluster.protocol.Calls;
 import idem.cluster.protocol.Leader;
 import idem.cluster.protocol.Seat;
 import idem.cluster.store.Disk;
 import idem.cluster.time.Loop;
+import idem.cluster.transport.Address;
+import idem.cluster.transport.ClusterConfig;
 import java.time.Duration;
 import java.util.LinkedHashSet;
 import java.util.List;

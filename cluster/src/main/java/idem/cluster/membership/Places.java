@@ -1,7 +1,7 @@
 package idem.cluster.membership;
 
 import idem.cluster.ledger.NodeRecord;
-import idem.cluster.net.Address;
+import idem.cluster.transport.Address;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;

@@ -1,12 +1,12 @@
 package idem.cluster.node;
 
-import idem.cluster.control.MirroredFile;
-import idem.cluster.control.SealedFile;
-import idem.cluster.control.SeatArchive;
-import idem.cluster.control.SeatFolders;
+import idem.cluster.consensus.ratis.MirroredFile;
+import idem.cluster.consensus.ratis.SealedFile;
+import idem.cluster.consensus.ratis.SeatArchive;
+import idem.cluster.consensus.ratis.SeatFolders;
 import idem.cluster.index.ResultIndex;
-import idem.cluster.net.ClusterConfig;
-import idem.cluster.net.Era;
+import idem.cluster.transport.ClusterConfig;
+import idem.cluster.transport.Era;
 import idem.engine.wire.RecordCodec;
 import java.io.IOException;
 import java.nio.channels.FileChannel;

@@ -1,6 +1,6 @@
 package idem.cluster.node;
 
-import idem.cluster.control.SeatArchive;
+import idem.cluster.consensus.ratis.SeatArchive;
 import idem.cluster.index.ResultIndex;
 import idem.cluster.ledger.RunListing;
 import idem.cluster.protocol.DiskContents;

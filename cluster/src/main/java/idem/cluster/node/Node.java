@@ -1,14 +1,9 @@
 package idem.cluster.node;
 
 import idem.cluster.consensus.SeatDisk;
-import idem.cluster.control.SeatFolders;
+import idem.cluster.consensus.ratis.SeatFolders;
 import idem.cluster.index.ResultIndex;
 import idem.cluster.ledger.Applicant;
-import idem.cluster.net.Address;
-import idem.cluster.net.ClusterConfig;
-import idem.cluster.net.Era;
-import idem.cluster.net.LinkListener;
-import idem.cluster.net.Transport;
 import idem.cluster.protocol.Calls;
 import idem.cluster.protocol.DiskContents;
 import idem.cluster.protocol.Reply;
@@ -19,6 +14,11 @@ import idem.cluster.store.Disk;
 import idem.cluster.store.Volume;
 import idem.cluster.time.Loop;
 import idem.cluster.time.ThreadLoop;
+import idem.cluster.transport.Address;
+import idem.cluster.transport.ClusterConfig;
+import idem.cluster.transport.Era;
+import idem.cluster.transport.LinkListener;
+import idem.cluster.transport.Transport;
 import idem.engine.host.HostSettings;
 import idem.engine.host.RunHost;
 import idem.engine.ports.BlobRef;

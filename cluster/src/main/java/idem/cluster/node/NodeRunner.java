@@ -1,6 +1,6 @@
 package idem.cluster.node;
 
-import idem.cluster.net.Era;
+import idem.cluster.transport.Era;
 import java.io.IOException;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;

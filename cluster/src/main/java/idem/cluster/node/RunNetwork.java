@@ -1,12 +1,12 @@
 package idem.cluster.node;
 
 import idem.cluster.membership.Membership;
-import idem.cluster.net.Address;
-import idem.cluster.net.Label;
-import idem.cluster.net.Linger;
-import idem.cluster.net.Service;
-import idem.cluster.net.Transport;
 import idem.cluster.protocol.Leader;
+import idem.cluster.transport.Address;
+import idem.cluster.transport.Label;
+import idem.cluster.transport.Linger;
+import idem.cluster.transport.Service;
+import idem.cluster.transport.Transport;
 import idem.engine.ports.Network;
 
 /** One run's packets, from one node. They go straight to the transport, with a label beside them. */

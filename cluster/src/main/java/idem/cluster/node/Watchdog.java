@@ -1,6 +1,6 @@
 package idem.cluster.node;
 
-import idem.cluster.net.Transport;
+import idem.cluster.transport.Transport;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Optional;

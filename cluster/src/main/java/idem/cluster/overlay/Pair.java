@@ -1,10 +1,10 @@
 package idem.cluster.overlay;
 
-import idem.cluster.net.Address;
-import idem.cluster.net.Envelope;
-import idem.cluster.net.Frame;
-import idem.cluster.net.Links;
-import idem.cluster.net.PendingCalls;
+import idem.cluster.transport.Address;
+import idem.cluster.transport.Envelope;
+import idem.cluster.transport.Frame;
+import idem.cluster.transport.Links;
+import idem.cluster.transport.PendingCalls;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;

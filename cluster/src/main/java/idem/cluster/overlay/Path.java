@@ -1,8 +1,8 @@
 package idem.cluster.overlay;
 
-import idem.cluster.net.Address;
-import idem.cluster.net.Lane;
-import idem.cluster.net.Route;
+import idem.cluster.transport.Address;
+import idem.cluster.transport.Lane;
+import idem.cluster.transport.Route;
 import java.util.Arrays;
 import java.util.List;
 

@@ -1,9 +1,9 @@
 package idem.cluster.overlay;
 
-import idem.cluster.net.Address;
-import idem.cluster.net.Envelope;
-import idem.cluster.net.Frame;
-import idem.cluster.net.Linger;
+import idem.cluster.transport.Address;
+import idem.cluster.transport.Envelope;
+import idem.cluster.transport.Frame;
+import idem.cluster.transport.Linger;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 

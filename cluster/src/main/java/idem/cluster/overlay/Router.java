@@ -1,13 +1,13 @@
 package idem.cluster.overlay;
 
-import idem.cluster.net.Address;
-import idem.cluster.net.Envelope;
-import idem.cluster.net.Frame;
-import idem.cluster.net.Lane;
-import idem.cluster.net.Links;
-import idem.cluster.net.Peer;
-import idem.cluster.net.Route;
-import idem.cluster.net.Service;
+import idem.cluster.transport.Address;
+import idem.cluster.transport.Envelope;
+import idem.cluster.transport.Frame;
+import idem.cluster.transport.Lane;
+import idem.cluster.transport.Links;
+import idem.cluster.transport.Peer;
+import idem.cluster.transport.Route;
+import idem.cluster.transport.Service;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.LinkedHashSet;

@@ -1,7 +1,7 @@
 package idem.cluster.overlay;
 
-import idem.cluster.net.Address;
-import idem.cluster.net.Envelope;
+import idem.cluster.transport.Address;
+import idem.cluster.transport.Envelope;
 import java.util.LinkedHashSet;
 import java.util.Set;
 import java.util.random.RandomGenerator;

@@ -1,9 +1,9 @@
 package idem.cluster.protocol;
 
-import idem.cluster.net.Address;
-import idem.cluster.net.Era;
-import idem.cluster.net.Service;
-import idem.cluster.net.Transport;
+import idem.cluster.transport.Address;
+import idem.cluster.transport.Era;
+import idem.cluster.transport.Service;
+import idem.cluster.transport.Transport;
 import idem.engine.wire.RecordCodec;
 import java.time.Duration;
 import java.util.Collection;

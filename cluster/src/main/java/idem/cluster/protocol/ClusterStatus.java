@@ -1,8 +1,8 @@
 package idem.cluster.protocol;
 
 import idem.cluster.ledger.NodeRecord;
-import idem.cluster.net.Address;
-import idem.cluster.net.Era;
+import idem.cluster.transport.Address;
+import idem.cluster.transport.Era;
 import java.util.List;
 
 /**

@@ -1,7 +1,7 @@
 package idem.cluster.protocol;
 
 import idem.cluster.ledger.RunListing;
-import idem.cluster.net.Address;
+import idem.cluster.transport.Address;
 import java.util.List;
 import java.util.Set;
 

@@ -3,7 +3,7 @@ package idem.cluster.protocol;
 import idem.cluster.ledger.Applicant;
 import idem.cluster.ledger.IndexUpdate;
 import idem.cluster.ledger.NodeRecord;
-import idem.cluster.net.Era;
+import idem.cluster.transport.Era;
 import idem.engine.insight.HostView;
 import idem.engine.run.SavedResult;
 import java.util.List;

@@ -1,7 +1,7 @@
 package idem.cluster.protocol;
 
-import idem.cluster.net.Address;
-import idem.cluster.net.ClusterConfig;
+import idem.cluster.transport.Address;
+import idem.cluster.transport.ClusterConfig;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;

@@ -1,7 +1,7 @@
 package idem.cluster.protocol;
 
 import idem.cluster.ledger.NodeRecord;
-import idem.cluster.net.Address;
+import idem.cluster.transport.Address;
 import idem.engine.ports.BlobRef;
 import java.util.Collection;
 import java.util.List;

@@ -1,6 +1,6 @@
 package idem.cluster.protocol;
 
-import idem.cluster.net.Transport;
+import idem.cluster.transport.Transport;
 import java.lang.management.GarbageCollectorMXBean;
 import java.lang.management.ManagementFactory;
 import java.nio.file.Path;

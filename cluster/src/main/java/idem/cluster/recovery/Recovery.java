@@ -1,15 +1,15 @@
 package idem.cluster.recovery;
 
 import idem.cluster.ledger.RunListing;
-import idem.cluster.net.Address;
-import idem.cluster.net.ClusterConfig;
-import idem.cluster.net.Era;
-import idem.cluster.net.Transport;
 import idem.cluster.protocol.Calls;
 import idem.cluster.protocol.ClusterStatus;
 import idem.cluster.protocol.Leader;
 import idem.cluster.protocol.Reply;
 import idem.cluster.protocol.Request;
+import idem.cluster.transport.Address;
+import idem.cluster.transport.ClusterConfig;
+import idem.cluster.transport.Era;
+import idem.cluster.transport.Transport;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.HashMap;

@@ -1,11 +1,11 @@
 package idem.cluster.recovery;
 
-import idem.cluster.net.Address;
-import idem.cluster.net.Era;
 import idem.cluster.protocol.Calls;
 import idem.cluster.protocol.DiskContents;
 import idem.cluster.protocol.Reply;
 import idem.cluster.protocol.Request;
+import idem.cluster.transport.Address;
+import idem.cluster.transport.Era;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;

@@ -1,6 +1,6 @@
 package idem.cluster.store;
 
-import idem.cluster.net.Transport;
+import idem.cluster.transport.Transport;
 import idem.engine.ports.BlobRef;
 import java.io.IOException;
 import java.util.concurrent.CompletableFuture;

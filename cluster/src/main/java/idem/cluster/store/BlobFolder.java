@@ -1,6 +1,6 @@
 package idem.cluster.store;
 
-import idem.cluster.net.DistinctLog;
+import idem.cluster.transport.DistinctLog;
 import idem.engine.ports.Retention;
 import java.io.IOException;
 import java.io.RandomAccessFile;

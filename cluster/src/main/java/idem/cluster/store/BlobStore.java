@@ -1,9 +1,9 @@
 package idem.cluster.store;
 
-import idem.cluster.net.DistinctLog;
-import idem.cluster.net.Service;
-import idem.cluster.net.Transport;
 import idem.cluster.time.Loop;
+import idem.cluster.transport.DistinctLog;
+import idem.cluster.transport.Service;
+import idem.cluster.transport.Transport;
 import idem.engine.ports.BlobRef;
 import idem.engine.ports.Blobs;
 import idem.engine.ports.Retention;

@@ -1,6 +1,6 @@
 package idem.cluster.store;
 
-import idem.cluster.net.Address;
+import idem.cluster.transport.Address;
 
 /**
  * One node's data folder.

@@ -1,10 +1,10 @@
 package idem.cluster.store;
 
-import idem.cluster.net.DistinctLog;
-import idem.cluster.net.Peer;
-import idem.cluster.net.RequestHandler;
 import idem.cluster.time.Loop;
 import idem.cluster.time.Tasks;
+import idem.cluster.transport.DistinctLog;
+import idem.cluster.transport.Peer;
+import idem.cluster.transport.RequestHandler;
 import idem.engine.ports.BlobRef;
 import idem.engine.ports.Retention;
 import java.io.IOException;

@@ -1,10 +1,10 @@
 package idem.cluster.store;
 
-import idem.cluster.net.Address;
-import idem.cluster.net.Service;
-import idem.cluster.net.Transport;
 import idem.cluster.overlay.Grid;
 import idem.cluster.time.Loop;
+import idem.cluster.transport.Address;
+import idem.cluster.transport.Service;
+import idem.cluster.transport.Transport;
 import idem.engine.wire.RecordCodec;
 import java.time.Duration;
 import java.util.Collection;

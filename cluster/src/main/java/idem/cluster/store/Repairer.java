@@ -1,8 +1,8 @@
 package idem.cluster.store;
 
-import idem.cluster.net.DistinctLog;
-import idem.cluster.net.Transport;
 import idem.cluster.time.Loop;
+import idem.cluster.transport.DistinctLog;
+import idem.cluster.transport.Transport;
 import idem.engine.ports.BlobRef;
 import java.time.Duration;
 import java.util.ArrayList;

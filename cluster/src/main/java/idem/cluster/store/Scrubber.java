@@ -1,8 +1,8 @@
 package idem.cluster.store;
 
-import idem.cluster.net.DistinctLog;
 import idem.cluster.time.Loop;
 import idem.cluster.time.Tasks;
+import idem.cluster.transport.DistinctLog;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;

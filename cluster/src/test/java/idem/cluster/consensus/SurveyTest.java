@@ -2,11 +2,11 @@ package idem.cluster.consensus;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import idem.cluster.net.Address;
 import idem.cluster.protocol.LogPosition;
 import idem.cluster.protocol.Seat;
 import idem.cluster.protocol.SeatReport;
 import idem.cluster.protocol.Seating;
+import idem.cluster.transport.Address;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.IntFunction;

@@ -2,7 +2,7 @@ package idem.cluster.ledger;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import idem.cluster.net.Address;
+import idem.cluster.transport.Address;
 import idem.engine.ports.BlobRef;
 import idem.engine.run.Layer;
 import idem.engine.run.RunCommand;

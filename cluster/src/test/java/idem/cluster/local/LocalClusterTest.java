@@ -4,7 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import idem.cluster.client.ClusterClient;
-import idem.cluster.net.Faults;
+import idem.cluster.transport.Faults;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;

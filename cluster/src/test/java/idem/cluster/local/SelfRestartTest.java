@@ -3,7 +3,7 @@ package idem.cluster.local;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import idem.cluster.client.ClusterClient;
-import idem.cluster.net.ClusterConfig;
+import idem.cluster.transport.ClusterConfig;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;

@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import idem.cluster.ledger.Applicant;
 import idem.cluster.ledger.NodeRecord;
 import idem.cluster.ledger.Standing;
-import idem.cluster.net.Address;
+import idem.cluster.transport.Address;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;

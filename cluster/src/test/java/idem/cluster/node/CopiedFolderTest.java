@@ -3,8 +3,8 @@ package idem.cluster.node;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import idem.cluster.ledger.NodeRecord;
-import idem.cluster.net.Address;
 import idem.cluster.protocol.ClusterStatus;
+import idem.cluster.transport.Address;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;

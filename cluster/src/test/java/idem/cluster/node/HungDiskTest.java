@@ -3,7 +3,7 @@ package idem.cluster.node;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import idem.cluster.ledger.NodeRecord;
-import idem.cluster.net.Address;
+import idem.cluster.transport.Address;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

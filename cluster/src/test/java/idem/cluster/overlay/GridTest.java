@@ -2,7 +2,7 @@ package idem.cluster.overlay;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import idem.cluster.net.Address;
+import idem.cluster.transport.Address;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;

@@ -1,13 +1,13 @@
 package idem.testkit.cluster;
 
-import idem.cluster.net.Address;
-import idem.cluster.net.Counters;
-import idem.cluster.net.Frame;
-import idem.cluster.net.Links;
-import idem.cluster.net.Peer;
-import idem.cluster.net.Route;
-import idem.cluster.net.Service;
 import idem.cluster.time.Loop;
+import idem.cluster.transport.Address;
+import idem.cluster.transport.Counters;
+import idem.cluster.transport.Frame;
+import idem.cluster.transport.Links;
+import idem.cluster.transport.Peer;
+import idem.cluster.transport.Route;
+import idem.cluster.transport.Service;
 import idem.testkit.simulation.Timeline;
 import java.io.IOException;
 import java.net.ConnectException;

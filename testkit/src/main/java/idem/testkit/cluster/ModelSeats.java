@@ -3,9 +3,9 @@ package idem.testkit.cluster;
 import idem.cluster.consensus.Fence;
 import idem.cluster.consensus.Replica;
 import idem.cluster.consensus.SeatDisk;
-import idem.cluster.net.Transport;
 import idem.cluster.protocol.Seat;
 import idem.cluster.protocol.Seating;
+import idem.cluster.transport.Transport;
 import java.util.List;
 import java.util.concurrent.Executor;
 

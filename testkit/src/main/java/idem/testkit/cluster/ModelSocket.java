@@ -1,10 +1,10 @@
 package idem.testkit.cluster;
 
-import idem.cluster.net.Address;
-import idem.cluster.net.Frame;
-import idem.cluster.net.Peer;
-import idem.cluster.net.PendingCalls;
-import idem.cluster.net.Route;
+import idem.cluster.transport.Address;
+import idem.cluster.transport.Frame;
+import idem.cluster.transport.Peer;
+import idem.cluster.transport.PendingCalls;
+import idem.cluster.transport.Route;
 import idem.testkit.simulation.Timeline;
 import java.io.IOException;
 import java.net.ConnectException;

@@ -1,7 +1,7 @@
 package idem.testkit.cluster;
 
-import idem.cluster.net.Address;
 import idem.cluster.protocol.LogPosition;
+import idem.cluster.transport.Address;
 import idem.engine.wire.RecordCodec;
 
 /** What the modelled seats say to each other. An entry travels by its name, and brings its whole log with it. */

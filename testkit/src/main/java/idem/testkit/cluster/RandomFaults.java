@@ -1,10 +1,10 @@
 package idem.testkit.cluster;
 
-import idem.cluster.net.Address;
 import idem.cluster.protocol.Reply;
 import idem.cluster.protocol.Request;
 import idem.cluster.protocol.Seat;
 import idem.cluster.store.Shelf;
+import idem.cluster.transport.Address;
 import idem.testkit.simulation.Dice;
 import idem.testkit.simulation.Timeline;
 import java.util.ArrayList;

@@ -1,6 +1,6 @@
 package idem.testkit.cluster;
 
-import idem.cluster.net.Address;
+import idem.cluster.transport.Address;
 import java.util.HashMap;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;

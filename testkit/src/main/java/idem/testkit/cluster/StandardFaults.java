@@ -1,7 +1,7 @@
 package idem.testkit.cluster;
 
 import idem.cluster.ledger.Entry;
-import idem.cluster.net.ClusterConfig;
+import idem.cluster.transport.ClusterConfig;
 import idem.engine.run.RunCommand;
 import idem.engine.run.RunState;
 import idem.testkit.simulation.Conditions;

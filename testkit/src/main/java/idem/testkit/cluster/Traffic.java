@@ -1,7 +1,7 @@
 package idem.testkit.cluster;
 
-import idem.cluster.net.Frame;
-import idem.cluster.net.Service;
+import idem.cluster.transport.Frame;
+import idem.cluster.transport.Service;
 import java.util.List;
 
 /** Counts what one server has written to its sockets. */

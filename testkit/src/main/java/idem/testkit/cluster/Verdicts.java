@@ -1,7 +1,7 @@
 package idem.testkit.cluster;
 
 import idem.cluster.ledger.Entry;
-import idem.cluster.net.Address;
+import idem.cluster.transport.Address;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;

@@ -1,8 +1,8 @@
 package idem.testkit.cluster;
 
-import idem.cluster.net.Address;
-import idem.cluster.net.ClusterConfig;
 import idem.cluster.protocol.Seat;
+import idem.cluster.transport.Address;
+import idem.cluster.transport.ClusterConfig;
 import idem.testkit.simulation.Conditions;
 import idem.testkit.simulation.Coverage;
 import idem.testkit.simulation.Dice;

@@ -2,10 +2,10 @@ package idem.testkit.cluster;
 
 import static idem.testkit.cluster.Scene.seconds;
 
-import idem.cluster.net.Address;
 import idem.cluster.protocol.Calls;
 import idem.cluster.protocol.Reply;
 import idem.cluster.protocol.Request;
+import idem.cluster.transport.Address;
 import idem.testkit.simulation.Campaign;
 import idem.testkit.simulation.Subject;
 import idem.testkit.simulation.Verdict;

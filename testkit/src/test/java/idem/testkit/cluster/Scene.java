@@ -1,6 +1,6 @@
 package idem.testkit.cluster;
 
-import idem.cluster.net.ClusterConfig;
+import idem.cluster.transport.ClusterConfig;
 import idem.testkit.simulation.Conditions;
 import idem.testkit.simulation.Subject;
 import idem.testkit.simulation.Timeline;

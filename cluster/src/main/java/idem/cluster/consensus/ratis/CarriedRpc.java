@@ -1,0 +1,198 @@
+package idem.cluster.consensus.ratis;
+
+import idem.cluster.consensus.Fence;
+import idem.cluster.consensus.Replica;
+import idem.cluster.protocol.Calls;
+import idem.cluster.protocol.LogPosition;
+import idem.cluster.protocol.Reply;
+import idem.cluster.protocol.Request;
+import idem.cluster.protocol.Seat;
+import idem.cluster.transport.Address;
+import java.io.IOException;
+import java.io.InterruptedIOException;
+import java.net.InetSocketAddress;
+import java.util.Collection;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.Function;
+import org.apache.ratis.conf.Parameters;
+import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
+import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
+import org.apache.ratis.proto.RaftProtos.InstallSnapshotReplyProto;
+import org.apache.ratis.proto.RaftProtos.InstallSnapshotRequestProto;
+import org.apache.ratis.proto.RaftProtos.RaftRpcRequestProto;
+import org.apache.ratis.proto.RaftProtos.RequestVoteReplyProto;
+import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
+import org.apache.ratis.proto.RaftProtos.StartLeaderElectionReplyProto;
+import org.apache.ratis.proto.RaftProtos.StartLeaderElectionRequestProto;
+import org.apache.ratis.proto.RaftProtos.TermIndexProto;
+import org.apache.ratis.protocol.RaftPeer;
+import org.apache.ratis.protocol.RaftPeerId;
+import org.apache.ratis.rpc.RpcFactory;
+import org.apache.ratis.rpc.RpcType;
+import org.apache.ratis.server.RaftServer;
+import org.apache.ratis.server.RaftServerRpc;
+import org.apache.ratis.server.ServerFactory;
+import org.apache.ratis.thirdparty.com.google.protobuf.MessageLite;
+
+/** Carries one seat's Raft calls over the node's transport, in both directions, as far as its {@link Fence} allows. */
+final class CarriedRpc implements RaftServerRpc, ServerFactory {
+    /** Ratis makes this by reflection, from its name, and then hands it the parameters. */
+    static final class Type implements RpcType {
+        @Override
+        public String name() {
+            return Type.class.getName();
+        }
+
+        @Override
+        public RpcFactory newFactory(Parameters parameters) {
+            return parameters.getNonNull(name(), CarriedRpc.class);
+        }
+    }
+
+    private final Seat seat;
+    private final Calls calls;
+    private final Fence fence;
+    private final Intake intake = new Intake();
+    private final Function<RaftPeerId, Optional<Address>> configured;
+    /** Ratis names a seat here before it joins the configuration. */
+    private final Map<RaftPeerId, Address> introduced = new ConcurrentHashMap<>();
+
+    CarriedRpc(Seat seat, Calls calls, Fence fence, Function<RaftPeerId, Optional<Address>> configured) {
+        this.seat = seat;
+        this.calls = calls;
+        this.fence = fence;
+        this.configured = configured;
+    }
+
+    Parameters asParameters() {
+        Parameters parameters = new Parameters();
+        parameters.put(getRpcType().name(), this, CarriedRpc.class);
+        return parameters;
+    }
+
+    /** Hands a peer's call to this seat's server, and blocks until it has answered. */
+    byte[] deliver(Request.Raft call, RaftServer server) throws IOException {
+        MessageLite reply = switch (call.kind()) {
+            case VOTE -> {
+                RequestVoteRequestProto request = RequestVoteRequestProto.parseFrom(call.body());
+                require(admits(request));
+                Newcomer.wakeFor(request, server);
+                yield server.requestVote(request);
+            }
+            case APPEND -> {
+                AppendEntriesRequestProto request = AppendEntriesRequestProto.parseFrom(call.body());
+                require(fence.admitsLeader(request.getLeaderTerm()));
+                yield intake.append(request, server);
+            }
+            case SNAPSHOT -> {
+                InstallSnapshotRequestProto request = InstallSnapshotRequestProto.parseFrom(call.body());
+                require(fence.admitsLeader(request.getLeaderTerm()));
+                yield intake.install(request, server);
+            }
+            case ELECTION -> server.startLeaderElection(StartLeaderElectionRequestProto.parseFrom(call.body()));
+        };
+        return reply.toByteArray();
+    }
+
+    boolean isLogInDoubt() {
+        return intake.isInDoubt();
+    }
+
+    /** A candidate votes for itself, so it must pass its own fence. */
+    @Override
+    public RequestVoteReplyProto requestVote(RequestVoteRequestProto request) throws IOException {
+        require(admits(request) && fence.mayCampaign());
+        return RequestVoteReplyProto.parseFrom(call(request.getServerRequest(), Request.Raft.Kind.VOTE, request));
+    }
+
+    @Override
+    public AppendEntriesReplyProto appendEntries(AppendEntriesRequestProto request) throws IOException {
+        return AppendEntriesReplyProto.parseFrom(call(request.getServerRequest(), Request.Raft.Kind.APPEND, request));
+    }
+
+    @Override
+    public InstallSnapshotReplyProto installSnapshot(InstallSnapshotRequestProto request) throws IOException {
+        try {
+            return InstallSnapshotReplyProto.parseFrom(
+                    call(request.getServerRequest(), Request.Raft.Kind.SNAPSHOT, request));
+        } catch (IOException e) {
+            // Ratis tries a snapshot again with no pause, which would spin for as long as a follower is down.
+            LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(100));
+            throw e;
+        }
+    }
+
+    @Override
+    public StartLeaderElectionReplyProto startLeaderElection(StartLeaderElectionRequestProto request)
+            throws IOException {
+        return StartLeaderElectionReplyProto.parseFrom(
+                call(request.getServerRequest(), Request.Raft.Kind.ELECTION, request));
+    }
+
+    @Override
+    public void addRaftPeers(Collection<RaftPeer> peers) {
+        peers.forEach(peer -> introduced.put(peer.getId(), Address.parse(peer.getAddress())));
+    }
+
+    @Override
+    public RaftServerRpc newRaftServerRpc(RaftServer server) {
+        return this;
+    }
+
+    @Override
+    public RpcType getRpcType() {
+        return new Type();
+    }
+
+    @Override
+    public InetSocketAddress getInetSocketAddress() {
+        return InetSocketAddress.createUnresolved(
+                seat.address().host(), seat.address().port());
+    }
+
+    // The transport belongs to the node, and mends its own connections.
+
+    @Override
+    public void start() {}
+
+    @Override
+    public void handleException(RaftPeerId peer, Exception e, boolean reconnect) {}
+
+    @Override
+    public void close() {}
+
+    private boolean admits(RequestVoteRequestProto request) {
+        TermIndexProto last = request.getCandidateLastEntry();
+        LogPosition log = new LogPosition(last.getTerm(), last.getIndex());
+        return fence.admitsCandidate(request.getCandidateTerm(), log, request.getPreVote());
+    }
+
+    private void require(boolean admitted) throws IOException {
+        if (!admitted) {
+            throw new IOException("seat " + seat.id() + " was restarted, and has not shown that it is current");
+        }
+    }
+
+    private byte[] call(RaftRpcRequestProto header, Request.Raft.Kind kind, MessageLite body) throws IOException {
+        RaftPeerId peer = RaftPeerId.valueOf(header.getReplyId());
+        Address address = Optional.ofNullable(introduced.get(peer))
+                .or(() -> configured.apply(peer))
+                .orElseThrow(() -> new IOException("seat " + peer + " has left the group"));
+        Request request = new Request.Raft(peer.toString(), kind, body.toByteArray());
+        try {
+            return ((Reply.Raft)
+                            calls.send(address, request, Replica.CALL_TIMEOUT).get())
+                    .body();
+        } catch (ExecutionException e) {
+            throw new IOException("seat " + peer + " at " + address + " did not answer", e.getCause());
+        } catch (InterruptedException e) {
+            Thread.currentThread().interrupt();
+            throw new InterruptedIOException("stopped while calling seat " + peer);
+        }
+    }
+}

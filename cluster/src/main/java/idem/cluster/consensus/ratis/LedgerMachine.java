@@ -1,0 +1,151 @@
+package idem.cluster.consensus.ratis;
+
+import idem.cluster.ledger.Entry;
+import idem.cluster.ledger.Ledger;
+import idem.engine.wire.RecordCodec;
+import java.io.File;
+import java.io.IOException;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import org.apache.ratis.io.MD5Hash;
+import org.apache.ratis.proto.RaftProtos.LogEntryProto;
+import org.apache.ratis.proto.RaftProtos.RaftConfigurationProto;
+import org.apache.ratis.protocol.Message;
+import org.apache.ratis.protocol.RaftGroupId;
+import org.apache.ratis.server.RaftServer;
+import org.apache.ratis.server.protocol.TermIndex;
+import org.apache.ratis.server.storage.FileInfo;
+import org.apache.ratis.server.storage.RaftStorage;
+import org.apache.ratis.statemachine.StateMachineStorage;
+import org.apache.ratis.statemachine.TransactionContext;
+import org.apache.ratis.statemachine.impl.BaseStateMachine;
+import org.apache.ratis.statemachine.impl.SimpleStateMachineStorage;
+import org.apache.ratis.statemachine.impl.SingleFileSnapshotInfo;
+import org.apache.ratis.util.LifeCycle;
+import org.apache.ratis.util.MD5FileUtil;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Applies the Raft log to a {@link Ledger}, and keeps snapshots of it so that the log can be trimmed.
+ *
+ * <p>A failed write must never reach Ratis as an unchecked exception. If the server is closing just then, the thread that
+ * applies the log spins for ever, and the closing waits for it.
+ */
+final class LedgerMachine extends BaseStateMachine {
+    /** An entry counts only in the term it was proposed for, so nothing left over from an earlier leadership does. */
+    record Proposal(long term, Entry entry) {}
+
+    static final RecordCodec<Proposal> PROPOSALS = RecordCodec.of(Proposal.class);
+    static final Message APPLIED = Message.valueOf("applied");
+
+    static final RecordCodec<Ledger> LEDGERS = RecordCodec.of(Ledger.class);
+
+    private final SimpleStateMachineStorage snapshots = new SimpleStateMachineStorage();
+    private final SeatStorage files;
+    private final Runnable onChange;
+    private volatile Ledger ledger = Ledger.EMPTY;
+
+    LedgerMachine(SeatStorage files, Runnable onChange) {
+        this.files = files;
+        this.onChange = onChange;
+    }
+
+    /** Returns nothing for a proposal that does not count. */
+    static Optional<Entry> entryOf(LogEntryProto logged) {
+        Proposal proposal =
+                PROPOSALS.decode(logged.getStateMachineLogEntry().getLogData().toByteArray());
+        return proposal.term() == logged.getTerm() ? Optional.of(proposal.entry()) : Optional.empty();
+    }
+
+    Ledger ledger() {
+        return ledger;
+    }
+
+    @Override
+    public void initialize(RaftServer server, RaftGroupId group, RaftStorage storage) throws IOException {
+        super.initialize(server, group, storage);
+        files.attachTo(storage);
+        snapshots.init(storage);
+        reinitialize();
+    }
+
+    @Override
+    public void pause() {
+        if (getLifeCycleState() == LifeCycle.State.RUNNING) {
+            getLifeCycle().transition(LifeCycle.State.PAUSING);
+            getLifeCycle().transition(LifeCycle.State.PAUSED);
+        }
+    }
+
+    @Override
+    public void reinitialize() throws IOException {
+        SingleFileSnapshotInfo latest = snapshots.loadLatestSnapshot();
+        if (latest != null) {
+            ledger = LEDGERS.decode(SealedFile.read(latest.getFile().getPath()));
+            setLastAppliedTermIndex(latest.getTermIndex());
+        }
+        getLifeCycle().transition(LifeCycle.State.STARTING);
+        getLifeCycle().transition(LifeCycle.State.RUNNING);
+    }
+
+    @Override
+    public StateMachineStorage getStateMachineStorage() {
+        return snapshots;
+    }
+
+    @Override
+    public CompletableFuture<Message> applyTransaction(TransactionContext transaction) {
+        LogEntryProto logged = transaction.getLogEntry();
+        Optional<Entry> entry = entryOf(logged);
+        if (entry.isPresent()) {
+            ledger = ledger.apply(entry.get());
+            onChange.run();
+        }
+        updateLastAppliedTermIndex(logged.getTerm(), logged.getIndex());
+        return CompletableFuture.completedFuture(entry.isPresent() ? APPLIED : Message.EMPTY);
+    }
+
+    @Override
+    public long takeSnapshot() throws IOException {
+        if (files.failure().isPresent()) {
+            throw new IOException("a write has failed, so the log may be the only record of who the voters are");
+        }
+        TermIndex applied = getLastAppliedTermIndex();
+        File file = snapshots.getSnapshotFile(applied.getTerm(), applied.getIndex());
+        SealedFile.write(file.toPath(), LEDGERS.encode(ledger));
+        MD5Hash digest = MD5FileUtil.computeMd5ForFile(file);
+        MD5FileUtil.saveMD5File(file, digest);
+        snapshots.updateLatestSnapshot(new SingleFileSnapshotInfo(new FileInfo(file.toPath(), digest), applied));
+        return applied.getIndex();
+    }
+
+    /** Ratis calls this just before it syncs the log, and waits for it. */
+    @Override
+    public CompletableFuture<Void> flush(long index) {
+        try {
+            files.syncSegmentNames();
+            return CompletableFuture.completedFuture(null);
+        } catch (IOException e) {
+            return CompletableFuture.failedFuture(e);
+        }
+    }
+
+    @Override
+    public void notifyLogFailed(Throwable cause, @Nullable LogEntryProto entry) {
+        files.failed(cause);
+    }
+
+    @Override
+    public void notifyConfigurationChanged(long term, long index, RaftConfigurationProto configuration) {
+        try {
+            files.keepVoters(term, index, configuration);
+        } catch (IOException e) {
+            files.failed(e);
+        }
+    }
+
+    @Override
+    public void notifyLeaderReady() {
+        onChange.run();
+    }
+}

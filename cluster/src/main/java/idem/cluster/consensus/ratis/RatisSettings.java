@@ -1,0 +1,83 @@
+package idem.cluster.consensus.ratis;
+
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import org.apache.ratis.RaftConfigKeys;
+import org.apache.ratis.conf.RaftProperties;
+import org.apache.ratis.server.RaftServerConfigKeys;
+import org.apache.ratis.util.SizeInBytes;
+import org.apache.ratis.util.TimeDuration;
+
+/** How Ratis is tuned for a small log, on machines whose cores are all busy with something else. */
+public final class RatisSettings {
+
+    /** A leader that is given more than it can send in one call, 4 MiB with Ratis's own fields, steps down. */
+    static final int MOST_ENTRY_BYTES = (4 << 20) - 1024;
+
+    private static final int ENTRIES_PER_SNAPSHOT = 1024;
+    private static final int LEAST_TIMEOUT_MS = 800;
+    private static final int MOST_TIMEOUT_MS = 1300;
+
+    /** A leader's calls to other seats can queue behind a packet for every node, and those packets grow with the nodes. */
+    private static final int MOST_EXTRA_MS = 2000;
+
+    private RatisSettings() {}
+
+    /** Returns how long a seat waits, at least, for a silent leader of a cluster that was founded with so many nodes. */
+    public static Duration leastElectionTimeout(int nodes) {
+        return Duration.ofMillis(LEAST_TIMEOUT_MS + extraMs(nodes));
+    }
+
+    /** Ratis reads its settings once, so they suit the {@code nodes} that the cluster was founded with. */
+    static RaftProperties forSeatIn(Path folder, int nodes) {
+        RaftProperties properties = new RaftProperties();
+        RaftConfigKeys.Rpc.setType(properties, new CarriedRpc.Type());
+        RaftServerConfigKeys.setStorageDir(properties, List.of(folder.toFile()));
+        elections(properties, extraMs(nodes));
+        RaftServerConfigKeys.RetryCache.setExpiryTime(properties, millis(5000));
+        log(properties);
+        return properties;
+    }
+
+    private static int extraMs(int nodes) {
+        return (int) Math.min((long) nodes * nodes / 500, MOST_EXTRA_MS);
+    }
+
+    /** The timeouts are patient, since they only matter for a leader that is silent. A dead one is replaced at once. */
+    private static void elections(RaftProperties properties, int extraMs) {
+        RaftServerConfigKeys.Rpc.setTimeoutMin(properties, millis(LEAST_TIMEOUT_MS + extraMs));
+        RaftServerConfigKeys.Rpc.setTimeoutMax(properties, millis(MOST_TIMEOUT_MS + extraMs));
+        RaftServerConfigKeys.Rpc.setFirstElectionTimeoutMin(properties, millis(100));
+        RaftServerConfigKeys.Rpc.setFirstElectionTimeoutMax(properties, millis(400));
+        RaftServerConfigKeys.Rpc.setSleepTime(properties, millis(100));
+        RaftServerConfigKeys.LeaderElection.setLeaderStepDownWaitTime(properties, millis(2000 + extraMs));
+        RaftServerConfigKeys.LeaderElection.setMemberMajorityAdd(properties, true);
+        RaftServerConfigKeys.setStagingTimeout(properties, millis(3000 + 10L * extraMs));
+        // By default a server shuts itself down after a pause of a minute.
+        properties.setTimeDuration(RaftServerConfigKeys.CLOSE_THRESHOLD_KEY, TimeDuration.valueOf(365, TimeUnit.DAYS));
+    }
+
+    private static void log(RaftProperties properties) {
+        RaftServerConfigKeys.Log.setSegmentSizeMax(properties, SizeInBytes.valueOf("4MB"));
+        RaftServerConfigKeys.Log.setPreallocatedSize(properties, SizeInBytes.valueOf("256KB"));
+        RaftServerConfigKeys.Log.setWriteBufferSize(properties, SizeInBytes.valueOf("5MB"));
+        RaftServerConfigKeys.Log.setSegmentCacheNumMax(properties, 2);
+        // Intake keeps appends in order. Ratis's own chain of them would fail for good once one had.
+        RaftServerConfigKeys.Log.setAppendEntriesComposeEnabled(properties, false);
+        RaftServerConfigKeys.Log.setLogMetadataEnabled(properties, false);
+        RaftServerConfigKeys.Log.setPurgeUptoSnapshotIndex(properties, true);
+        RaftServerConfigKeys.Log.setPurgeGap(properties, ENTRIES_PER_SNAPSHOT / 2);
+        RaftServerConfigKeys.Log.setPurgePreservationLogNum(properties, 64);
+        RaftServerConfigKeys.Snapshot.setAutoTriggerEnabled(properties, true);
+        RaftServerConfigKeys.Snapshot.setAutoTriggerThreshold(properties, ENTRIES_PER_SNAPSHOT);
+        RaftServerConfigKeys.Snapshot.setTriggerWhenStopEnabled(properties, false);
+        RaftServerConfigKeys.Snapshot.setRetentionFileNum(properties, 2);
+        RaftServerConfigKeys.Log.Appender.setSnapshotChunkSizeMax(properties, SizeInBytes.valueOf("1MB"));
+    }
+
+    private static TimeDuration millis(long millis) {
+        return TimeDuration.valueOf(millis, TimeUnit.MILLISECONDS);
+    }
+}

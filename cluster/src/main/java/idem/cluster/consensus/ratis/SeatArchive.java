@@ -1,0 +1,130 @@
+package idem.cluster.consensus.ratis;
+
+import idem.cluster.ledger.Ledger;
+import idem.cluster.ledger.NodeRecord;
+import idem.cluster.ledger.RunListing;
+import idem.cluster.ledger.RunRecord;
+import idem.cluster.protocol.Seat;
+import idem.cluster.transport.Address;
+import idem.engine.run.Phase;
+import idem.engine.wire.MalformedException;
+import java.io.File;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
+import org.apache.ratis.proto.RaftProtos.LogEntryProto;
+import org.apache.ratis.server.RaftServerConfigKeys;
+import org.apache.ratis.server.raftlog.segmented.LogSegment;
+import org.apache.ratis.server.raftlog.segmented.LogSegmentPath;
+import org.apache.ratis.util.SizeInBytes;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * What a seat's files say, read without a server and without changing them. It reads as far as it can, and keeps what
+ * came before any damage.
+ *
+ * @param nodes the addresses of the cluster's members
+ */
+public record SeatArchive(List<RunListing> runs, List<Address> nodes) {
+    private static final Pattern SNAPSHOT = Pattern.compile("snapshot\\.\\d+_(\\d{1,18})");
+    private static final Pattern SEGMENT = Pattern.compile("log_(?:inprogress_)?(\\d{1,18})(?:-\\d+)?");
+    private static final SizeInBytes LARGEST_ENTRY = SizeInBytes.valueOf("32MB");
+    private static final Logger LOG = LoggerFactory.getLogger(SeatArchive.class);
+
+    /** Reads each seat in a node's folder of seats. */
+    public static List<SeatArchive> readAll(Path seats) {
+        File[] folders = Objects.requireNonNullElse(seats.toFile().listFiles(), new File[0]);
+        return Stream.of(folders)
+                .filter(folder -> Seat.isId(folder.getName()))
+                .map(folder -> read(folder.toPath()))
+                .toList();
+    }
+
+    private static SeatArchive read(Path seat) {
+        List<Path> files = SeatFolders.contents(seat);
+        Replay replay = new Replay();
+        for (Map.Entry<Long, Path> snapshot :
+                numbered(files, SNAPSHOT).reversed().entrySet()) {
+            if (replay.startFrom(snapshot.getValue(), snapshot.getKey())) {
+                break;
+            }
+        }
+        Ledger committed = replay.ledger;
+        numbered(files, SEGMENT).values().forEach(replay::follow);
+        return new SeatArchive(
+                RunListing.byRun(Stream.concat(
+                        committed.runs().stream().map(RunRecord::listing),
+                        replay.ledger.runs().stream().map(SeatArchive::unlessUncommitted))),
+                replay.ledger.roster().disks().stream()
+                        .filter(node -> !node.standing().isRetired())
+                        .map(NodeRecord::address)
+                        .toList());
+    }
+
+    /** A log does not say how much of it was committed. But a run finishes only once all of its results have been. */
+    private static RunListing unlessUncommitted(RunRecord run) {
+        RunListing listing = run.listing();
+        return run.state().phase() == Phase.FINISHED
+                ? listing
+                : new RunListing(run.id(), run.identity(), listing.origin(), null, List.of(), listing.results());
+    }
+
+    private static SortedMap<Long, Path> numbered(List<Path> files, Pattern pattern) {
+        SortedMap<Long, Path> found = new TreeMap<>();
+        for (Path file : files) {
+            Matcher name = pattern.matcher(file.toFile().getName());
+            if (name.matches()) {
+                found.put(Long.parseLong(name.group(1)), file);
+            }
+        }
+        return found;
+    }
+
+    private static final class Replay {
+        private Ledger ledger = Ledger.EMPTY;
+        private long nextIndex;
+
+        boolean startFrom(Path snapshot, long lastIndex) {
+            try {
+                ledger = LedgerMachine.LEDGERS.decode(SealedFile.read(snapshot));
+                nextIndex = lastIndex + 1;
+                return true;
+            } catch (IOException | MalformedException e) {
+                LOG.warn("{} can't be read: {}", snapshot, e.toString());
+                return false;
+            }
+        }
+
+        void follow(Path segment) {
+            try {
+                LogSegment.readSegmentFile(
+                        segment.toFile(),
+                        LogSegmentPath.matchLogSegment(segment).getStartEnd(),
+                        LARGEST_ENTRY,
+                        RaftServerConfigKeys.Log.CorruptionPolicy.EXCEPTION,
+                        null,
+                        this::apply);
+            } catch (IOException | RuntimeException e) {
+                LOG.warn("{} can't be read to its end: {}", segment, e.toString());
+            }
+        }
+
+        /** Entries after a gap are passed over, since they name runs by numbers that the gap may have given out. */
+        private void apply(LogEntryProto logged) {
+            if (logged.getIndex() == nextIndex) {
+                if (logged.hasStateMachineLogEntry()) {
+                    ledger = LedgerMachine.entryOf(logged).map(ledger::apply).orElse(ledger);
+                }
+                nextIndex++;
+            }
+        }
+    }
+}

@@ -1,0 +1,78 @@
+package idem.cluster.consensus.ratis;
+
+import java.io.IOException;
+import java.io.RandomAccessFile;
+import java.nio.ByteBuffer;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.stream.IntStream;
+import java.util.zip.CRC32C;
+
+/**
+ * Drops an entry that was being written to the log when the power failed. It was never synced, so never confirmed. Ratis
+ * would take the whole log for corrupt, and all the voters write the same entry at the same time.
+ *
+ * <pre>
+ * | header (8) | length (varint) | entry | CRC-32C of both (4) | length ... | zeros, written beforehand |
+ * </pre>
+ *
+ * A disk writes whole sectors, so a torn entry turns to zeros at a sector's edge. Any other damage may have struck an entry
+ * that was confirmed, and is left for Ratis to find.
+ */
+final class TornTail {
+    private static final int HEADER_BYTES = 8;
+    private static final int SECTOR_BYTES = 512;
+    private static final int MOST_LENGTH_BYTES = 4;
+
+    private final byte[] log;
+
+    private TornTail(byte[] log) {
+        this.log = log;
+    }
+
+    static void dropFrom(Path openSegment) throws IOException {
+        TornTail tail = new TornTail(Files.readAllBytes(openSegment));
+        int start = HEADER_BYTES;
+        while (tail.isWhole(start)) {
+            start = tail.endOf(start);
+        }
+        if (tail.isTorn(start)) {
+            try (RandomAccessFile file = new RandomAccessFile(openSegment.toFile(), "rw")) {
+                file.setLength(start);
+            }
+        }
+    }
+
+    /** A flipped bit in a length can make an entry seem to reach into the zeros, but then whole ones lie inside it. */
+    private boolean isTorn(int start) {
+        int written = log.length;
+        while (written > start && log[written - 1] == 0) {
+            written--;
+        }
+        return written > start
+                && Math.ceilDiv(written, SECTOR_BYTES) * SECTOR_BYTES < endOf(start)
+                && IntStream.range(start, written).noneMatch(this::isWhole);
+    }
+
+    private boolean isWhole(int start) {
+        if (start >= log.length || log[start] == 0 || endOf(start) > log.length) {
+            return false;
+        }
+        int sumAt = endOf(start) - Integer.BYTES;
+        CRC32C sum = new CRC32C();
+        sum.update(log, start, sumAt - start);
+        return (int) sum.getValue() == ByteBuffer.wrap(log).getInt(sumAt);
+    }
+
+    /** Returns where an entry that begins at {@code start} says that it ends. */
+    private int endOf(int start) {
+        int length = 0;
+        int read = 0;
+        boolean more = true;
+        while (more && read < MOST_LENGTH_BYTES && start + read < log.length) {
+            length |= (log[start + read] & 0x7f) << (7 * read);
+            more = log[start + read++] < 0;
+        }
+        return start + read + length + Integer.BYTES;
+    }
+}

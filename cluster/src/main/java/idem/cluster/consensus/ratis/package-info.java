@@ -1,0 +1,2 @@
+/** Apache Ratis as a seat's server: its calls on the cluster's own transport, its files, and guards against its faults. */
+package idem.cluster.consensus.ratis;

@@ -1,2 +1,0 @@
-/** Apache Ratis as a seat's server: its calls on the cluster's own transport, its files, and guards against its faults. */
-package idem.cluster.control;

@@ -1,0 +1,140 @@
+package idem.cluster.transport;
+
+import java.io.IOException;
+import java.io.Reader;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.util.List;
+import java.util.Properties;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What a node or a client must know to take part in a cluster. It is kept in a folder that is copied to each machine.
+ *
+ * @param id drawn at random when the cluster is made; it is secret, since on loopback it is all that a caller shows
+ * @param founders the nodes that the cluster began with, and through which others find it
+ * @param credentials for mutual TLS, or null if the cluster is confined to loopback
+ * @param directUpTo the most nodes that all connect to each other; more than that talk through a {@link Grid}
+ * @param era the one that a node's data folder is in. A client reaches nodes of any.
+ */
+public record ClusterConfig(
+        String id, List<Address> founders, @Nullable Credentials credentials, int directUpTo, Era era) {
+    public static final int USUAL_DIRECT_UP_TO = 48;
+
+    private static final String FILE = "cluster.properties";
+
+    public ClusterConfig {
+        founders = List.copyOf(founders);
+        if (founders.isEmpty() || Set.copyOf(founders).size() < founders.size()) {
+            throw new IllegalArgumentException("a cluster needs one or more addresses, all different: " + founders);
+        }
+    }
+
+    public ClusterConfig(String id, List<Address> founders, @Nullable Credentials credentials, int directUpTo) {
+        this(id, founders, credentials, directUpTo, Era.FIRST);
+    }
+
+    public ClusterConfig(String id, List<Address> founders, @Nullable Credentials credentials) {
+        this(id, founders, credentials, USUAL_DIRECT_UP_TO);
+    }
+
+    /** Describes a new cluster without TLS, and writes nothing. */
+    public static ClusterConfig onLoopback(List<Address> founders) {
+        return new ClusterConfig(Secrets.draw(), founders, null);
+    }
+
+    /** Writes a new cluster's folder, with credentials if they are asked for or any founder is not on loopback. */
+    public static ClusterConfig create(Path folder, List<Address> founders, boolean tls) throws IOException {
+        return create(folder, founders, tls, USUAL_DIRECT_UP_TO);
+    }
+
+    public static ClusterConfig create(Path folder, List<Address> founders, boolean tls, int directUpTo)
+            throws IOException {
+        if (existsIn(folder)) {
+            throw new IOException(folder + " already describes a cluster; choose another folder, or delete this one");
+        }
+        ClusterConfig config = new ClusterConfig(Secrets.draw(), founders, null, directUpTo);
+        Files.createDirectories(folder);
+        boolean secured = tls || !founders.stream().allMatch(Address::isLoopback);
+        if (secured) {
+            config = new ClusterConfig(config.id, founders, Credentials.create(folder), directUpTo);
+        }
+
+        Secrets.write(
+                folder.resolve(FILE),
+                "id=" + config.id + "\nfounders=" + listOf(founders) + "\ntls=" + secured + "\ndirectUpTo=" + directUpTo
+                        + "\n");
+        return config;
+    }
+
+    /** Puts first some addresses through which a recovered cluster is found. Of two lines with one key, the later counts. */
+    public static void addFounders(Path folder, List<Address> more) throws IOException {
+        List<Address> all = Stream.concat(more.stream(), load(folder).founders.stream())
+                .distinct()
+                .toList();
+        Files.writeString(
+                folder.resolve(FILE),
+                "\nfounders=" + listOf(all) + "\n",
+                StandardOpenOption.APPEND,
+                StandardOpenOption.SYNC);
+    }
+
+    public static boolean existsIn(Path folder) {
+        return Files.exists(folder.resolve(FILE));
+    }
+
+    public static ClusterConfig load(Path folder) throws IOException {
+        if (!existsIn(folder)) {
+            throw new IOException(folder + " has no " + FILE + "; name the folder that `idem cluster init` wrote");
+        }
+        Properties values = new Properties();
+        try (Reader reader = Files.newBufferedReader(folder.resolve(FILE))) {
+            values.load(reader);
+            return new ClusterConfig(
+                    required(values, "id"),
+                    Stream.of(required(values, "founders").split(","))
+                            .map(Address::parse)
+                            .toList(),
+                    required(values, "tls").equals("false") ? null : Credentials.load(folder),
+                    Integer.parseInt(values.getProperty("directUpTo", "" + USUAL_DIRECT_UP_TO)
+                            .strip()));
+        } catch (IllegalArgumentException e) {
+            throw new IOException(
+                    folder.resolve(FILE) + " is damaged (" + e.getMessage() + "); copy it again from another machine",
+                    e);
+        }
+    }
+
+    public ClusterConfig in(Era other) {
+        return new ClusterConfig(id, founders, credentials, directUpTo, other);
+    }
+
+    /** Says whether the cluster is too large for all to connect to all, when it has, or was founded with, so many. */
+    public boolean isLarge(int nodes) {
+        return Math.max(nodes, founders.size()) > directUpTo;
+    }
+
+    /** Refuses an address that this cluster could reach, or be reached on, only in the clear. */
+    void checkAllowed(Address address) throws TurnedAwayException {
+        if (credentials == null && !address.isLoopback()) {
+            throw new TurnedAwayException(address + " is not on loopback, and this cluster has no credentials;"
+                    + " make one that has with `idem cluster init --tls`");
+        }
+    }
+
+    private static String listOf(List<Address> addresses) {
+        return addresses.stream().map(Address::toString).collect(Collectors.joining(","));
+    }
+
+    private static String required(Properties values, String key) {
+        String value = values.getProperty(key, "").strip();
+        if (value.isEmpty()) {
+            throw new IllegalArgumentException("it has no " + key);
+        }
+        return value;
+    }
+}

@@ -1,0 +1,328 @@
+package idem.cluster.transport;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.channel.EventLoop;
+import java.io.IOException;
+import java.net.ProtocolException;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicLong;
+import javax.net.ssl.SSLException;
+import org.jspecify.annotations.Nullable;
+
+/** One socket, from before it is open until it breaks. It is never reused. Its state belongs to its event loop. */
+@SuppressWarnings("FutureReturnValueIgnored") // A failed write closes the channel, which ends up in fail.
+final class Connection extends ChannelInboundHandlerAdapter {
+    /** Long, because hundreds of peers may greet a cold one-core node at once. */
+    static final long HANDSHAKE_TIMEOUT_S = 20;
+
+    private static final int MAX_BODY_BYTES =
+            (int) Math.min(Integer.MAX_VALUE - 64, Runtime.getRuntime().maxMemory() / 2);
+    /** How many buffers one connection may write before others get their turn. */
+    private static final int BUFFERS_PER_TURN = 8;
+
+    private final TcpLinks links;
+    private final EventLoop loop;
+    private final boolean dialled;
+    private final Outbox outbox;
+    private final FrameReader reader = new FrameReader();
+    private final PendingCalls calls;
+    private final AtomicBoolean drainPending = new AtomicBoolean();
+
+    private volatile @Nullable Route route;
+    private volatile @Nullable Peer peer;
+    private volatile @Nullable IOException failure;
+
+    private @Nullable Channel channel;
+    private @Nullable AtomicLong tally;
+    private boolean heardSinceSweep = true;
+
+    /** Takes a null route for an accepted connection, which learns its route from the greeting. */
+    Connection(TcpLinks links, EventLoop loop, @Nullable Route route, Outbox outbox) {
+        this.links = links;
+        this.loop = loop;
+        this.route = route;
+        this.dialled = route != null;
+        this.outbox = outbox;
+        this.calls = new PendingCalls(links.loop());
+    }
+
+    /** Returns null if the other end is a client, or is yet to say. */
+    @Nullable
+    Route route() {
+        return route;
+    }
+
+    /** Returns null until greetings have been exchanged. */
+    @Nullable
+    Peer peer() {
+        return peer;
+    }
+
+    /** Returns false if the frame was dropped for want of room, or because the connection has broken. */
+    boolean send(Frame frame) {
+        Route to = route;
+        Faults faults = links.faults();
+        if (to != null && faults.cutTo().contains(to.address())) {
+            return true;
+        }
+        long nowNs = links.loop().nanoTime();
+        if (!outbox.offer(
+                frame, nowNs + (to == null ? 0 : faults.drawDelayNs(links.loop().random())))) {
+            links.counters().framesDropped.increment();
+            return false;
+        }
+        long dueNs = frame.linger().dueNs(nowNs, links.degree());
+        if (dueNs == nowNs || outbox.fillsBuffer()) {
+            writeSoon();
+        } else if (outbox.bringForward(dueNs)) {
+            onLoop(() -> writeIfDue(dueNs), dueNs - nowNs);
+        }
+        return true;
+    }
+
+    /** Has whatever is waiting written, from any thread. */
+    private void writeSoon() {
+        if (drainPending.compareAndSet(false, true)) {
+            onLoop(this::drain);
+        }
+    }
+
+    private void writeIfDue(long dueNs) {
+        if (outbox.isDueAt(dueNs) && !drainPending.get()) {
+            drain();
+        }
+    }
+
+    /** Passes on another node's frame if there is room. If not, its two ends will notice. */
+    void forward(Frame frame) {
+        if (!outbox.hasRoomForOthers()) {
+            links.counters().framesDropped.increment();
+        } else if (send(frame)) {
+            links.counters().framesForwarded.increment();
+            links.counters().bytesForwarded.add(frame.wireBytes());
+        }
+    }
+
+    void call(Service service, byte[] body, CompletableFuture<byte[]> answer) {
+        if (!send(calls.open(service, body, answer)) || failure != null) {
+            answer.completeExceptionally(Objects.requireNonNullElseGet(
+                    failure, () -> new IOException(route + ": too much is waiting to be sent")));
+        }
+    }
+
+    /** Closes the connection if nothing has come on it since the last call, and no answer is awaited. */
+    void closeIfIdle() {
+        onLoop(() -> {
+            if (peer != null && !heardSinceSweep && calls.isEmpty()) {
+                fail(new IOException("the connection was idle"));
+            }
+            heardSinceSweep = false;
+        });
+    }
+
+    /** Breaks the connection, from any thread. */
+    void reset(String why) {
+        onLoop(() -> fail(new IOException(why)));
+    }
+
+    @Override
+    public void channelActive(ChannelHandlerContext context) {
+        channel = context.channel();
+        if (failure != null) {
+            context.close();
+            return;
+        }
+        Route to = route;
+        if (to != null) {
+            writeNow(context, links.hello(to.lane()).toFrame());
+        }
+        loop.schedule(this::failUnlessGreeted, HANDSHAKE_TIMEOUT_S, TimeUnit.SECONDS);
+    }
+
+    @Override
+    public void channelRead(ChannelHandlerContext context, Object message) throws IOException {
+        ByteBuf in = (ByteBuf) message;
+        try {
+            if (!isCutOff()) {
+                links.counters().bytesReceived.add(in.readableBytes());
+                heardSinceSweep = true;
+                if (tally != null) {
+                    tally.addAndGet(in.readableBytes());
+                }
+            }
+            while (in.isReadable() && failure == null) {
+                Peer from = peer;
+                Frame frame = reader.next(in, from == null ? Hello.MAX_BYTES : MAX_BODY_BYTES);
+                if (frame != null && from == null) {
+                    greet(context, frame);
+                } else if (frame != null && from != null) {
+                    receive(from, frame);
+                }
+            }
+        } finally {
+            in.release();
+        }
+    }
+
+    @Override
+    public void channelWritabilityChanged(ChannelHandlerContext context) {
+        if (context.channel().isWritable() && drainPending.compareAndSet(false, true)) {
+            onLoop(this::drain);
+        }
+    }
+
+    @Override
+    public void channelInactive(ChannelHandlerContext context) {
+        fail(new IOException("the connection was closed"));
+    }
+
+    @Override
+    public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+        boolean badTls = peer == null && cause.getCause() instanceof SSLException;
+        if (badTls) {
+            fail(new TurnedAwayException(
+                    "the TLS handshake failed; check that both ends have the same cluster's folder"));
+        } else {
+            fail(cause instanceof IOException known ? known : new IOException(cause.toString(), cause));
+        }
+    }
+
+    void fail(IOException cause) {
+        if (failure != null) {
+            return;
+        }
+        String message = Objects.toString(route, "a caller") + ": " + Sockets.plainly(cause);
+        IOException located = cause instanceof TurnedAwayException
+                ? new TurnedAwayException(message)
+                : new IOException(message, cause);
+        failure = located;
+        outbox.close();
+        if (channel != null) {
+            channel.close();
+        }
+        links.lost(this, cause, located);
+        calls.fail(located);
+    }
+
+    private void failUnlessGreeted() {
+        if (peer == null) {
+            fail(new IOException("no greeting came within " + HANDSHAKE_TIMEOUT_S + " s"));
+        }
+    }
+
+    private void greet(ChannelHandlerContext context, Frame frame) throws IOException {
+        if (dialled && frame.kind() == Frame.Kind.TURNED_AWAY) {
+            throw new TurnedAwayException(frame.text());
+        }
+        Hello theirs = Hello.parse(frame);
+        Hello ours = links.hello(theirs.lane());
+        String objection = ours.objectionTo(theirs);
+        if (objection != null) {
+            writeNow(context, Frame.ofHandshake(Frame.Kind.TURNED_AWAY, objection));
+            throw new TurnedAwayException("it differs in cluster, JDK or build");
+        }
+        if (ours.isAcrossRecoveryFrom(theirs)) {
+            // Either end may be the one that is behind, so both must hear the other's era.
+            if (!dialled) {
+                writeNow(context, ours.toFrame());
+            }
+            links.receiver().met(theirs.era());
+            throw new TurnedAwayException("only one of the two nodes has followed the cluster's last recovery");
+        }
+        peer = theirs.peer();
+        tally = links.tallyOf(theirs.peer());
+        if (!dialled) {
+            Address address = theirs.peer().address();
+            route = address == null ? null : new Route(address, theirs.lane());
+            writeNow(context, ours.toFrame());
+            links.accepted(this, theirs.peer());
+        }
+        drain();
+    }
+
+    private void receive(Peer from, Frame frame) throws ProtocolException {
+        if (isCutOff()) {
+            return;
+        }
+        if (frame.kind() == Frame.Kind.HELLO || frame.kind() == Frame.Kind.TURNED_AWAY) {
+            throw new ProtocolException("a greeting came twice");
+        }
+        if (frame.envelope() != null && (from.address() == null || links.self().address() == null)) {
+            throw new ProtocolException("a routed frame came to or from a client");
+        }
+        links.receiver().receive(from, frame, calls, this::send);
+    }
+
+    private boolean isCutOff() {
+        Route source = route;
+        return source != null && links.faults().cutFrom().contains(source.address());
+    }
+
+    /** Writes what is due with one flush, however many sends there have been since the last. */
+    private void drain() {
+        drainPending.set(false);
+        outbox.beginWrite();
+        Channel open = channel;
+        if (open == null || peer == null || failure != null) {
+            return;
+        }
+        try {
+            long waitNs = write(open);
+            if (waitNs != Long.MAX_VALUE && open.isWritable() && drainPending.compareAndSet(false, true)) {
+                loop.schedule(this::drain, waitNs, TimeUnit.NANOSECONDS);
+            }
+        } catch (OutOfMemoryError e) {
+            fail(new IOException("there was no memory for a send buffer", e));
+        }
+        Route to = route;
+        if (outbox.recoveredFromOverflow() && to != null) {
+            links.receiver().overflowed(to.address());
+        }
+    }
+
+    /** Returns how long it is until there is more to write. */
+    private long write(Channel open) {
+        long nowNs = links.loop().nanoTime();
+        for (int i = 0; i < BUFFERS_PER_TURN; i++) {
+            ByteBuf bytes = open.isWritable() ? outbox.take(open.alloc(), nowNs) : null;
+            if (bytes == null) {
+                open.flush();
+                return outbox.nanosUntilDue(nowNs);
+            }
+            links.counters().bytesSent.add(bytes.readableBytes());
+            links.counters().writes.increment();
+            open.write(bytes, open.voidPromise());
+        }
+        open.flush();
+        return 0;
+    }
+
+    private static void writeNow(ChannelHandlerContext context, Frame frame) {
+        ByteBuf out = context.alloc().ioBuffer();
+        frame.writeHeader(out);
+        context.writeAndFlush(out.writeBytes(frame.body()));
+    }
+
+    private void onLoop(Runnable task) {
+        onLoop(task, 0);
+    }
+
+    private void onLoop(Runnable task, long afterNs) {
+        try {
+            if (afterNs > 0) {
+                loop.schedule(task, afterNs, TimeUnit.NANOSECONDS);
+            } else {
+                loop.execute(task);
+            }
+        } catch (RejectedExecutionException closed) {
+            outbox.close();
+        }
+    }
+}

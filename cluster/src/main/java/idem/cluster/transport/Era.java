@@ -1,0 +1,39 @@
+package idem.cluster.transport;
+
+/**
+ * The time between two recoveries of a cluster. Nodes of different eras never exchange more than a greeting, and the one
+ * in the earlier era then leaves it for good.
+ *
+ * @param number how many recoveries led up to it
+ * @param draw is random, and orders two recoveries that did not know of each other
+ */
+public record Era(int number, long draw) implements Comparable<Era> {
+    public static final Era FIRST = new Era(0, 0);
+
+    /** Reads what {@link #toString} wrote. */
+    public static Era parse(String text) {
+        String[] parts = text.split("-", -1);
+        if (parts.length != 2) {
+            throw new IllegalArgumentException("'" + text + "' does not name an era");
+        }
+        return new Era(Integer.parseInt(parts[0]), Long.parseUnsignedLong(parts[1], 16));
+    }
+
+    public Era next() {
+        return new Era(number + 1, Secrets.drawLong());
+    }
+
+    public boolean isAfter(Era other) {
+        return compareTo(other) > 0;
+    }
+
+    @Override
+    public int compareTo(Era other) {
+        return number != other.number ? Integer.compare(number, other.number) : Long.compare(draw, other.draw);
+    }
+
+    @Override
+    public String toString() {
+        return number + "-" + Long.toHexString(draw);
+    }
+}

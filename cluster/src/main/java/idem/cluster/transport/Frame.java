@@ -1,0 +1,110 @@
+package idem.cluster.transport;
+
+import io.netty.buffer.ByteBuf;
+import java.nio.charset.StandardCharsets;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One unit on a connection. Numbers are big-endian.
+ *
+ * <pre>
+ * 0        4      5         6       7        8     16         20       24
+ * +--------+------+---------+-------+--------+-----+----------+--------+----------+------------------+
+ * | length | kind | service | stops | linger | tag | fromNode | toNode | envelope | length bytes ... |
+ * +--------+------+---------+-------+--------+-----+----------+--------+----------+------------------+
+ * </pre>
+ *
+ * The last three numbers are a message's {@link Label}. In a request and in its answer, the tag is the call's number.
+ * Only a routed frame has stops, and an {@link Envelope}.
+ */
+public record Frame(
+        Kind kind,
+        Service service,
+        Label label,
+        byte[] body,
+        @Nullable Envelope envelope,
+        Linger linger) {
+    static final int HEADER_BYTES = 24;
+    static final int LONGEST_HEADER_BYTES = HEADER_BYTES + Envelope.bytesFor(Envelope.MOST_STOPS);
+
+    private static final byte[] NOTHING = {};
+
+    public enum Kind {
+        HELLO,
+        TURNED_AWAY,
+        MESSAGE,
+        REQUEST,
+        REPLY,
+        FAILURE,
+        /** Carries only its envelope, and is in no hurry. */
+        RECEIPT,
+        /** Tries a path, and is answered at once along the same one. */
+        SCOUT,
+        SCOUT_BACK,
+        /** Follows a broken connection. It is answered like a scout, and by a numbered one, so that both ends see any loss. */
+        RESUME,
+        /** A routed message that is neither numbered nor confirmed. */
+        DATAGRAM
+    }
+
+    public Frame(Kind kind, Service service, Label label, byte[] body) {
+        this(kind, service, label, body, null, Linger.NONE);
+    }
+
+    public static Frame ofSignal(Kind kind) {
+        return new Frame(kind, Service.HOST, Label.NONE, NOTHING);
+    }
+
+    public static Frame ofCall(Kind kind, Service service, long call, byte[] body) {
+        return new Frame(kind, service, new Label(call, 0, 0), body);
+    }
+
+    static Frame ofHandshake(Kind kind, String text) {
+        return new Frame(kind, Service.MEMBERSHIP, Label.NONE, text.getBytes(StandardCharsets.UTF_8));
+    }
+
+    public Frame in(Envelope wrapping) {
+        return new Frame(kind, service, label, body, wrapping, linger);
+    }
+
+    public Frame lingering(Linger wait) {
+        return new Frame(kind, service, label, body, envelope, wait);
+    }
+
+    Frame withBody(byte[] other) {
+        return new Frame(kind, service, label, other, envelope, linger);
+    }
+
+    public long call() {
+        return label.run();
+    }
+
+    String text() {
+        return new String(body, StandardCharsets.UTF_8);
+    }
+
+    public long wireBytes() {
+        return (long) headerBytes() + body.length;
+    }
+
+    int headerBytes() {
+        return HEADER_BYTES + Envelope.bytesFor(stops());
+    }
+
+    @SuppressWarnings("EnumOrdinal") // The handshake has shown that both ends are the same build.
+    void writeHeader(ByteBuf out) {
+        out.writeInt(body.length)
+                .writeByte(kind.ordinal())
+                .writeByte(service.ordinal())
+                .writeByte(stops())
+                .writeByte(linger.shift());
+        out.writeLong(label.run()).writeInt(label.fromNode()).writeInt(label.toNode());
+        if (envelope != null) {
+            envelope.write(out);
+        }
+    }
+
+    private int stops() {
+        return envelope == null ? 0 : envelope.stops().length;
+    }
+}

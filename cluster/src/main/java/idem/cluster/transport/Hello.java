@@ -1,0 +1,66 @@
+package idem.cluster.transport;
+
+import java.net.ProtocolException;
+import java.nio.charset.StandardCharsets;
+import java.security.MessageDigest;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The first frame in each direction. The dialler speaks first, so a stranger learns nothing.
+ *
+ * <pre>
+ * UTF-8 lines: cluster id | JDK version | Idem's build | lane | life | address, or "client" | era
+ * </pre>
+ */
+record Hello(String cluster, String jdk, String build, Lane lane, Peer peer, Era era) {
+    static final int MAX_BYTES = 1024;
+
+    private static final String CLIENT = "client";
+
+    static Hello of(ClusterConfig config, Lane lane, Peer self) {
+        return new Hello(config.id(), Build.JDK, Build.IDEM, lane, self, config.era());
+    }
+
+    static Hello parse(Frame frame) throws ProtocolException {
+        String[] lines = frame.text().split("\n", -1);
+        if (frame.kind() != Frame.Kind.HELLO || lines.length != 7) {
+            throw new ProtocolException("a connection did not begin with a greeting");
+        }
+        try {
+            Peer peer = new Peer(lines[5].equals(CLIENT) ? null : Address.parse(lines[5]), Long.parseLong(lines[4]));
+            return new Hello(lines[0], lines[1], lines[2], Lane.valueOf(lines[3]), peer, Era.parse(lines[6]));
+        } catch (IllegalArgumentException e) {
+            throw new ProtocolException("a greeting is malformed");
+        }
+    }
+
+    Frame toFrame() {
+        String address = Objects.toString(peer.address(), CLIENT);
+        String life = Long.toString(peer.life());
+        return Frame.ofHandshake(
+                Frame.Kind.HELLO, String.join("\n", cluster, jdk, build, lane.name(), life, address, era.toString()));
+    }
+
+    /** Says whether both ends are nodes, and a recovery lies between them. */
+    boolean isAcrossRecoveryFrom(Hello other) {
+        return peer.address() != null && other.peer.address() != null && !era.equals(other.era);
+    }
+
+    /** Says why this end can't work with the other, in words for the other's operator, or returns null if it can. */
+    @Nullable
+    String objectionTo(Hello other) {
+        if (!MessageDigest.isEqual(
+                cluster.getBytes(StandardCharsets.UTF_8), other.cluster.getBytes(StandardCharsets.UTF_8))) {
+            return "it belongs to another cluster; check the cluster's folder";
+        }
+        if (!jdk.equals(other.jdk)) {
+            return "it runs JDK " + jdk + ", not " + other.jdk + "; use the same JDK everywhere";
+        }
+        if (!build.equals(other.build)) {
+            return "it runs Idem " + build + ", not " + other.build
+                    + "; use the same build everywhere (see `idem --version`)";
+        }
+        return null;
+    }
+}

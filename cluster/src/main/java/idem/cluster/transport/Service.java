@@ -1,0 +1,35 @@
+package idem.cluster.transport;
+
+/** What a frame is for. Each service has at most one handler for messages and one for requests. */
+public enum Service {
+    PING(Lane.CONTROL),
+    RAFT(Lane.CONTROL),
+    BULK_RAFT(Lane.BULK),
+    MEMBERSHIP(Lane.CONTROL),
+    CLIENT(Lane.CONTROL),
+    HEALTH(Lane.CONTROL),
+    FAULTS(Lane.CONTROL),
+    /** Between neighbours, on the connections that it thereby keeps warm. */
+    GOSSIP(Lane.BULK),
+    /** What any node may ask the leader. */
+    LOOKUPS(Lane.BULK),
+    COORDINATOR(Lane.BULK),
+    HOST(Lane.BULK),
+
+    BLOBS(Lane.BULK);
+
+    private final Lane lane;
+
+    Service(Lane lane) {
+        this.lane = lane;
+    }
+
+    /** Says whether any node may need any other for this, so that its frames follow the grid. */
+    boolean isRouted() {
+        return this == LOOKUPS || this == COORDINATOR || this == HOST || this == BLOBS;
+    }
+
+    Lane lane() {
+        return lane;
+    }
+}

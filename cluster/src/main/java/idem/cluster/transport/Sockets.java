@@ -1,0 +1,162 @@
+package idem.cluster.transport;
+
+import idem.cluster.time.Loop;
+import idem.cluster.time.ThreadLoop;
+import io.netty.bootstrap.Bootstrap;
+import io.netty.bootstrap.ServerBootstrap;
+import io.netty.channel.AdaptiveRecvByteBufAllocator;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelHandler;
+import io.netty.channel.ChannelInitializer;
+import io.netty.channel.ChannelOption;
+import io.netty.channel.EventLoop;
+import io.netty.channel.EventLoopGroup;
+import io.netty.channel.MultiThreadIoEventLoopGroup;
+import io.netty.channel.WriteBufferWaterMark;
+import io.netty.channel.epoll.Epoll;
+import io.netty.channel.epoll.EpollChannelOption;
+import io.netty.channel.epoll.EpollIoHandler;
+import io.netty.channel.epoll.EpollServerSocketChannel;
+import io.netty.channel.epoll.EpollSocketChannel;
+import io.netty.channel.nio.NioIoHandler;
+import io.netty.channel.socket.nio.NioServerSocketChannel;
+import io.netty.channel.socket.nio.NioSocketChannel;
+import io.netty.handler.ssl.SslContext;
+import io.netty.handler.ssl.SslHandler;
+import io.netty.util.concurrent.DefaultThreadFactory;
+import java.io.IOException;
+import java.net.BindException;
+import java.net.ConnectException;
+import java.net.InetSocketAddress;
+import java.net.UnknownHostException;
+import java.util.concurrent.Executor;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/** The event loops, the options of every socket, and TLS. */
+final class Sockets implements AutoCloseable {
+    private static final int CONNECT_TIMEOUT_MS = 2_500;
+    /**
+     * How long sent data may go unacknowledged. Left alone, TCP doubles its wait during a partition, and then stays
+     * silent for as long again after the partition has healed.
+     */
+    private static final int UNACKNOWLEDGED_TIMEOUT_MS = 5_000;
+
+    private static final WriteBufferWaterMark WATER_MARK = new WriteBufferWaterMark(128 << 10, 512 << 10);
+
+    private final boolean epoll = Epoll.isAvailable();
+    private final @Nullable SslContext accepting;
+    private final @Nullable SslContext dialling;
+    private final EventLoopGroup loops;
+    private final ExecutorService lookUps = Executors.newCachedThreadPool(new DefaultThreadFactory("idem-dns", true));
+
+    Sockets(@Nullable Credentials credentials, int threads) throws IOException {
+        accepting = credentials == null ? null : credentials.forAccepting();
+        dialling = credentials == null ? null : credentials.forDialling();
+        loops = new MultiThreadIoEventLoopGroup(
+                threads,
+                new DefaultThreadFactory("idem-net", true),
+                epoll ? EpollIoHandler.newFactory() : NioIoHandler.newFactory());
+    }
+
+    /** Returns a loop on one of the threads that serve the sockets. */
+    Loop sharedLoop() {
+        return new ThreadLoop(nextLoop());
+    }
+
+    EventLoop nextLoop() {
+        return loops.next();
+    }
+
+    /** Starts listening, and calls {@code connections} for each caller. */
+    void listen(Address address, Function<EventLoop, Connection> connections) throws IOException {
+        InetSocketAddress local = resolve(address);
+        ChannelFuture bound = new ServerBootstrap()
+                .group(loops)
+                .channel(epoll ? EpollServerSocketChannel.class : NioServerSocketChannel.class)
+                .option(ChannelOption.SO_REUSEADDR, true)
+                .childHandler(initializer(accepting, connections))
+                .bind(local)
+                .awaitUninterruptibly();
+        if (!bound.isSuccess()) {
+            throw new BindException("can't listen on " + address + " (" + plainly(bound.cause())
+                    + "); stop whatever uses that port, or choose another address of this machine");
+        }
+    }
+
+    /** Opens a socket for a connection, or fails the connection. */
+    void dial(Address address, EventLoop loop, Connection connection) {
+        Bootstrap bootstrap = new Bootstrap()
+                .group(loop)
+                .channel(epoll ? EpollSocketChannel.class : NioSocketChannel.class)
+                .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, CONNECT_TIMEOUT_MS)
+                .disableResolver()
+                .handler(initializer(dialling, _ -> connection));
+        // A name server may be slow, and the event loop carries heartbeats.
+        Executor resolver = address.isLoopback() ? Runnable::run : lookUps;
+        resolver.execute(() -> {
+            try {
+                bootstrap.connect(resolve(address)).addListener(attempt -> {
+                    if (!attempt.isSuccess()) {
+                        connection.fail(
+                                attempt.cause() instanceof IOException known
+                                        ? known
+                                        : new IOException(attempt.cause()));
+                    }
+                });
+            } catch (UnknownHostException e) {
+                connection.reset(String.valueOf(e.getMessage()));
+            }
+        });
+    }
+
+    /** Tells a machine that answered "nothing listens here" from one that did not answer. */
+    static boolean isRefusal(IOException cause) {
+        return cause instanceof ConnectException
+                && String.valueOf(cause.getMessage()).contains("refused");
+    }
+
+    /** Returns the system's reason, without the call, the error number and the address that Netty puts around it. */
+    static String plainly(Throwable cause) {
+        return String.valueOf(cause.getMessage()).replaceAll("^\\w+\\(\\.\\.\\) failed[^:]*: |: \\S*/\\S+$", "");
+    }
+
+    private static InetSocketAddress resolve(Address address) throws UnknownHostException {
+        InetSocketAddress resolved = new InetSocketAddress(address.host(), address.port());
+        if (resolved.isUnresolved()) {
+            throw new UnknownHostException("no host is named " + address.host() + "; check the address " + address);
+        }
+        return resolved;
+    }
+
+    private ChannelHandler initializer(@Nullable SslContext tls, Function<EventLoop, Connection> connections) {
+        return new ChannelInitializer<>() {
+            @Override
+            protected void initChannel(Channel channel) {
+                channel.config().setOption(ChannelOption.TCP_NODELAY, true);
+                channel.config().setOption(ChannelOption.SO_KEEPALIVE, true);
+                channel.config().setWriteBufferWaterMark(WATER_MARK);
+                channel.config().setRecvByteBufAllocator(new AdaptiveRecvByteBufAllocator(512, 2048, 128 << 10));
+                if (epoll) {
+                    channel.config().setOption(EpollChannelOption.TCP_USER_TIMEOUT, UNACKNOWLEDGED_TIMEOUT_MS);
+                }
+                if (tls != null) {
+                    SslHandler handler = tls.newHandler(channel.alloc());
+                    handler.setHandshakeTimeout(Connection.HANDSHAKE_TIMEOUT_S, TimeUnit.SECONDS);
+                    channel.pipeline().addLast(handler);
+                }
+                channel.pipeline().addLast(connections.apply(channel.eventLoop()));
+            }
+        };
+    }
+
+    @Override
+    public void close() {
+        lookUps.shutdown();
+        loops.shutdownGracefully(0, 2, TimeUnit.SECONDS).awaitUninterruptibly(3, TimeUnit.SECONDS);
+    }
+}

@@ -1,0 +1,283 @@
+package idem.cluster.transport;
+
+import idem.cluster.time.Loop;
+import io.netty.channel.EventLoop;
+import java.io.IOException;
+import java.net.ProtocolException;
+import java.time.Duration;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Keeps the connection that is in use for each route. A connection that a peer opened serves both directions. If two
+ * peers dial each other at the same moment, each goes on sending on its own, which keeps order and needs no tie-break.
+ */
+@SuppressWarnings("FutureReturnValueIgnored")
+final class TcpLinks implements Links {
+    private static final long REDIAL_AFTER_NS = TimeUnit.MILLISECONDS.toNanos(100);
+    private static final Duration IDLE_SWEEP = Duration.ofSeconds(5);
+    private static final String ISOLATED = "this end is keeping out of the cluster";
+
+    private record Tally(long life, AtomicLong bytes) {}
+
+    private final ClusterConfig config;
+    private final Peer self;
+    private final Sockets sockets;
+    private final Loop loop;
+    private final Counters counters = new Counters();
+    private final DistinctLog log = new DistinctLog();
+    private final long heapBytes;
+    private final AtomicLong queuedBytes = new AtomicLong();
+    private final Map<Route, Connection> routes = new ConcurrentHashMap<>();
+    private final Map<Route, Long> failedDialsNs = new ConcurrentHashMap<>();
+    private final Set<Connection> open = ConcurrentHashMap.newKeySet();
+    private final Map<Address, Tally> tallies = new ConcurrentHashMap<>();
+
+    private volatile @Nullable Receiver receiver;
+    private volatile Set<Address> neighbours = Set.of();
+
+    private volatile Faults faults = Faults.NONE;
+    private volatile boolean isolated;
+    private volatile boolean closed;
+
+    /** Takes a null address for a client. */
+    TcpLinks(ClusterConfig config, @Nullable Address address, int threads, long heapBytes) throws IOException {
+        this.heapBytes = heapBytes;
+        this.config = config;
+
+        sockets = new Sockets(config.credentials(), threads);
+        loop = sockets.sharedLoop();
+        self = new Peer(address, loop.random().nextLong());
+    }
+
+    /** Opens a node's port. */
+    void listen(Address address) throws IOException {
+        sockets.listen(address, this::accept);
+        loop.every(() -> IDLE_SWEEP, this::closeIdle);
+    }
+
+    @Override
+    public Peer self() {
+        return self;
+    }
+
+    @Override
+    public Loop loop() {
+        return loop;
+    }
+
+    @Override
+    public Counters counters() {
+        return counters;
+    }
+
+    @Override
+    public void deliverTo(Receiver only) {
+        receiver = only;
+    }
+
+    @Override
+    public boolean send(Route route, Frame frame) {
+        return to(route).send(frame);
+    }
+
+    @Override
+    public void forward(Route route, Frame frame) {
+        to(route).forward(frame);
+    }
+
+    @Override
+    public void call(Route route, Service service, byte[] body, CompletableFuture<byte[]> answer) {
+        to(route).call(service, body, answer);
+    }
+
+    @Override
+    public long bytesFrom(Peer node) {
+        Tally tally = tallies.get(Objects.requireNonNull(node.address()));
+        return tally == null || tally.life() != node.life() ? 0 : tally.bytes().get();
+    }
+
+    @Override
+    public long bytesFromNodes() {
+        return tallies.values().stream().mapToLong(tally -> tally.bytes().get()).sum();
+    }
+
+    @Override
+    public void neighboursAre(Set<Address> latest) {
+        neighbours = latest;
+    }
+
+    @Override
+    public int openConnections() {
+        return open.size();
+    }
+
+    @Override
+    public void isolate(boolean now) {
+        isolated = now;
+        if (now) {
+            open.forEach(connection -> connection.reset(ISOLATED));
+        }
+    }
+
+    Receiver receiver() {
+        return Objects.requireNonNull(receiver);
+    }
+
+    int degree() {
+        return neighbours.size();
+    }
+
+    Faults faults() {
+        return faults;
+    }
+
+    /** Returns the count of the bytes from a peer, which all connections with it share. A client's is not kept. */
+    AtomicLong tallyOf(Peer peer) {
+        Address address = peer.address();
+        return address == null
+                ? new AtomicLong()
+                : tallies.merge(
+                                address,
+                                new Tally(peer.life(), new AtomicLong()),
+                                (old, next) -> old.life() == next.life() ? old : next)
+                        .bytes();
+    }
+
+    Hello hello(Lane lane) {
+        return Hello.of(config, lane, self);
+    }
+
+    private Connection to(Route route) {
+        Connection known = routes.get(route);
+        return known != null ? known : routes.computeIfAbsent(route, this::dial);
+    }
+
+    /** Adopts a connection whose caller has greeted us. */
+    void accepted(Connection connection, Peer caller) {
+        Route route = connection.route();
+        if (route == null) {
+            return;
+        }
+        Connection earlier = routes.putIfAbsent(route, connection);
+        Peer earlierPeer = earlier == null ? null : earlier.peer();
+        if (earlier != null && earlierPeer != null && earlierPeer.life() != caller.life()) {
+            // After a power cut nothing closes the old socket.
+            routes.replace(route, earlier, connection);
+            earlier.reset("the node has restarted");
+        }
+    }
+
+    void lost(Connection connection, IOException cause, IOException located) {
+        open.remove(connection);
+        Route route = connection.route();
+        boolean wasEstablished = connection.peer() != null;
+        if (cause instanceof TurnedAwayException || cause instanceof ProtocolException) {
+            counters.turnedAway.increment();
+            if (self.address() != null) {
+                log.report("dropped the connection with " + Objects.toString(route, "a caller") + ": "
+                        + cause.getMessage());
+            }
+        }
+        if (route == null) {
+            return;
+        }
+        if (wasEstablished) {
+            counters.resets.increment();
+        } else {
+            failedDialsNs.put(route, loop.nanoTime());
+        }
+        routes.remove(route, connection);
+        if (closed) {
+            return;
+        }
+        receiver().broke(route, wasEstablished, located);
+        if (Sockets.isRefusal(cause) && !faults.cuts(route.address())) {
+            receiver().refused(route.address());
+        }
+    }
+
+    /** Replaces the injected faults. A link that heals is reset, because that is how its losses become known. */
+    void inject(Faults next) {
+        Faults previous = faults;
+        faults = next;
+        resetIf(address -> previous.cuts(address)
+                && !(next.cuts(address)
+                        && next.cutTo().equals(previous.cutTo())
+                        && next.cutFrom().equals(previous.cutFrom())));
+    }
+
+    /** Resets the connections with some nodes. Those of clients are left alone. */
+    void resetIf(Predicate<Address> chosen) {
+        for (Connection connection : open) {
+            Route route = connection.route();
+            if (route != null && chosen.test(route.address())) {
+                connection.reset("the connection was reset by an injected fault");
+            }
+        }
+    }
+
+    @Override
+    public void close() {
+        closed = true;
+        open.forEach(connection -> connection.reset("this end is shutting down"));
+        sockets.close();
+    }
+
+    /** Every node calls the leader to join, and the leader must not be left with all of them for peers. */
+    private void closeIdle() {
+        routes.forEach((route, connection) -> {
+            if (!neighbours.contains(route.address())) {
+                connection.closeIfIdle();
+            }
+        });
+    }
+
+    private Connection create(EventLoop thread, @Nullable Route route) {
+        Connection connection = new Connection(this, thread, route, new Outbox(queuedBytes, heapBytes));
+        open.add(connection);
+        return connection;
+    }
+
+    private Connection accept(EventLoop thread) {
+        Connection connection = create(thread, null);
+        if (isolated) {
+            connection.reset(ISOLATED);
+        }
+        return connection;
+    }
+
+    private Connection dial(Route route) {
+        EventLoop thread = sockets.nextLoop();
+        Connection connection = create(thread, route);
+        Long failedNs = failedDialsNs.remove(route);
+        long waitNs = failedNs == null ? 0 : failedNs + REDIAL_AFTER_NS - loop.nanoTime();
+        try {
+            thread.schedule(() -> connect(route.address(), thread, connection), waitNs, TimeUnit.NANOSECONDS);
+        } catch (RejectedExecutionException shutDown) {
+            open.remove(connection);
+        }
+        return connection;
+    }
+
+    private void connect(Address address, EventLoop thread, Connection connection) {
+        if (isolated) {
+            connection.reset(ISOLATED);
+            return;
+        }
+        try {
+            config.checkAllowed(address);
+            sockets.dial(address, thread, connection);
+        } catch (TurnedAwayException e) {
+            connection.fail(e);
+        }
+    }
+}

@@ -1,0 +1,229 @@
+package idem.cluster.transport;
+
+import idem.cluster.overlay.Grid;
+import idem.cluster.overlay.Handlers;
+import idem.cluster.overlay.Router;
+import idem.cluster.time.Loop;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One process's end of the network. It is thread-safe, and sending never blocks.
+ *
+ * <p>Frames of one service to one peer arrive in order while their path lasts. They may be lost or overtaken when it
+ * breaks or changes, or when a queue on the way is full; {@link LinkListener#reset} follows. Nobody may change an array
+ * once it has been sent.
+ */
+public final class Transport implements AutoCloseable {
+    private final Peer self;
+    private final Era era;
+    private final Links links;
+    private final Loop loop;
+    private final Handlers handlers = new Handlers();
+    private final Inflow inflow;
+    /** Null at a client, which reaches every node directly. */
+    private final @Nullable Router router;
+
+    public Transport(Links links) {
+        this(links, Era.FIRST);
+    }
+
+    private Transport(Links links, Era era) {
+        this.era = era;
+        this.links = links;
+        self = links.self();
+        loop = links.loop();
+        inflow = new Inflow(links.counters().bytesReceived::sum, loop);
+        Address address = self.address();
+        router = address == null ? null : new Router(address, links, handlers);
+        links.deliverTo(new Arrivals());
+    }
+
+    /** Opens a node's port. Until a service has a handler, its messages are dropped and its requests fail. */
+    public static Transport listen(ClusterConfig config, Address address, int threads, boolean allowFaults)
+            throws IOException {
+        return listen(
+                config, address, threads, allowFaults, Runtime.getRuntime().maxMemory());
+    }
+
+    /** Opens a node's port, with queues that suit a heap of {@code heapBytes}. */
+    static Transport listen(ClusterConfig config, Address address, int threads, boolean allowFaults, long heapBytes)
+            throws IOException {
+        config.checkAllowed(address);
+        var links = new TcpLinks(config, address, threads, heapBytes);
+        var transport = new Transport(links, config.era());
+        transport.onRequest(Service.PING, (_, body) -> CompletableFuture.completedFuture(body));
+        if (allowFaults) {
+            FaultInjection.serve(transport, links);
+        }
+        try {
+            links.listen(address);
+        } catch (IOException e) {
+            transport.close();
+            throw e;
+        }
+        return transport;
+    }
+
+    /** Makes an end that has no port, and so hears only the answers to its own requests. */
+    public static Transport client(ClusterConfig config) throws IOException {
+        return new Transport(new TcpLinks(config, null, 1, Runtime.getRuntime().maxMemory()));
+    }
+
+    public Peer self() {
+        return self;
+    }
+
+    /** Returns a loop on the network's thread. Its tasks must be short. */
+    public Loop loop() {
+        return loop;
+    }
+
+    public Era era() {
+        return era;
+    }
+
+    public Grid grid() {
+        return router == null ? Grid.UNKNOWN : router.grid();
+    }
+
+    /** Routes by a new view of the cluster. Until the first, every peer is reached directly. */
+    public void follow(Grid grid) {
+        Objects.requireNonNull(router).follow(grid);
+    }
+
+    public void onMessage(Service service, MessageHandler handler) {
+        handlers.onMessage(service, handler);
+    }
+
+    public void onRequest(Service service, RequestHandler handler) {
+        handlers.onRequest(service, handler);
+    }
+
+    public void addListener(LinkListener listener) {
+        handlers.addListener(listener);
+    }
+
+    public void send(Address to, Service service, Label label, byte[] body) {
+        send(to, service, label, body, Linger.NONE);
+    }
+
+    /** Sends a message that may wait at each hop, though never behind a later one. */
+    public void send(Address to, Service service, Label label, byte[] body, Linger linger) {
+        Frame message = new Frame(Frame.Kind.MESSAGE, service, label, body, null, linger);
+
+        if (to.equals(self.address())) {
+            // A handler never runs inside its sender's call.
+            loop.execute(() -> handlers.deliver(self, service, label, body));
+        } else if (router != null && service.isRouted()) {
+            router.send(to, message);
+        } else {
+            links.send(new Route(to, service.lane()), message);
+        }
+    }
+
+    /**
+     * Sends a small message along several paths at once, so that it arrives even if nodes on the way have just failed. It
+     * may come twice, and nobody is told if it is lost.
+     */
+    public void sendEveryWay(Address to, Service service, byte[] body) {
+        if (router == null || to.equals(self.address())) {
+            send(to, service, Label.NONE, body);
+        } else {
+            router.sendEveryWay(to, new Frame(Frame.Kind.DATAGRAM, service, Label.NONE, body));
+        }
+    }
+
+    /**
+     * Sends a request once. The future may complete on a network thread. It fails with a {@link TimeoutException}, a
+     * {@link TurnedAwayException}, a {@link RequestFailedException}, or another {@link IOException} if the connection
+     * breaks; a request that failed may still have been served.
+     */
+    public CompletableFuture<byte[]> request(Address to, Service service, byte[] body, Duration timeout) {
+        CompletableFuture<byte[]> answer = new CompletableFuture<>();
+
+        if (to.equals(self.address())) {
+            loop.execute(() -> {
+                var _ = handlers.answer(self, service, body).whenComplete((reply, error) -> {
+                    var _ = error == null ? answer.complete(reply) : answer.completeExceptionally(error);
+                });
+            });
+        } else if (router != null && service.isRouted()) {
+            router.call(to, service, body, answer);
+        } else {
+            links.call(new Route(to, service.lane()), service, body, answer);
+        }
+        return loop.limit(answer, timeout);
+    }
+
+    /** Says whether so much has lately been arriving that any one answer may be waiting behind it. */
+    public boolean isSwamped() {
+        return inflow.isHeavy();
+    }
+
+    /** Counts the bytes that one life of a node has sent or passed on to this process. */
+    public long bytesFrom(Peer node) {
+        return links.bytesFrom(node);
+    }
+
+    public long bytesFromNodes() {
+        return links.bytesFromNodes();
+    }
+
+    /** See {@link Links#isolate}. */
+    public void isolate(boolean isolated) {
+        links.isolate(isolated);
+    }
+
+    public Map<String, Long> counters() {
+        return links.counters().read(links.openConnections());
+    }
+
+    @Override
+    public void close() {
+        links.close();
+        if (router != null) {
+            router.close();
+        }
+    }
+
+    private final class Arrivals implements Links.Receiver {
+        @Override
+        public void receive(Peer from, Frame frame, PendingCalls calls, Consumer<Frame> back) {
+            Envelope envelope = frame.envelope();
+            if (envelope == null) {
+                handlers.take(from, frame, calls, back);
+            } else {
+                Objects.requireNonNull(router).receive(Objects.requireNonNull(from.address()), frame, envelope);
+            }
+        }
+
+        @Override
+        public void broke(Route route, boolean wasOpen, IOException why) {
+            if (router != null && route.lane() == Lane.BULK) {
+                router.connectionBroke(route.address(), wasOpen, why);
+            }
+            handlers.reset(route.address());
+        }
+
+        @Override
+        public void overflowed(Address peer) {
+            handlers.reset(peer);
+        }
+
+        @Override
+        public void refused(Address peer) {
+            handlers.refused(peer);
+        }
+
+        @Override
+        public void met(Era other) {
+            handlers.met(other);
+        }
+    }
+}

@@ -1,0 +1,52 @@
+package idem.cluster.consensus.ratis;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import idem.cluster.ledger.Entry;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.FutureTask;
+import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
+import org.apache.ratis.protocol.ClientId;
+import org.apache.ratis.thirdparty.com.google.protobuf.ByteString;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class LedgerMachineTest {
+    @Test
+    void aSeatClosesThoughAWriteFailsAsItAppliesItsLastEntries(@TempDir Path folder) throws Exception {
+        CompletableFuture<Void> applying = new CompletableFuture<>();
+        CompletableFuture<Void> mayGoOn = new CompletableFuture<>();
+        LoneFollower seat = new LoneFollower(folder, true, () -> {
+            applying.complete(null);
+            mayGoOn.join();
+        });
+        Files.createDirectory(folder.resolve("voters"));
+        assertThat(seat.send(aProposalAndThenNewVoters(seat)).join()).isTrue();
+        applying.get();
+
+        Thread closing = Thread.ofPlatform().daemon().start(new FutureTask<>(() -> {
+            seat.close();
+            return null;
+        }));
+        assertThat(closing.join(Duration.ofSeconds(1))).isFalse();
+        mayGoOn.complete(null);
+
+        assertThat(closing.join(Duration.ofSeconds(30))).isTrue();
+        assertThat(seat.voter.diskFailure()).isPresent();
+    }
+
+    private static AppendEntriesRequestProto.Builder aProposalAndThenNewVoters(LoneFollower seat) {
+        byte[] proposal = LedgerMachine.PROPOSALS.encode(new LedgerMachine.Proposal(1, new Entry.Suspect(List.of(0))));
+        AppendEntriesRequestProto.Builder request = seat.firstEntry(1).setLeaderCommit(1);
+        request.getEntriesBuilder(0)
+                .getStateMachineLogEntryBuilder()
+                .setClientId(ClientId.randomId().toByteString())
+                .setLogData(ByteString.copyFrom(proposal));
+        request.addEntriesBuilder().setTerm(1).setIndex(1).setConfigurationEntry(seat.theOtherTwo());
+        return request;
+    }
+}

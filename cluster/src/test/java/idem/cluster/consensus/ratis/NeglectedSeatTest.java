@@ -1,0 +1,122 @@
+package idem.cluster.consensus.ratis;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import idem.cluster.consensus.Replica;
+import idem.cluster.consensus.Seats;
+import idem.cluster.ledger.Entry;
+import idem.cluster.protocol.Calls;
+import idem.cluster.protocol.Reply;
+import idem.cluster.protocol.Request;
+import idem.cluster.protocol.Seat;
+import idem.cluster.transport.Address;
+import idem.cluster.transport.ClusterConfig;
+import idem.cluster.transport.FreePorts;
+import idem.cluster.transport.Transport;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.Random;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.BooleanSupplier;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Ratis's sender to a seat dies of any unexpected exception. Here that is a reply of the wrong kind. */
+class NeglectedSeatTest {
+    private static final Duration PATIENCE = Duration.ofSeconds(30);
+
+    @TempDir
+    Path root;
+
+    private final List<Seats> nodes = new ArrayList<>();
+    private final List<Transport> transports = new ArrayList<>();
+    private final AtomicBoolean killsItsSender = new AtomicBoolean(true);
+
+    @AfterEach
+    void stop() {
+        nodes.forEach(Seats::close);
+        transports.forEach(Transport::close);
+    }
+
+    @Test
+    void anIdleLeaderDoesNotKeepAVoterThatItSendsNothing() throws IOException, InterruptedException {
+        Seat seat = offerASeatWhoseSenderDies();
+
+        assertThat(holdsSoon(() -> loggedAt(seat) >= 0)).isTrue();
+    }
+
+    @Test
+    void aBusyLeaderCallsTheChangeOff() throws IOException, InterruptedException {
+        long term = Seat.termOf(offerASeatWhoseSenderDies().id());
+
+        assertThat(holdsSoon(() -> {
+                    leader().ifPresent(voter -> voter.propose(term, new Entry.Suspect(List.of(0))));
+                    return leader().filter(voter -> voter.leadingTerm() > term).isPresent();
+                }))
+                .isTrue();
+    }
+
+    private Seat offerASeatWhoseSenderDies() throws IOException, InterruptedException {
+        List<Address> addresses = FreePorts.onLoopback(4);
+        ClusterConfig config = ClusterConfig.onLoopback(addresses.subList(0, 3));
+        for (Address address : addresses) {
+            start(config, address);
+        }
+        assertThat(holdsSoon(() -> leader().isPresent())).isTrue();
+        Replica leader = leader().orElseThrow();
+        Seat seat = Seat.create(leader.leadingTerm(), addresses.getLast(), new Random());
+        nodes.getLast().take(seat).join();
+        List<Seat> seats = new ArrayList<>(leader.seating().seats());
+        seats.add(seat);
+        var _ = leader.reseat(leader.leadingTerm(), seats);
+        assertThat(holdsSoon(() -> !killsItsSender.get())).isTrue();
+        return seat;
+    }
+
+    private void start(ClusterConfig config, Address address) throws IOException {
+        Path folder = root.resolve("node-" + nodes.size());
+        Transport transport = Transport.listen(config, address, 1, false);
+        transports.add(transport);
+        SeatFolders.format(folder, config, address);
+        var calls = new Calls(transport);
+        var seats =
+                new Seats(new SeatFolders(folder, config, calls), config, address, calls, transport.loop(), () -> {});
+        nodes.add(seats);
+        boolean spare = !config.founders().contains(address);
+        calls.serve(request -> switch (request) {
+            case Request.Survey(String id) -> seats.survey(id);
+            case Request.Raft call
+            when !(spare && call.kind() == Request.Raft.Kind.APPEND && killsItsSender.getAndSet(false)) ->
+                seats.deliver(call);
+            default -> CompletableFuture.completedFuture(new Reply.Done());
+        });
+        seats.start();
+    }
+
+    private Optional<Replica> leader() {
+        return nodes.stream().flatMap(node -> node.leading().stream()).findAny();
+    }
+
+    private long loggedAt(Seat seat) {
+        return nodes.getLast().survey(seat.id()).join() instanceof Reply.Surveyed(var report) && report != null
+                ? report.log().index()
+                : -1;
+    }
+
+    private static boolean holdsSoon(BooleanSupplier condition) throws InterruptedException {
+        long startNs = System.nanoTime();
+        while (!condition.getAsBoolean()) {
+            if (System.nanoTime() - startNs > PATIENCE.toNanos()) {
+                return false;
+            }
+            Thread.sleep(20);
+        }
+        return true;
+    }
+}

@@ -1,0 +1,122 @@
+package idem.cluster.consensus.ratis;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import idem.cluster.protocol.LogPosition;
+import idem.cluster.time.Tasks;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
+import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
+import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
+import org.apache.ratis.server.RaftServer;
+import org.apache.ratis.server.storage.RaftStorageMetadata;
+import org.apache.ratis.util.CodeInjectionForTesting;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+/**
+ * What {@link Intake} and {@link VoteFile} take Ratis to do, though its API promises none of it. Each test calls Ratis directly. If one fails
+ * after an upgrade, a seat may confirm what it then loses. Rethink those classes, and not the test.
+ */
+@Timeout(60)
+class RatisAssumptionsTest {
+    private static final Duration A_WHILE = Duration.ofMillis(300);
+
+    @TempDir
+    Path folder;
+
+    private final CompletableFuture<Void> diskWakes = new CompletableFuture<>();
+    private LoneFollower follower;
+    private RaftServer.Division seat;
+    private RaftServer server;
+
+    @BeforeEach
+    void startASeatWhoseDiskSleeps() throws IOException, ReflectiveOperationException {
+        LoneFollower.stallLogsUntil(diskWakes);
+        follower = new LoneFollower(folder);
+        seat = follower.division();
+        server = seat.getRaftServer();
+        server.appendEntries(follower.heartbeat(1).build());
+    }
+
+    @AfterEach
+    void stop() throws IOException {
+        CodeInjectionForTesting.remove(LoneFollower.LOG_WRITER_STARTS);
+        diskWakes.complete(null);
+        follower.close();
+    }
+
+    /** The other tests see only what is known to matter. The races that {@code Intake} closes were found by reading. */
+    @Test
+    void thisIsTheVersionThatWasRead() {
+        assertThat(server.getClass()
+                        .getProtectionDomain()
+                        .getCodeSource()
+                        .getLocation()
+                        .getPath())
+                .as("read RaftServerImpl's appendEntriesAsync and requestVote, and SegmentedRaftLog's append, against"
+                        + " the comments in Intake, LeaderCheck and Mandate; then name the new version here")
+                .endsWith("ratis-server-3.3.0.jar");
+    }
+
+    @Test
+    void aVoteWaitsForTheDivisionsMonitor() {
+        assertItWaitsForTheMonitor(() -> server.requestVote(candidateOfTermTwo()));
+    }
+
+    @Test
+    void aVoteIsInOurFileBeforeItIsGiven() throws IOException {
+        RequestVoteRequestProto request = candidateOfTermTwo();
+        assertThat(server.requestVote(request).getServerReply().getSuccess()).isTrue();
+
+        RaftStorageMetadata kept = new VoteFile(folder.resolve("vote"), true, _ -> {}).getMetadata();
+        assertThat(kept.getTerm()).isEqualTo(2);
+        assertThat(kept.getVotedFor().toByteString())
+                .isEqualTo(request.getServerRequest().getRequestorId());
+    }
+
+    @Test
+    void aNewLeaderWaitsForTheDivisionsMonitor() {
+        assertItWaitsForTheMonitor(
+                () -> server.appendEntries(follower.heartbeat(2).build()));
+    }
+
+    @Test
+    void anAppendChangesTheLogInItsCallersThreadAndIsAnsweredOnlyOnceItIsWritten() throws IOException {
+        CompletableFuture<AppendEntriesReplyProto> answer;
+        synchronized (seat) {
+            answer = server.appendEntriesAsync(follower.firstEntry(1).build());
+            assertThat(follower.voter.report().log()).isEqualTo(new LogPosition(1, 0));
+        }
+        assertThat(answer.copy()).failsWithin(A_WHILE);
+        assertThat(seat.getRaftLog().getFlushIndex()).isNegative();
+
+        diskWakes.complete(null);
+        assertThat(answer.join().getResult()).isEqualTo(AppendEntriesReplyProto.AppendResult.SUCCESS);
+        assertThat(seat.getRaftLog().getFlushIndex()).isZero();
+    }
+
+    private RequestVoteRequestProto candidateOfTermTwo() {
+        return RequestVoteRequestProto.newBuilder()
+                .setServerRequest(follower.heartbeat(1).getServerRequest())
+                .setCandidateTerm(2)
+                .build();
+    }
+
+    private void assertItWaitsForTheMonitor(Callable<?> callOfTermTwo) {
+        CompletableFuture<?> call;
+        synchronized (seat) {
+            call = Tasks.call(callOfTermTwo, task -> Thread.ofPlatform().start(task));
+            assertThat(call.copy()).failsWithin(A_WHILE);
+            assertThat(seat.getInfo().getCurrentTerm()).isEqualTo(1);
+        }
+        call.join();
+        assertThat(seat.getInfo().getCurrentTerm()).isEqualTo(2);
+    }
+}
