@@ -28,6 +28,7 @@ final class Launcher {
     private final Prefetches prefetches;
     private final Map<Integer, Fetch> fetches = new HashMap<>();
     private final Map<BlobRef, CompletableFuture<byte[]>> packFetches = new HashMap<>();
+    private List<BlobRef> packs = List.of();
     private long fetchedBytes;
 
     private record Fetch(int incarnation, long deadlineNs, List<CompletableFuture<byte[]>> layers) {
@@ -48,7 +49,11 @@ final class Launcher {
         this.world = world;
         this.blobs = blobs;
         this.nanoClock = nanoClock;
-        prefetches = new Prefetches(blobs, nanoClock);
+        prefetches = new Prefetches(this::fetch, nanoClock);
+    }
+
+    void see(List<BlobRef> runPacks) {
+        packs = runPacks;
     }
 
     /** Fetches a checkpoint that a shard will probably start from here. The future completes when that could be at once. */
@@ -56,40 +61,33 @@ final class Launcher {
         return CompletableFuture.allOf(world, prefetches.begin(index, checkpoint));
     }
 
-    void restore(int index, ShardRunner runner, Outlook outlook, List<Layer> checkpoint) {
-        List<CompletableFuture<byte[]>> layers = prefetches.take(index, checkpoint);
-        fetches.put(index, new Fetch(runner.incarnation(), nanoClock.getAsLong() + PATIENCE_NS, layers));
+    /** Starts a shard from a checkpoint, or as the wiring left it if that is empty. */
+    void launch(int index, ShardRunner runner, Outlook outlook, List<Layer> checkpoint) {
+        List<Layer> layers = checkpoint.isEmpty() ? List.of(Layer.initial(0)) : checkpoint;
+        List<CompletableFuture<byte[]>> contents = prefetches.take(index, layers);
+        boolean fromPacks = layers.getFirst().isInitial();
+        fetches.put(
+                index,
+                new Fetch(
+                        runner.incarnation(),
+                        nanoClock.getAsLong() + PATIENCE_NS,
+                        contents.subList(fromPacks ? 1 : 0, contents.size())));
+        if (fromPacks) {
+            var _ = world.thenRun(() -> failIfLost(contents.getFirst(), runner));
+        }
         var _ = world.thenAcceptBoth(
-                CompletableFuture.allOf(layers.toArray(CompletableFuture<?>[]::new)),
+                CompletableFuture.allOf(contents.toArray(CompletableFuture<?>[]::new)),
                 (surroundings, _) -> runner.launch(() -> {
                     var shard = new Shard(index, outlook, surroundings, runner);
-                    shard.restore(
-                            checkpoint,
-                            layers.stream().map(CompletableFuture::join).toList());
+                    if (checkpoint.isEmpty()) {
+                        shard.start(contents.getFirst().join());
+                    } else {
+                        shard.restore(
+                                checkpoint,
+                                contents.stream().map(CompletableFuture::join).toList());
+                    }
                     return shard;
                 }));
-    }
-
-    void start(int index, ShardRunner runner, Outlook outlook, List<BlobRef> packs) {
-        var _ = world.thenAccept(surroundings -> {
-            List<CompletableFuture<byte[]>> parts = surroundings.program().packsOf(index, packs).stream()
-                    .map(this::pack)
-                    .toList();
-            var _ = CompletableFuture.allOf(parts.toArray(CompletableFuture<?>[]::new))
-                    .whenComplete((_, failure) -> {
-                        if (failure != null) {
-                            runner.fail(lost("the state that the wiring made from its input", failure), failure);
-                            return;
-                        }
-                        runner.launch(() -> {
-                            var shard = new Shard(index, outlook, surroundings, runner);
-                            shard.start(Pack.imageOf(
-                                    index,
-                                    parts.stream().map(CompletableFuture::join).toList()));
-                            return shard;
-                        });
-                    });
-        });
     }
 
     void cancel(int index) {
@@ -138,6 +136,29 @@ final class Launcher {
         return cause instanceof BlobGoneException
                 ? "every copy of " + what + " is lost (" + cause.getMessage() + "); submit the run again"
                 : what + " could not be loaded: " + cause;
+    }
+
+    private static void failIfLost(CompletableFuture<byte[]> initialImage, ShardRunner runner) {
+        var _ = initialImage.whenComplete((_, failure) -> {
+            if (failure != null) {
+                runner.fail(lost("the state that the wiring made from its input", failure), failure);
+            }
+        });
+    }
+
+    private CompletableFuture<byte[]> fetch(int index, Layer layer) {
+        if (!layer.isInitial()) {
+            return blobs.get(layer.blob());
+        }
+        List<BlobRef> all = packs;
+        return world.thenCompose(surroundings -> {
+            List<CompletableFuture<byte[]>> parts = surroundings.program().packsOf(index, all).stream()
+                    .map(this::pack)
+                    .toList();
+            return CompletableFuture.allOf(parts.toArray(CompletableFuture<?>[]::new))
+                    .thenApply(_ -> Pack.imageOf(
+                            index, parts.stream().map(CompletableFuture::join).toList()));
+        });
     }
 
     /** Shards that are in one pack share the fetch, but only while it lasts, so that the pack is not kept. */

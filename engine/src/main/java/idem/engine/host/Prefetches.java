@@ -1,13 +1,13 @@
 package idem.engine.host;
 
 import idem.engine.ports.BlobRef;
-import idem.engine.ports.Blobs;
 import idem.engine.run.Layer;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BiFunction;
 import java.util.function.LongSupplier;
 import java.util.function.Predicate;
 
@@ -16,14 +16,15 @@ final class Prefetches {
     /** Nobody says that a move has been called off. */
     private static final long KEPT_NS = 10_000_000_000L;
 
-    private final Blobs blobs;
+    private final BiFunction<Integer, Layer, CompletableFuture<byte[]>> source;
     private final LongSupplier nanoClock;
     private final Map<Integer, Prefetch> byShard = new TreeMap<>();
 
     private record Prefetch(Map<BlobRef, CompletableFuture<byte[]>> fetches, long sinceNs) {}
 
-    Prefetches(Blobs blobs, LongSupplier nanoClock) {
-        this.blobs = blobs;
+    /** Takes what fetches the content of a shard's layer. */
+    Prefetches(BiFunction<Integer, Layer, CompletableFuture<byte[]>> source, LongSupplier nanoClock) {
+        this.source = source;
         this.nanoClock = nanoClock;
     }
 
@@ -64,7 +65,7 @@ final class Prefetches {
         for (Layer layer : checkpoint) {
             fetches.computeIfAbsent(layer.blob(), blob -> {
                 CompletableFuture<byte[]> begun = spare.remove(blob);
-                return begun == null || begun.isCompletedExceptionally() ? blobs.get(blob) : begun;
+                return begun == null || begun.isCompletedExceptionally() ? source.apply(shard, layer) : begun;
             });
         }
         spare.values().forEach(unwanted -> unwanted.cancel(false));

@@ -241,7 +241,7 @@ public final class RunHost implements AutoCloseable {
     }
 
     private void prefetch(int shard, List<Layer> checkpoint) {
-        if (!runners.containsKey(shard)) {
+        if (outlook.standing().epoch() > 0 && !runners.containsKey(shard)) {
             var _ = launcher.prefetch(shard, checkpoint).whenComplete((_, thrown) -> {
                 if (thrown == null) {
                     network.toCoordinator(new Report.Prefetched(shard).toPacket());
@@ -282,7 +282,10 @@ public final class RunHost implements AutoCloseable {
             switchboard.follow(next.owners());
         }
         reporter.see(view.standing());
-        mine.forEach(start -> launch(start, next, view.packs()));
+        if (known == 0) {
+            launcher.see(view.packs());
+        }
+        mine.forEach(start -> launch(start, next));
         if (!changes.isEmpty()) {
             // A node that was lost may have been in any value's tree.
             Set<Integer> newHomes = changes.values().stream().map(Owner::node).collect(Collectors.toSet());
@@ -317,7 +320,7 @@ public final class RunHost implements AutoCloseable {
         return owners;
     }
 
-    private void launch(Direction.Start start, Outlook next, List<BlobRef> packs) {
+    private void launch(Direction.Start start, Outlook next) {
         ShardRunner runner = Objects.requireNonNull(runners.get(start.shard()));
         var _ = world.thenAccept(surroundings -> LOG.log(
                 Level.DEBUG,
@@ -325,11 +328,10 @@ public final class RunHost implements AutoCloseable {
                         + String.join(" ", surroundings.program().namesIn(start.shard()))));
         if (start.checkpoint().isEmpty()) {
             shardsStarted++;
-            launcher.start(start.shard(), runner, next, packs);
         } else {
             shardsRestored++;
-            launcher.restore(start.shard(), runner, next, start.checkpoint());
         }
+        launcher.launch(start.shard(), runner, next, start.checkpoint());
     }
 
     private void dismiss(int shard) {

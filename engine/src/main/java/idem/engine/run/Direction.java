@@ -19,7 +19,7 @@ public sealed interface Direction {
      *
      * @param owners those that are new since then
      * @param starts those of them that are now this host's
-     * @param packs empty, unless the host must start a shard from the wiring's state
+     * @param packs the shards as the wiring left them; empty but in a host's first view
      * @param retention what the host's disk must keep
      */
     record View(

@@ -2,6 +2,7 @@ package idem.engine.run;
 
 import idem.engine.ports.BlobRef;
 import java.util.Arrays;
+import java.util.List;
 
 /**
  * One part of a shard's checkpoint. A checkpoint is a few layers, since each holds only what changed.
@@ -9,6 +10,17 @@ import java.util.Arrays;
  * @param blob where it is stored, perhaps beside other shards' layers of the same epoch
  */
 public record Layer(int epoch, BlobRef blob, int offsetBytes, int lengthBytes) {
+    private static final BlobRef IN_PACKS = new BlobRef("", 0, List.of());
+
+    /** Stands for the image that the wiring left. The run's packs hold it, so what never changes is never stored again. */
+    public static Layer initial(int lengthBytes) {
+        return new Layer(0, IN_PACKS, 0, lengthBytes);
+    }
+
+    public boolean isInitial() {
+        return epoch == 0;
+    }
+
     /** Cuts this layer out of its blob's content. */
     public byte[] within(byte[] content) {
         return lengthBytes == content.length

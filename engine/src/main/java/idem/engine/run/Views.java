@@ -39,8 +39,7 @@ final class Views {
         Course course = state.course();
         Changes changes = changesBySince.computeIfAbsent(since, this::changesSince);
         List<Direction.Start> starts = changes.startsByNode.getOrDefault(node, List.of());
-        List<BlobRef> packs =
-                starts.stream().anyMatch(start -> start.checkpoint().isEmpty()) ? state.packs() : List.of();
+        List<BlobRef> packs = since == 0 ? state.packs() : List.of();
         var standing = new Direction.Standing(
                 course.epoch(),
                 course.committed(),

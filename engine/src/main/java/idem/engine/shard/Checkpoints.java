@@ -20,6 +20,8 @@ final class Checkpoints {
     /** A copy can rot unnoticed, so even a layer that is all in use is written anew in the end. */
     private static final int LEAST_LAYER_EPOCHS = 128;
 
+    private static final int LEAST_INITIAL_BYTES = 256 << 10;
+
     private final int shard;
     private final Surroundings world;
     private final Driver driver;
@@ -40,6 +42,13 @@ final class Checkpoints {
         this.world = world;
         this.driver = driver;
         this.links = links;
+    }
+
+    /** Builds on the wiring's image only if it is large. A small one would cost each restore more than it saves. */
+    void startFromInitial(int lengthBytes, ImageChain initial) {
+        if (lengthBytes >= LEAST_INITIAL_BYTES) {
+            startFrom(List.of(Layer.initial(lengthBytes)), initial);
+        }
     }
 
     void startFrom(List<Layer> layers, ImageChain restored) {
@@ -66,7 +75,7 @@ final class Checkpoints {
             usable = usable.stored(
                     position,
                     layer.lengthBytes(),
-                    !old && !interim && world.blobs().isFullyHeld(layer.epoch(), layer.blob()));
+                    layer.isInitial() || (!old && !interim && world.blobs().isFullyHeld(layer.epoch(), layer.blob())));
         }
         return usable;
     }
@@ -101,7 +110,7 @@ final class Checkpoints {
                     }
                     List<Layer> layers =
                             storing.stream().map(CompletableFuture::join).toList();
-                    stored = new Stored(epoch, new RunCommand.NewLayer(layers, kept), next);
+                    stored = new Stored(epoch, onTop(layers, kept), next);
                     driver.checkpointed(epoch, new Report.Checkpoint(shard, stored.layer(), census, usage));
                 }));
     }
@@ -115,6 +124,13 @@ final class Checkpoints {
         long bytes = contents.stream().mapToLong(content -> content.length).sum();
         driver.wrote(image.newBytes(), bytes - image.newBytes(), snapshotNs);
         return contents;
+    }
+
+    /** Describes layers that build on those of {@link #committed} that are {@code kept}, as the control group knows them. */
+    RunCommand.NewLayer onTop(List<Layer> layers, int kept) {
+        var added = new RunCommand.NewLayer(layers, kept);
+        boolean unrecorded = !committed.isEmpty() && committed.getLast().isInitial();
+        return unrecorded ? new RunCommand.NewLayer(Course.stack(committed, added), 0) : added;
     }
 
     /** Ends the open epoch, and says whether it did so by committing this shard's checkpoint. */

@@ -110,7 +110,7 @@ final class Interims {
                     if (storing == puts && failure == null) {
                         storing = List.of();
                         savedReplayNs += replayNs;
-                        stored = new RunCommand.NewLayer(
+                        stored = checkpoints.onTop(
                                 puts.stream().map(CompletableFuture::join).toList(), kept);
                         driver.stored(new Interim(shard, incarnation, standing.committed(), stored));
                     }

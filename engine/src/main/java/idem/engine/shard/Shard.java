@@ -122,6 +122,7 @@ public final class Shard {
     public void start(byte[] initialImage) {
         var in = new ImageReader(world.program().statics(), List.of(initialImage));
         InitialState.read(population, services, index == 0, in);
+        checkpoints.startFromInitial(initialImage.length, in.chain());
         begin();
     }
 

@@ -23,7 +23,7 @@ class LauncherTest {
     void aCheckpointIsGivenUpOnlyOnceItsBytesHaveStoppedComing() {
         var launcher = new Launcher(new CompletableFuture<>(), new Trickle(), () -> nowNs);
         var layer = new Layer(3, new BlobRef("0".repeat(64), 37 << 20, List.of(1, 2, 3)), 0, 37 << 20);
-        launcher.restore(
+        launcher.launch(
                 7, new ShardRunner(4, new ShardScheduler(null, () -> nowNs), null), Outlook.UNKNOWN, List.of(layer));
         for (int second = 0; second < 100; second++) {
             nowNs += SECOND;

@@ -7,10 +7,12 @@ import idem.api.Publisher;
 import idem.api.Wiring;
 import idem.engine.plan.LoadedProgram;
 import idem.engine.run.Phase;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 
 /** Shards whose initial state is cut into several packs, which arrive in any order. */
 class LargeStartTest {
+    private static final Workload LOOKUPS = Workload.sized(Lookups.class);
     private static final Workload TABLES = Workload.sized(Tables.class);
 
     @Test
@@ -31,6 +33,60 @@ class LargeStartTest {
     @Test
     void randomSchedulesKeepEveryPromise() {
         assertThat(Campaign.run(TABLES.subject(), 0, 20, 2).failures()).isEmpty();
+    }
+
+    @Test
+    void whatTheWiringMadeAndNothingHasChangedIsNeverStoredAgain() {
+        var script = new Script(LOOKUPS, 4, 2);
+        script.runUntil(() -> script.state().committedEpoch() > 0);
+        script.cluster.crash(script.machineOf("table-0"));
+
+        assertThat(script.finish().violations()).isEmpty();
+        assertThat(script.count("shards_restored")).isPositive();
+        assertThat(script.count("checkpoint_image_bytes")).isLessThan(Lookups.WORDS * Long.BYTES / 4);
+    }
+
+    @Test
+    void randomSchedulesRestoreCheckpointsThatBuildOnTheWiringsImage() {
+        Campaign campaign = Campaign.run(LOOKUPS.subject(), 0, Integer.getInteger("idem.schedules", 30), 2);
+        assertThat(campaign.failures()).isEmpty();
+        assertThat(campaign.coverage().of("shards restored from a checkpoint")).isGreaterThan(30);
+    }
+
+    /** Two constant tables, which look each other's answers up. */
+    public static final class Lookups implements Program {
+        static final int WORDS = 40_000;
+
+        public interface Table {
+            void find(long key, int left);
+        }
+
+        @Override
+        public void wire(Wiring wiring) {
+            List<Table> tables =
+                    List.of(wiring.declare("table-0", Table.class), wiring.declare("table-1", Table.class));
+            for (int table = 0; table < 2; table++) {
+                long[] words = new long[WORDS];
+                for (int i = 0; i < WORDS; i++) {
+                    words[i] = (2L * i + table + 1) * 0x9E3779B97F4A7C15L;
+                }
+                wiring.define(
+                        tables.get(table),
+                        new Words(wiring.publisher("found-" + table), words, table, tables.get(1 - table)));
+            }
+            tables.getFirst().find(1, 2_000);
+        }
+
+        private record Words(Publisher results, long[] words, int id, Table other) implements Table {
+            @Override
+            public void find(long key, int left) {
+                if (left == 0) {
+                    results.publish("found-" + id, Long.toString(key));
+                } else {
+                    other.find(key + words[Math.floorMod(key, WORDS)], left - 1);
+                }
+            }
+        }
     }
 
     /** Two tables of noise that the wiring makes, each of which publishes a hash of its words in their order. */
