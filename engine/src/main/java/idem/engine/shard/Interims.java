@@ -41,7 +41,7 @@ final class Interims {
     private List<CompletableFuture<Layer>> storing = List.of();
     private RunCommand.@Nullable NewLayer stored;
     private long savedReplayNs;
-    private long imagedActivity;
+    private long imagedSteps;
     private long checkpointedNs;
     private boolean commitsAreSlow;
     private int successor = Owner.NOBODY.node();
@@ -82,13 +82,13 @@ final class Interims {
         return savedReplayNs;
     }
 
-    /** Says whether to take one now, given how long a replay would take, what the logs hold, and how much has happened. */
-    boolean isDue(long replayNs, long logBytes, long activity) {
+    /** Says whether to take one now, given how long a replay would take, what the logs hold, and how many steps its objects have taken. */
+    boolean isDue(long replayNs, long logBytes, long steps) {
         if (!storing.isEmpty()) {
             return false;
         }
         if (world.tuning().eagerInterims()) {
-            return activity != imagedActivity;
+            return steps != imagedSteps;
         }
         long costNs = STORING_NS + imageCostNs + STORING_NS_PER_BYTE * logBytes;
         return newSuccessor
@@ -99,8 +99,8 @@ final class Interims {
 
     /** Stores the layers of one that spares a further {@code replayNs}. */
     @SuppressWarnings("ReferenceEquality") // It is this very attempt that must not have been cancelled.
-    void store(Direction.Standing standing, List<byte[]> contents, int kept, long replayNs, long activity) {
-        imagedActivity = activity;
+    void store(Direction.Standing standing, List<byte[]> contents, int kept, long replayNs, long steps) {
+        imagedSteps = steps;
         int epoch = standing.epoch();
         List<CompletableFuture<Layer>> puts = world.bundler().storeApart(epoch, contents);
         storing = puts;

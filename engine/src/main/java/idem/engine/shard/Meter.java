@@ -10,11 +10,15 @@ final class Meter {
     /** A shorter stretch would show one burst of work, or none. */
     private static final long LEAST_WINDOW_NS = 1_000_000_000;
 
+    /** Work that was done ahead can mostly be done again in spare time, but some of it may have fallen due. */
+    private static final int AHEAD_PER_URGENT = 4;
+
     private Reading older = new Reading(0, 0, 0);
     private Reading newer = older;
     private long busyNs;
-    private long checkpointedCostNs;
-    private long committedCostNs;
+    private long aheadNs;
+    private long checkpointedUrgentNs;
+    private long committedUrgentNs;
 
     private record Reading(long atNs, long costNs, long steps) {}
 
@@ -29,8 +33,8 @@ final class Meter {
 
     /** Returns the usage up to a checkpoint, given the shard's totals of {@code steps} and {@code packets}. */
     Report.Usage checkpoint(long nowNs, long snapshotNs, long heapBytes, int mainReceiver, long steps, long packets) {
-        checkpointedCostNs = costNs(packets);
-        var now = new Reading(nowNs, checkpointedCostNs, steps);
+        checkpointedUrgentNs = urgentNs(packets);
+        var now = new Reading(nowNs, costNs(packets), steps);
         if (nowNs - newer.atNs >= LEAST_WINDOW_NS) {
             older = newer;
             newer = now;
@@ -44,13 +48,22 @@ final class Meter {
                 mainReceiver);
     }
 
-    void commit() {
-        committedCostNs = checkpointedCostNs;
+    /** Hears that some of the time spent went on tasks that nobody awaits yet. */
+    void ranAhead(long ns) {
+        aheadNs += ns;
     }
 
-    /** Returns what the shard has cost since its committed checkpoint. */
+    void commit() {
+        committedUrgentNs = checkpointedUrgentNs;
+    }
+
+    /** Returns what the shard has cost since its committed checkpoint, as far as anybody would wait for a replay of it. */
     long exposureNs(long packets) {
-        return costNs(packets) - committedCostNs;
+        return urgentNs(packets) - committedUrgentNs;
+    }
+
+    private long urgentNs(long packets) {
+        return costNs(packets) - aheadNs + aheadNs / AHEAD_PER_URGENT;
     }
 
     private long costNs(long packets) {

@@ -217,7 +217,7 @@ public final class Shard {
         if (standing.checkpointWanted() && links.checkpointed() < standing.epoch()) {
             stage = Occupation.Stage.CHECKPOINT;
             checkpoint(standing.epoch());
-        } else if (interims.isDue(exposureNs(), links.logBytes(), activity())) {
+        } else if (interims.isDue(exposureNs(), links.logBytes(), server.steps())) {
             stage = Occupation.Stage.CHECKPOINT;
             takeInterim();
         }
@@ -226,6 +226,9 @@ public final class Shard {
             beginSlice(work);
             int tasksBefore = tasks.size();
             taskRunner.runSlice();
+            if (!tasks.hasAwaited()) {
+                meter.ranAhead(world.nanoClock().getAsLong() - enteredNs);
+            }
             computingSlices = tasks.size() == tasksBefore && !hasAwakeObjects() ? computingSlices + 1 : 0;
         } else if (work == Work.OBJECTS && hasAwakeObjects()) {
             beginSlice(work);
@@ -377,7 +380,7 @@ public final class Shard {
                 checkpoints.layersOf(image, links.logs(), snapshotNs),
                 image.kept(),
                 exposureNs(),
-                activity());
+                server.steps());
     }
 
     private Snapshot snapshot() {
