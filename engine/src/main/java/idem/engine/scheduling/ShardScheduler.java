@@ -194,8 +194,11 @@ public final class ShardScheduler {
             return turnsGiven > 0 ? Work.NOTHING : purpose == Purpose.OBJECTS ? Work.OBJECTS : Work.TASKS;
         }
 
-        /** Says whether a turn that could go on past its slice should end. */
+        /** Says whether a turn that could go on past its slice should end. The oldest task would get the next one too. */
         public boolean areWanted() {
+            if (purpose == Purpose.BACKGROUND_TASKS) {
+                return areUrgentlyWanted();
+            }
             return workers.areWanted() || (purpose != Purpose.OBJECTS && hasMail.getAsBoolean());
         }
 

@@ -27,7 +27,7 @@ final class Interims {
     /** About what small machines spend on hashing, sending and syncing three copies. */
     private static final long STORING_NS = 10_000_000;
 
-    private static final long STORING_NS_PER_BYTE = 20;
+    private static final long STORING_NS_PER_BYTE = 60;
 
     private final int shard;
     private final int incarnation;
