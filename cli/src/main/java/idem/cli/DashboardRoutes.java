@@ -89,7 +89,7 @@ final class DashboardRoutes implements Function<String, Response> {
 
     private static Json status(Lookout.Sight sight) {
         Inspection inspection = sight.inspection();
-        return new StatusReport(inspection, inspection.status().runs())
+        return new StatusReport(inspection, inspection.status().runs(), Map.of())
                 .json()
                 .put("at_ms", sight.atMs())
                 .put("error", sight.error());

@@ -26,6 +26,7 @@ import picocli.CommandLine.ScopeType;
             NodeCommand.class,
             SubmitCommand.class,
             StatusCommand.class,
+            TraceCommand.class,
             DashboardCommand.class,
             ResultsCommand.class,
             VerifyCommand.class,

@@ -9,9 +9,12 @@ import idem.cluster.ledger.NodeRecord;
 import idem.cluster.protocol.ClusterStatus;
 import idem.cluster.protocol.RunStatus;
 import idem.engine.run.Phase;
+import idem.engine.trace.RunTrace;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -22,8 +25,8 @@ import picocli.CommandLine.Option;
         name = "status",
         description = {
             "Show each node's health, and why a run is slow or stuck.",
-            "It names what sets the pace, the busiest classes and objects, who waits for what at which line, and"
-                    + " the deepest queues. docs/operations.md explains each column."
+            "It names what sets the pace, the busiest classes and objects, who waits for what at which line,"
+                    + " the deepest queues, and where the latest results' time went. docs/operations.md explains each column."
         })
 final class StatusCommand extends ClientCommand {
     /** Longer than an election, and short enough that "no leader" is an answer rather than a hang. */
@@ -55,7 +58,7 @@ final class StatusCommand extends ClientCommand {
 
     private void showAll(ClusterClient client) {
         Inspection inspection = client.inspect(_ -> true);
-        var report = new StatusReport(inspection, inspection.status().runs());
+        var report = new StatusReport(inspection, inspection.status().runs(), traces(client, inspection));
         json.print(report.text(), report.json());
     }
 
@@ -65,7 +68,7 @@ final class StatusCommand extends ClientCommand {
                 .filter(other -> other.id() == id)
                 .findAny()
                 .orElseThrow();
-        var report = new StatusReport(inspection, List.of(status));
+        var report = new StatusReport(inspection, List.of(status), traces(client, inspection));
         String text = report.text() + System.lineSeparator() + "  identity: " + status.identity();
         if (status.phase() == Phase.FINISHED) {
             var ending = new Ending(client.outcome(status));
@@ -73,6 +76,12 @@ final class StatusCommand extends ClientCommand {
         } else {
             json.print(text, report.json());
         }
+    }
+
+    private static Map<Long, RunTrace> traces(ClusterClient client, Inspection inspection) {
+        return inspection.runs().stream()
+                .map(running -> running.status().id())
+                .collect(Collectors.toMap(id -> id, client::trace));
     }
 
     private void locate(ClusterClient client, String name) {

@@ -75,6 +75,12 @@ class ClusterCommandsTest {
             succeed("results", "--cluster", cluster, "--out", folder.resolve("again"));
             assertThat(contentsOf("again")).isNotEmpty().isEqualTo(contentsOf("first"));
             assertFails(2, "no run 99", "results", 99, "--cluster", cluster);
+
+            Path trace = folder.resolve("trace.json");
+            assertThat(succeed("trace", "--cluster", cluster, "--out", trace))
+                    .contains("hello: finished", "the critical path from 0.000 s", "LONGEST WAITS", "fetch");
+            assertThat(trace).content().contains("\"traceEvents\":[{", "\"cat\":\"fetch\"");
+            assertFails(2, "has no result nothing", "trace", "--cluster", cluster, "--result", "nothing");
         } finally {
             succeed("cluster", "down", "--cluster", cluster);
         }

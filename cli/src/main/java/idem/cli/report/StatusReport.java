@@ -5,20 +5,24 @@ import idem.cluster.client.RunInspection;
 import idem.cluster.protocol.ClusterStatus;
 import idem.cluster.protocol.RunStatus;
 import idem.engine.run.Phase;
+import idem.engine.trace.RunTrace;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
-import java.util.stream.Collectors;
+import java.util.Map;
+import java.util.Optional;
 import java.util.stream.Stream;
 
 /**
  * A cluster's status, for people and for scripts.
  *
  * @param runs those to report on
+ * @param traces of those running runs whose latest waits are to be shown, by number
  */
-public record StatusReport(Inspection inspection, List<RunStatus> runs) {
+public record StatusReport(Inspection inspection, List<RunStatus> runs, Map<Long, RunTrace> traces) {
     private static final int MOST_NODES_LISTED = 12;
     private static final int MOST_STOPPED_RUNS_LISTED = 10;
+    private static final int RESULTS_TRACED = 20;
 
     public String text() {
         ClusterStatus status = inspection.status();
@@ -46,8 +50,9 @@ public record StatusReport(Inspection inspection, List<RunStatus> runs) {
         for (RunInspection run : inspection.runs()) {
             lines.add("");
             lines.addAll(new RunReport(run).lines());
+            latestWaits(run).ifPresent(waits -> lines.addAll(waits.summary()));
         }
-        return lines.stream().map(Table::printable).collect(Collectors.joining(System.lineSeparator()));
+        return Table.text(lines);
     }
 
     public Json json() {
@@ -101,11 +106,21 @@ public record StatusReport(Inspection inspection, List<RunStatus> runs) {
         return inspection.status().nodes().stream().map(node -> NodeReport.of(node, inspection));
     }
 
+    private Optional<PathReport> latestWaits(RunInspection run) {
+        return Optional.ofNullable(traces.get(run.status().id()))
+                .filter(trace -> !trace.results().isEmpty())
+                .map(trace -> new PathReport(trace.pathOfLatest(RESULTS_TRACED), new NodeNames(inspection.status())));
+    }
+
     private Json jsonInDetail(RunStatus run) {
         return inspection.runs().stream()
                 .filter(running -> running.status().id() == run.id())
                 .findAny()
-                .map(running -> new RunReport(running).json())
+                .map(running -> new RunReport(running)
+                        .json()
+                        .put(
+                                "critical_path",
+                                latestWaits(running).map(PathReport::json).orElse(null)))
                 .orElseGet(() -> json(run));
     }
 }

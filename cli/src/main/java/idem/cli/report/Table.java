@@ -2,6 +2,7 @@ package idem.cli.report;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /** Columns of text for a terminal. A heading that starts with {@code >} aligns its column to the right. */
@@ -18,6 +19,10 @@ final class Table {
     /** Makes a program's text safe to print: its names and messages could otherwise hold a terminal's commands. */
     static String printable(String text) {
         return text.replaceAll("[\\p{Cc}\\p{Cf}]", "?");
+    }
+
+    static String text(List<String> lines) {
+        return lines.stream().map(Table::printable).collect(Collectors.joining(System.lineSeparator()));
     }
 
     void add(String... cells) {

@@ -22,6 +22,10 @@ final class Units {
         return String.format(Locale.ROOT, "%,.1f s", ms / 1e3);
     }
 
+    static String exactSeconds(long us) {
+        return String.format(Locale.ROOT, "%,.3f", us / 1e6);
+    }
+
     static String bytes(long bytes) {
         return bytes < 1L << 30
                 ? (bytes >> 20) + " MiB"

@@ -19,6 +19,7 @@ import idem.engine.ports.BlobRef;
 import idem.engine.run.Phase;
 import idem.engine.run.RunState;
 import idem.engine.run.SavedResult;
+import idem.engine.trace.RunTrace;
 import idem.engine.wire.RecordCodec;
 import idem.verifier.outcome.Outcome;
 import idem.verifier.program.CheckedProgram;
@@ -146,6 +147,11 @@ public final class ClusterClient implements AutoCloseable {
      */
     public Reply.Watched watch(long run, int knownResults, Duration wait) {
         return line.ask(new Request.Watch(run, knownResults, wait.toMillis()), Reply.Watched.class);
+    }
+
+    /** Returns what a run's results have waited for. It is empty if none is saved yet, or the run stopped long ago. */
+    public RunTrace trace(long run) {
+        return line.ask(new Request.Trace(run), Reply.Traced.class).trace();
     }
 
     /**

@@ -59,6 +59,13 @@ final class RunDesk {
         });
     }
 
+    CompletableFuture<Reply> trace(long id) {
+        return term.read()
+                .thenApply(ledger -> ledger.run(id)
+                        .<Reply>map(run -> new Reply.Traced(run.state().trace()))
+                        .orElseGet(() -> noSuchRun(id)));
+    }
+
     void tick(Ledger ledger) {
         watchers.removeIf(watcher -> answer(watcher, ledger));
     }

@@ -3,6 +3,7 @@ package idem.cluster.ledger;
 import idem.cluster.transport.Era;
 import idem.engine.ports.BlobRef;
 import idem.engine.run.SavedResult;
+import idem.engine.trace.RunTrace;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -25,6 +26,9 @@ import java.util.stream.Stream;
 public record Ledger(
         long version, Era era, long lastRun, Roster roster, List<RunRecord> runs, Map<String, List<Integer>> moved) {
     public static final Ledger EMPTY = new Ledger(0, Era.FIRST, 0, Roster.EMPTY, List.of(), Map.of());
+
+    /** A trace is larger than the list of results that it describes, so only so many stopped runs keep theirs. */
+    static final int TRACES_KEPT = 16;
 
     public Ledger apply(Entry entry) {
         long next = version + 1;
@@ -142,7 +146,22 @@ public record Ledger(
         }
         RunRecord advanced = run.with(run.state().apply(advance.command()));
         Ledger next = with(advanced);
-        return advanced.isRunning() ? next : next.withoutUnwantedMoves();
+        return advanced.isRunning() ? next : next.withoutUnwantedMoves().withoutOldTraces(advanced.id());
+    }
+
+    private Ledger withoutOldTraces(long justStopped) {
+        List<RunRecord> next = new ArrayList<>(runs);
+        int kept = 1;
+        for (int place = runs.size() - 1; place >= 0; place--) {
+            RunRecord run = runs.get(place);
+            if (!run.isRunning()
+                    && run.id() != justStopped
+                    && !run.state().trace().results().isEmpty()
+                    && ++kept > TRACES_KEPT) {
+                next.set(place, run.with(run.state().withTrace(RunTrace.EMPTY)));
+            }
+        }
+        return new Ledger(version, era, lastRun, roster, next, moved);
     }
 
     /** A run that stops no longer needs its plan and initial state, but another run may have stored the same bytes. */

@@ -6,6 +6,7 @@ import idem.cluster.ledger.NodeRecord;
 import idem.cluster.transport.Era;
 import idem.engine.insight.HostView;
 import idem.engine.run.SavedResult;
+import idem.engine.trace.RunTrace;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -45,6 +46,8 @@ public sealed interface Reply {
 
     /** The results are those after the known ones, in the order saved; if there are very many, only the first of them. */
     record Watched(RunStatus status, List<SavedResult> results) implements Reply {}
+
+    record Traced(RunTrace trace) implements Reply {}
 
     record Status(ClusterStatus status) implements Reply {}
 

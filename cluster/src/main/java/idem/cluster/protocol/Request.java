@@ -73,6 +73,9 @@ public sealed interface Request {
     /** Waits until a run has more than {@code knownResults} results, or has stopped, or the time is up. */
     record Watch(long run, int knownResults, long waitMillis) implements ForLeader {}
 
+    /** Asks what a run's results have waited for. */
+    record Trace(long run) implements ForLeader {}
+
     record Cancel(long run) implements ForLeader {}
 
     record Status() implements ForLeader {}

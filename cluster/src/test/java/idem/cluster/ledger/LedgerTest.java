@@ -8,8 +8,11 @@ import idem.engine.run.Layer;
 import idem.engine.run.RunCommand;
 import idem.engine.run.RunState;
 import idem.engine.run.SavedResult;
+import idem.engine.trace.ResultTrace;
+import idem.engine.trace.WaitKind;
 import java.util.Collections;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -92,6 +95,22 @@ class LedgerTest {
         assertThat(ledger.holdersOf("pack")).contains(3);
     }
 
+    @Test
+    void onlyTheLatestStoppedRunsKeepTheirTraces() {
+        var trace = new ResultTrace("answer", WaitKind.START, -1, 0, List.of(), Map.of(), 0, 0, 0);
+        var save = new RunCommand.Save(0, 0, List.of(new SavedResult("answer", blob("result"))), List.of(trace));
+        Ledger ledger = Ledger.EMPTY;
+        for (int run = 1; run <= Ledger.TRACES_KEPT + 3; run++) {
+            ledger = submit(ledger, "run-" + run, RunState.submitted(blob("plan"), List.of(), 1))
+                    .apply(new Entry.Advance(run, save));
+            ledger = run == 1 ? ledger : ledger.apply(new Entry.Advance(run, new RunCommand.Cancel()));
+        }
+        assertThat(ledger.runs())
+                .filteredOn(run -> run.state().trace().results().isEmpty())
+                .map(RunRecord::id)
+                .containsExactly(2L, 3L);
+    }
+
     private static Ledger runToItsEnd(int shards, SavedResult result) {
         List<BlobRef> packs = IntStream.range(0, shards)
                 .mapToObj(shard -> blob("pack-" + shard))
@@ -100,7 +119,7 @@ class LedgerTest {
                 Collections.nCopies(shards, new RunCommand.NewLayer(List.of(new Layer(1, blob("layer"), 0, 1)), 0));
         Ledger ledger = submit(Ledger.EMPTY, "t", RunState.submitted(blob("plan"), packs, shards))
                 .apply(new Entry.Advance(1, new RunCommand.Commit(1, layers, RunCommand.Verdict.ENDED)))
-                .apply(new Entry.Advance(1, new RunCommand.Save(0, 0, List.of(result))))
+                .apply(new Entry.Advance(1, new RunCommand.Save(0, 0, List.of(result), List.of())))
                 .apply(new Entry.Move("result", List.of(3)));
         for (BlobRef pack : packs) {
             ledger = ledger.apply(new Entry.Move(pack.sha256(), List.of(3)));

@@ -11,6 +11,7 @@ import idem.engine.ports.BlobRef;
 import idem.engine.run.Phase;
 import idem.engine.run.RunState;
 import idem.engine.run.SavedResult;
+import idem.engine.trace.RunTrace;
 import java.io.IOException;
 import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
@@ -144,6 +145,7 @@ class SavedCopiesTest {
                 start.line(),
                 start.course(),
                 List.of(new SavedResult("result", blob)),
+                RunTrace.EMPTY,
                 null,
                 "");
         Request submit = new Request.Submit(name, new Origin(name, blob, "", blob, "", "", 0), end);

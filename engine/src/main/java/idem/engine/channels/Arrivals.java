@@ -5,6 +5,8 @@ import idem.engine.futures.Pin;
 import idem.engine.futures.Subscriptions;
 import idem.engine.links.Header;
 import idem.engine.links.Links;
+import idem.engine.trace.Arrival;
+import idem.engine.trace.Tracer;
 import idem.engine.wire.MalformedException;
 import idem.engine.wire.WordCursor;
 import java.util.ArrayList;
@@ -16,16 +18,18 @@ public final class Arrivals {
     private final Dispatch dispatch;
     private final Subscriptions subscriptions;
     private final Links links;
+    private final Tracer tracer;
     private final List<Cell> mentioned = new ArrayList<>();
     private long segments;
     /** The least of the batch being applied. */
     private long slackNs;
 
-    public Arrivals(Post post, Dispatch dispatch, Subscriptions subscriptions, Links links) {
+    public Arrivals(Post post, Dispatch dispatch, Subscriptions subscriptions, Links links, Tracer tracer) {
         this.post = post;
         this.dispatch = dispatch;
         this.subscriptions = subscriptions;
         this.links = links;
+        this.tracer = tracer;
     }
 
     /** Counts the segments that held anything new. */
@@ -33,12 +37,15 @@ public final class Arrivals {
         return segments;
     }
 
-    public void apply(byte[] batch, long nowNs) {
+    public void apply(int fromNode, byte[] batch, long arrivedNs, long nowNs) {
         slackNs = Long.MAX_VALUE;
         var in = new WordCursor(batch);
         int itemsEnd = in.seek(Header.WORDS).getInt();
+        long lingerNs = links.lingerNsFrom(Header.fromShard(batch));
+        tracer.takeIn(new Arrival(in.getBytes(), fromNode, Header.sentUs(batch), lingerNs, arrivedNs));
+        int itemsStart = in.position();
         Cell[] cells = post.futures().absorb(in.seek(itemsEnd));
-        in.seek(Header.WORDS + 1);
+        in.seek(itemsStart);
         while (in.position() < itemsEnd) {
             switch (in.getInt()) {
                 case Dispatch.SEGMENT -> segment(in, cells, nowNs);
@@ -51,6 +58,7 @@ public final class Arrivals {
         if (slackNs != Long.MAX_VALUE) {
             links.observeSlack(Header.fromShard(batch), slackNs);
         }
+        tracer.tookIn();
     }
 
     private void segment(WordCursor in, Cell[] cells, long nowNs) {

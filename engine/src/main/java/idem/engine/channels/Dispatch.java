@@ -7,17 +7,20 @@ import idem.engine.futures.Pin;
 import idem.engine.links.Batch;
 import idem.engine.links.Header;
 import idem.engine.links.Links;
+import idem.engine.trace.Cause;
+import idem.engine.trace.Tracer;
 import idem.engine.wire.WordBuffer;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Gathers what a shard has for other shards into batches. {@link Arrivals} applies them.
  *
  * <pre>
- * link header | where the futures start | items ... | futures, as CellWriter writes them
+ * link header | where the futures start | the trace's chain | items ... | futures, as CellWriter writes them
  *   SEGMENT  channel, start, hash at start, hash at end, count, indexes of its futures, positions, count, words
  *   CREDIT   channel, limit
  *   FORGET   channel
@@ -37,6 +40,7 @@ public final class Dispatch {
     private static final ThreadLocal<WordBuffer> SCRATCH = ThreadLocal.withInitial(WordBuffer::new);
 
     private final Links links;
+    private final Tracer tracer;
     private final Map<Integer, Bundle> bundles = new LinkedHashMap<>();
 
     private static final class Bundle {
@@ -44,14 +48,19 @@ public final class Dispatch {
         final List<Cell> gifts = new ArrayList<>(0);
         final List<Note> notes = new ArrayList<>(0);
         boolean givesCredit;
+
+        /** That of the last segment, or else credit. */
+        @Nullable
+        Cause cause;
     }
 
     private interface Note {
         void write(WordBuffer out);
     }
 
-    public Dispatch(Links links) {
+    public Dispatch(Links links, Tracer tracer) {
         this.links = links;
+        this.tracer = tracer;
     }
 
     public void pin(int home, Pin pin) {
@@ -77,12 +86,15 @@ public final class Dispatch {
     }
 
     void segment(Outbox outbox) {
-        to(outbox.receiverShard).segments.add(outbox);
+        Bundle bundle = to(outbox.receiverShard);
+        bundle.segments.add(outbox);
+        bundle.cause = tracer.current();
     }
 
     void credit(int senderShard, Channel channel, long limit) {
         Bundle bundle = to(senderShard);
         bundle.givesCredit = true;
+        bundle.cause = bundle.segments.isEmpty() ? tracer.current() : bundle.cause;
         bundle.notes.add(out -> {
             channel.write(out.putInt(CREDIT));
             out.putLong(limit);
@@ -103,13 +115,14 @@ public final class Dispatch {
     }
 
     private void send(int receiver, Bundle bundle, WordBuffer out, Buffers buffers) {
-        CellWriter cells = begin(out);
+        byte[] chain = tracer.chainOf(bundle.cause);
+        CellWriter cells = begin(out, chain);
         bundle.gifts.forEach(cells::add);
         bundle.notes.forEach(note -> note.write(out));
         for (Outbox outbox : bundle.segments) {
             if (out.size() > BATCH_WORDS) {
                 links.send(receiver, end(out, cells));
-                cells = begin(out);
+                cells = begin(out, chain);
             }
             if (outbox.size() > 0) {
                 writeSegment(outbox, cells, out);
@@ -124,11 +137,12 @@ public final class Dispatch {
         }
     }
 
-    private static CellWriter begin(WordBuffer out) {
+    private static CellWriter begin(WordBuffer out, byte[] chain) {
         out.clear();
         for (int i = 0; i <= Header.WORDS; i++) {
             out.putInt(0);
         }
+        out.putBytes(chain);
         return CellWriter.forMessage();
     }
 

@@ -26,13 +26,14 @@ final class LargeValues {
         Parcel shared = parcel;
         if (earlier != null) {
             holders.or(earlier.shards);
-            shared = new Parcel(parcel.names(), parcel.goodUntil(), parcel.contents(), earlier.parcel.largeValue());
+            shared = new Parcel(
+                    parcel.names(), parcel.goodUntil(), parcel.contents(), earlier.parcel.largeValue(), parcel.chain());
         } else if (holders.isEmpty()) {
             return parcel;
         } else {
             unaccountedBytes += Integer.BYTES * parcel.words();
         }
-        kept.put(name, new Kept(shared, holders));
+        kept.put(name, new Kept(shared.withoutChain(), holders));
         return shared;
     }
 

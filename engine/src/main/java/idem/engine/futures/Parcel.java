@@ -2,6 +2,7 @@ package idem.engine.futures;
 
 import static java.util.Objects.requireNonNull;
 
+import idem.engine.trace.Arrival;
 import idem.engine.wire.WordBuffer;
 import idem.engine.wire.WordCursor;
 import java.util.ArrayList;
@@ -15,21 +16,22 @@ import java.util.List;
  *     unsettled futures, which nobody pins while it travels, so after a later epoch their homes may have forgotten them.
  * @param contents as {@link CellWriter} writes them
  * @param largeValue empty, or the words of the one future named. All the shards of a node share this array.
+ * @param chain what the values waited for, as the trace has it; empty if they were ready before they were wanted
  */
-public record Parcel(List<FutureName> names, int goodUntil, int[] contents, int[] largeValue) {
+public record Parcel(List<FutureName> names, int goodUntil, int[] contents, int[] largeValue, byte[] chain) {
     static final int[] NO_LARGE_VALUE = {};
     static final int FOR_EVER = Integer.MAX_VALUE;
 
     /** Packs small values at a home whose latest checkpoint is that of epoch {@code checkpointed}. */
-    static Parcel ofSmall(List<Cell> cells, int checkpointed) {
-        return of(cells, CellWriter.forMessage(), checkpointed, NO_LARGE_VALUE);
+    static Parcel ofSmall(List<Cell> cells, int checkpointed, byte[] chain) {
+        return of(cells, CellWriter.forMessage(), checkpointed, NO_LARGE_VALUE, chain);
     }
 
-    static Parcel ofLarge(Cell cell, int checkpointed) {
-        return of(List.of(cell), CellWriter.forParcelOf(cell.name()), checkpointed, requireNonNull(cell.words));
+    static Parcel ofLarge(Cell cell, int checkpointed, byte[] chain) {
+        return of(List.of(cell), CellWriter.forParcelOf(cell.name()), checkpointed, requireNonNull(cell.words), chain);
     }
 
-    private static Parcel of(List<Cell> cells, CellWriter writer, int checkpointed, int[] largeValue) {
+    private static Parcel of(List<Cell> cells, CellWriter writer, int checkpointed, int[] largeValue, byte[] chain) {
         cells.forEach(writer::add);
         var contents = new WordBuffer();
         boolean whole = writer.writeTo(contents).isEmpty();
@@ -37,7 +39,8 @@ public record Parcel(List<FutureName> names, int goodUntil, int[] contents, int[
                 cells.stream().map(Cell::name).toList(),
                 whole ? FOR_EVER : checkpointed,
                 Arrays.copyOf(contents.array(), contents.size()),
-                largeValue);
+                largeValue,
+                chain);
     }
 
     static Parcel read(WordCursor in) {
@@ -45,7 +48,12 @@ public record Parcel(List<FutureName> names, int goodUntil, int[] contents, int[
         for (int left = in.getInt(); left > 0; left--) {
             names.add(FutureName.read(in));
         }
-        return new Parcel(names, in.getInt(), in.getWords(), in.getWords());
+        return new Parcel(names, in.getInt(), in.getWords(), in.getWords(), in.getBytes());
+    }
+
+    /** Returns it as it is kept for those who want it later, and so do not wait for whatever it did. */
+    Parcel withoutChain() {
+        return new Parcel(names, goodUntil, contents, largeValue, Arrival.NO_CHAIN);
     }
 
     boolean isLarge() {
@@ -60,5 +68,6 @@ public record Parcel(List<FutureName> names, int goodUntil, int[] contents, int[
         out.putInt(names.size());
         names.forEach(name -> name.write(out));
         out.putInt(goodUntil).putWords(contents, 0, contents.length).putWords(largeValue, 0, largeValue.length);
+        out.putBytes(chain);
     }
 }

@@ -247,7 +247,7 @@ public final class Relay {
             return large.takeReferred(parcel.names().getFirst());
         }
         if (parcel.goodUntil() == Parcel.FOR_EVER) {
-            remember(parcel);
+            remember(parcel.withoutChain());
         }
         return List.of();
     }

@@ -1,5 +1,7 @@
 package idem.engine.futures;
 
+import idem.engine.trace.Cause;
+import idem.engine.trace.Tracer;
 import idem.engine.wire.WordCursor;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -27,12 +29,14 @@ public final class Subscriptions implements FutureTable.Listener {
 
     private final int shard;
     private final Relay relay;
+    private final Tracer tracer;
     private final LongSupplier nanoClock;
 
     private final Set<FutureName> newlyWanted = new LinkedHashSet<>();
     private final List<FutureName> satisfied = new ArrayList<>();
     private final Map<FutureName, Set<Integer>> subscribers = new HashMap<>();
     private final Map<Set<Integer>, List<Cell>> due = new LinkedHashMap<>();
+    private final Map<Set<Integer>, @Nullable Cause> dueBecause = new HashMap<>();
     private final Map<FutureName, Audience> audiences = new HashMap<>();
     private final Map<FutureName, Integer> pinnedIn = new HashMap<>();
 
@@ -48,9 +52,10 @@ public final class Subscriptions implements FutureTable.Listener {
 
     private record Heard(Pin pin, int node) {}
 
-    public Subscriptions(int shard, Relay relay, LongSupplier nanoClock) {
+    public Subscriptions(int shard, Relay relay, Tracer tracer, LongSupplier nanoClock) {
         this.shard = shard;
         this.relay = relay;
+        this.tracer = tracer;
         this.nanoClock = nanoClock;
         nowNs = nanoClock.getAsLong();
     }
@@ -86,6 +91,7 @@ public final class Subscriptions implements FutureTable.Listener {
                 nodes.forEach(node -> audienceOf(cell).admit(node, nowNs));
             }
             due.computeIfAbsent(nodes, _ -> new ArrayList<>()).add(cell);
+            dueBecause.put(nodes, tracer.current());
         }
     }
 
@@ -171,8 +177,10 @@ public final class Subscriptions implements FutureTable.Listener {
             newlyWanted.clear();
             satisfied.clear();
         }
-        due.forEach((nodes, cells) -> send(cells, List.copyOf(nodes), checkpointed));
+        due.forEach(
+                (nodes, cells) -> send(cells, List.copyOf(nodes), checkpointed, tracer.chainOf(dueBecause.get(nodes))));
         due.clear();
+        dueBecause.clear();
     }
 
     /** Notes what the commit of the checkpoint now being taken could make it safe to forget. */
@@ -206,15 +214,15 @@ public final class Subscriptions implements FutureTable.Listener {
         return keptBytes;
     }
 
-    private void send(List<Cell> cells, List<Integer> nodes, int checkpointed) {
+    private void send(List<Cell> cells, List<Integer> nodes, int checkpointed, byte[] chain) {
         List<Cell> small = cells.stream().filter(cell -> !cell.large).toList();
         if (!small.isEmpty()) {
-            relay.spread(Parcel.ofSmall(small, checkpointed), nodes);
+            relay.spread(Parcel.ofSmall(small, checkpointed, chain), nodes);
         }
         cells.stream()
                 .filter(cell -> cell.large)
                 .distinct()
-                .forEach(cell -> relay.spread(Parcel.ofLarge(cell, checkpointed), nodes));
+                .forEach(cell -> relay.spread(Parcel.ofLarge(cell, checkpointed, chain), nodes));
     }
 
     private Audience audienceOf(Cell cell) {

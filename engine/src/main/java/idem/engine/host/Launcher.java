@@ -61,6 +61,10 @@ final class Launcher {
         return CompletableFuture.allOf(world, prefetches.begin(index, checkpoint));
     }
 
+    boolean isPrefetched(int index) {
+        return prefetches.has(index);
+    }
+
     /** Starts a shard from a checkpoint, or as the wiring left it if that is empty. */
     void launch(int index, ShardRunner runner, Outlook outlook, List<Layer> checkpoint) {
         List<Layer> layers = checkpoint.isEmpty() ? List.of(Layer.initial(0)) : checkpoint;

@@ -41,6 +41,10 @@ final class Prefetches {
         return checkpoint.stream().map(Layer::blob).map(fetches::get).toList();
     }
 
+    boolean has(int shard) {
+        return byShard.containsKey(shard);
+    }
+
     void dropStale() {
         long nowNs = nanoClock.getAsLong();
         drop(prefetch -> nowNs - prefetch.sinceNs > KEPT_NS);

@@ -10,6 +10,7 @@ import idem.engine.ports.BlobRef;
 import idem.engine.ports.Blobs;
 import idem.engine.ports.Network;
 import idem.engine.ports.Threads;
+import idem.engine.run.Course;
 import idem.engine.run.Direction;
 import idem.engine.run.Interim;
 import idem.engine.run.Layer;
@@ -20,6 +21,11 @@ import idem.engine.scheduling.ShardScheduler;
 import idem.engine.shard.Bundler;
 import idem.engine.shard.Outlook;
 import idem.engine.shard.Surroundings;
+import idem.engine.trace.Birth;
+import idem.engine.trace.NodeTrace;
+import idem.engine.trace.RunClock;
+import idem.engine.trace.Span;
+import idem.engine.trace.WaitKind;
 import idem.engine.wire.PacketKind;
 import java.lang.System.Logger.Level;
 import java.util.ArrayList;
@@ -48,6 +54,7 @@ public final class RunHost implements AutoCloseable {
     private final CompletableFuture<byte[]> planFetch;
     private final CompletableFuture<Surroundings> world;
     private final Relay relay;
+    private final RunClock runClock;
     private final Bundler bundler;
     private final Launcher launcher;
     private final Reporter reporter;
@@ -79,10 +86,15 @@ public final class RunHost implements AutoCloseable {
             Threads workers,
             LongSupplier nanoClock,
             HostSettings settings) {
-        this(node, plan, network, blobs, workers, nanoClock, settings, LoadedProgram::new);
+        this(node, plan, network, blobs, workers, nanoClock, nanoClock, settings, LoadedProgram::new);
     }
 
-    /** Makes a host that has {@code loader} load its plan, so that hosts in one process can share the work. */
+    /**
+     * Makes a host for a simulator.
+     *
+     * @param traceClock the same time as {@code nanoClock}, for readings that must not change what is being traced
+     * @param loader loads its plan, so that hosts in one process can share the work
+     */
     public RunHost(
             int node,
             BlobRef plan,
@@ -90,14 +102,17 @@ public final class RunHost implements AutoCloseable {
             Blobs blobs,
             Threads workers,
             LongSupplier nanoClock,
+            LongSupplier traceClock,
             HostSettings settings,
             Function<byte[], LoadedProgram> loader) {
         this.network = network;
         this.blobs = blobs;
+        runClock = new RunClock(traceClock);
+        var trace = new NodeTrace(node, runClock);
         scheduler = new ShardScheduler(workers, nanoClock);
         waves = new Waves(settings.cores(), nanoClock);
         silences = new Silences(network, nanoClock);
-        switchboard = new Switchboard(node, network, silences, runners);
+        switchboard = new Switchboard(node, network, silences, runClock, runners);
         backlog = new Backlog(settings.backlogBytes(), workers);
         relay = new Relay(node, network, new RelaySurroundings());
         reporter = new Reporter(network, nanoClock, settings.backlogBytes());
@@ -106,7 +121,15 @@ public final class RunHost implements AutoCloseable {
         planFetch = blobs.get(plan);
         world = planFetch.thenApplyAsync(
                 bytes -> new Surroundings(
-                        loader.apply(bytes), switchboard, blobs, bundler, relay, slabs, nanoClock, settings.tuning()),
+                        loader.apply(bytes),
+                        switchboard,
+                        blobs,
+                        bundler,
+                        relay,
+                        slabs,
+                        trace,
+                        nanoClock,
+                        settings.tuning()),
                 workers);
         launcher = new Launcher(world, blobs, nanoClock);
     }
@@ -266,7 +289,8 @@ public final class RunHost implements AutoCloseable {
         runners.values().forEach(runner -> runner.send(shard -> shard.see(next)));
         for (Direction.Start start : mine) {
             int incarnation = next.owners().get(start.shard()).incarnation();
-            var runner = new ShardRunner(incarnation, scheduler, oversight);
+            var runner =
+                    new ShardRunner(incarnation, birthOf(start.shard(), incarnation, emptied), scheduler, oversight);
             if (!emptied.isEmpty()
                     && emptied.get(outlook.owners().get(start.shard()).node())) {
                 runner.favourReplay();
@@ -295,6 +319,17 @@ public final class RunHost implements AutoCloseable {
             blobs.retainCheckpoints(view.retention());
             slabs.dropIdle();
         }
+    }
+
+    /** A move is prepared with its target. Even so it may empty a node, as a failure does. */
+    private Birth birthOf(int shard, int incarnation, BitSet emptied) {
+        int former = outlook.owners().isEmpty()
+                ? Span.NO_NODE
+                : outlook.owners().get(shard).node();
+        boolean lost = !launcher.isPrefetched(shard) && (former == Span.NO_NODE || emptied.get(former));
+        WaitKind after =
+                incarnation == Course.FIRST_INCARNATION ? WaitKind.START : lost ? WaitKind.FAILOVER : WaitKind.UNTRACED;
+        return new Birth(after, former, runClock.localNs());
     }
 
     /** Notes which nodes own shards now, and returns those that no longer do. */
@@ -449,7 +484,8 @@ public final class RunHost implements AutoCloseable {
                     shards.stream()
                             .mapToObj(runners::get)
                             .filter(Objects::nonNull)
-                            .toList());
+                            .toList(),
+                    runClock.localNs());
         }
     }
 }

@@ -11,6 +11,7 @@ import idem.engine.scheduling.Work;
 import idem.engine.shard.Dismissal;
 import idem.engine.shard.Driver;
 import idem.engine.shard.Shard;
+import idem.engine.trace.Birth;
 import idem.verifier.runtime.Exceptions;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
@@ -36,6 +37,7 @@ final class ShardRunner implements Driver {
     private static final int SLICES_BETWEEN_COUNTS = 8;
 
     private final int incarnation;
+    private final Birth birth;
     private final ShardScheduler.Seat workers;
     private final Overseer overseer;
     private final Queue<Consumer<Shard>> events = new ConcurrentLinkedQueue<>();
@@ -77,8 +79,9 @@ final class ShardRunner implements Driver {
         void fail(String why, Throwable cause);
     }
 
-    ShardRunner(int incarnation, ShardScheduler scheduler, Overseer overseer) {
+    ShardRunner(int incarnation, Birth birth, ShardScheduler scheduler, Overseer overseer) {
         this.incarnation = incarnation;
+        this.birth = birth;
         workers = scheduler.newSeat(() -> dismissed || !events.isEmpty());
         this.overseer = overseer;
     }
@@ -177,6 +180,16 @@ final class ShardRunner implements Driver {
     @Override
     public boolean isHurried() {
         return workers.areUrgentlyWanted();
+    }
+
+    @Override
+    public boolean isPaused() {
+        return paused;
+    }
+
+    @Override
+    public Birth birth() {
+        return birth;
     }
 
     @Override

@@ -3,6 +3,7 @@ package idem.engine.host;
 import idem.engine.links.Header;
 import idem.engine.ports.Network;
 import idem.engine.run.Owner;
+import idem.engine.trace.RunClock;
 import idem.engine.wire.PacketKind;
 import java.util.ArrayList;
 import java.util.List;
@@ -18,6 +19,7 @@ final class Switchboard implements Network {
     private final int node;
     private final Network network;
     private final Silences silences;
+    private final RunClock clock;
     private final Map<Integer, ShardRunner> runners;
     private volatile List<Owner> owners = List.of();
 
@@ -27,10 +29,11 @@ final class Switchboard implements Network {
     private record Early(int fromNode, byte[] packet) {}
 
     /** Takes the host's own map of {@code runners}, by shard, which must be safe to read from any thread. */
-    Switchboard(int node, Network network, Silences silences, Map<Integer, ShardRunner> runners) {
+    Switchboard(int node, Network network, Silences silences, RunClock clock, Map<Integer, ShardRunner> runners) {
         this.node = node;
         this.network = network;
         this.silences = silences;
+        this.clock = clock;
         this.runners = runners;
     }
 
@@ -86,9 +89,15 @@ final class Switchboard implements Network {
         }
         ShardRunner runner = runners.get(to);
         if (runner != null) {
-            runner.send(shard -> shard.receive(fromNode, packet));
+            long arrivedNs = arrivalOf(fromNode, packet);
+            runner.send(shard -> shard.receive(fromNode, packet, arrivedNs));
         }
         return true;
+    }
+
+    private long arrivalOf(int fromNode, byte[] packet) {
+        long sentUs = PacketKind.of(packet) == PacketKind.SUBSCRIPTION ? 0 : Header.sentUs(packet);
+        return fromNode == node ? clock.toLocalNs(sentUs) : clock.arrival(sentUs);
     }
 
     private synchronized void keep(int fromNode, byte[] packet) {

@@ -30,11 +30,12 @@ final class Waves {
         this.nanoClock = nanoClock;
     }
 
-    synchronized void deliver(Parcel parcel, List<ShardRunner> runners) {
+    synchronized void deliver(Parcel parcel, List<ShardRunner> runners, long nowNs) {
+        var came = new Held(parcel, runners, nowNs);
         if (runners.size() > cores && runners.stream().anyMatch(working::contains) && working.size() >= cores) {
-            held.add(new Held(parcel, runners, nanoClock.getAsLong()));
+            held.add(came);
         } else {
-            release(parcel, runners);
+            release(came);
         }
     }
 
@@ -50,17 +51,17 @@ final class Waves {
         while (!held.isEmpty()
                 && (working.size() < cores
                         || nanoClock.getAsLong() - held.element().sinceNs() > MOST_HOLD_NS)) {
-            Held next = held.remove();
-            release(next.parcel(), next.runners());
+            release(held.remove());
         }
     }
 
-    private void release(Parcel parcel, List<ShardRunner> runners) {
+    private void release(Held value) {
+        List<ShardRunner> runners = value.runners();
         if (runners.size() > cores) {
             working.clear();
             // One that has left while the value was held would never be heard of again.
             runners.stream().filter(runner -> !runner.isDismissed()).forEach(working::add);
         }
-        runners.forEach(runner -> runner.send(shard -> shard.receive(parcel)));
+        runners.forEach(runner -> runner.send(shard -> shard.receive(value.parcel(), value.sinceNs())));
     }
 }

@@ -1,6 +1,7 @@
 package idem.engine.links;
 
 import idem.engine.ports.Network;
+import idem.engine.trace.RunClock;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -10,11 +11,13 @@ import java.util.List;
  */
 final class Burst {
     private final Network network;
+    private final RunClock clock;
     private final List<Addressed> packets = new ArrayList<>();
 
     private record Addressed(int node, byte[] packet, long lingerNs) {}
 
-    Burst(Network network) {
+    Burst(Network network, RunClock clock) {
+        this.clock = clock;
         this.network = network;
     }
 
@@ -23,8 +26,14 @@ final class Burst {
     }
 
     void flush(long leastLingerNs) {
-        packets.forEach(
-                each -> network.toHostLingering(each.node, each.packet, Math.max(each.lingerNs, leastLingerNs)));
+        if (packets.isEmpty()) {
+            return;
+        }
+        long nowUs = clock.nowUs();
+        for (Addressed each : packets) {
+            Header.setSentUs(each.packet, nowUs);
+            network.toHostLingering(each.node, each.packet, Math.max(each.lingerNs, leastLingerNs));
+        }
         packets.clear();
     }
 }

@@ -10,26 +10,28 @@ import java.nio.ByteOrder;
  * The start of every packet between two shards.
  *
  * <pre>
- * byte  0     4         8               12          16                20      24     32          40
- *       kind  to shard  to incarnation  from shard  from incarnation  round
- * BATCH                                                                       number log start   body ...
- * PROBE                                                                       sent   log start
- * ACK                                                                         taken  at checkpoint   its epoch, gap, linger
+ * byte  0     4         8               12          16                20     24    32      40             48
+ *       kind  to shard  to incarnation  from shard  from incarnation  round  time
+ * BATCH                                                                            number  log start      body ...
+ * PROBE                                                                            sent    log start
+ * ACK                                                                              taken   at checkpoint  its epoch, gap, linger
  * </pre>
  *
- * The round counts how often the sender has gone back, so that it goes back only once for each loss.
+ * The round counts how often the sender has gone back, so that it goes back only once for each loss. The time is
+ * when it left, by the {@link idem.engine.trace.RunClock}.
  */
 public final class Header {
-    public static final int WORDS = 10;
+    public static final int WORDS = 12;
 
     static final int ROUND = 20;
-    static final int COUNT = 24;
-    static final int FLOOR = 32;
-    static final int EPOCH = 40;
-    static final int GAP = 44;
-    static final int LINGER = 48;
-    static final int PROBE_BYTES = 40;
-    static final int ACK_BYTES = 52;
+    static final int TIME = 24;
+    static final int COUNT = 32;
+    static final int FLOOR = 40;
+    static final int EPOCH = 48;
+    static final int GAP = 52;
+    static final int LINGER = 56;
+    static final int PROBE_BYTES = 48;
+    static final int ACK_BYTES = 60;
 
     private static final VarHandle INT = MethodHandles.byteArrayViewVarHandle(int[].class, ByteOrder.LITTLE_ENDIAN);
     private static final VarHandle LONG = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
@@ -50,6 +52,14 @@ public final class Header {
 
     public static int fromIncarnation(byte[] packet) {
         return getInt(packet, 16);
+    }
+
+    public static long sentUs(byte[] packet) {
+        return getLong(packet, TIME);
+    }
+
+    static void setSentUs(byte[] packet, long timeUs) {
+        LONG.set(packet, TIME, timeUs);
     }
 
     /** The two ends of a link, as seen from one of them. */

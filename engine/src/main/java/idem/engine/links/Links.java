@@ -4,6 +4,7 @@ import idem.engine.futures.FutureName;
 import idem.engine.ports.Network;
 import idem.engine.run.Owner;
 import idem.engine.run.Report;
+import idem.engine.trace.RunClock;
 import idem.engine.wire.PacketKind;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -41,12 +42,18 @@ public final class Links {
 
     /** Opens no link yet. {@code checkpointed} is the epoch of the checkpoint that the shard starts from. */
     public Links(
-            int shard, List<Owner> owners, int checkpointed, Network network, Slabs slabs, LongSupplier nanoClock) {
+            int shard,
+            List<Owner> owners,
+            int checkpointed,
+            Network network,
+            Slabs slabs,
+            RunClock runClock,
+            LongSupplier nanoClock) {
         this.shard = shard;
         this.owners = owners;
         this.checkpointed = checkpointed;
         this.nanoClock = nanoClock;
-        burst = new Burst(network);
+        burst = new Burst(network, runClock);
         spool = new Spool(slabs);
         incarnation = owners.get(shard).incarnation();
     }
@@ -89,6 +96,12 @@ public final class Links {
     /** Hears the least time that any request of the latest batch from {@code sender} will wait here. */
     public void observeSlack(int sender, long slackNs) {
         Objects.requireNonNull(incoming.get(sender)).observe(slackNs, checkpointed);
+    }
+
+    /** Returns how long the batches that come from {@code sender} may have lingered at each hop. */
+    public long lingerNsFrom(int sender) {
+        InLink link = incoming.get(sender);
+        return link == null || nodeOf(sender) == nodeOf(shard) ? 0 : link.lingerNs();
     }
 
     private void send(int receiver, Batch batch, long lingerNs) {

@@ -4,16 +4,19 @@ import idem.engine.calls.Protocol;
 import idem.engine.calls.Protocols;
 import idem.engine.calls.Values;
 import idem.engine.frames.ResumePoints;
+import idem.engine.trace.Naming;
 import idem.verifier.ProgramLoader;
 import idem.verifier.heap.StaticObjects;
 import idem.verifier.program.ObjectIds;
+import java.util.Collections;
 import java.util.List;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
 
 /** A run's program as one node has loaded it. It is immutable, and all the node's shards share it. */
-public final class LoadedProgram {
+public final class LoadedProgram implements Naming {
     private final Names names;
+    private final List<String> classNames;
     private final int[] shardOf;
     private final int childShards;
     private final int[] firstPack;
@@ -26,6 +29,7 @@ public final class LoadedProgram {
     public LoadedProgram(byte[] encodedPlan) {
         Plan plan = Plan.decode(encodedPlan);
         names = plan.names();
+        classNames = plan.checked().keySet().stream().sorted().toList();
         shardOf = plan.shardOf();
         childShards = plan.childShards();
         firstPack = plan.firstPack();
@@ -50,12 +54,29 @@ public final class LoadedProgram {
         return packs.subList(firstPack[shard], lastPack[shard] + 1);
     }
 
+    @Override
     public boolean isWired(long id) {
         return id >= 0 && id < names.size();
     }
 
+    @Override
     public String nameOf(long wiredId) {
         return names.get((int) wiredId);
+    }
+
+    @Override
+    public int numberOf(Class<?> type) {
+        return Math.max(-1, Collections.binarySearch(classNames, type.getName()));
+    }
+
+    @Override
+    public String classNumbered(int number) {
+        return shortName(classNames.get(number));
+    }
+
+    /** Returns a class's name as reports show it. */
+    public static String shortName(String className) {
+        return className.substring(className.lastIndexOf('.') + 1).replace('$', '.');
     }
 
     public List<String> namesIn(int shard) {

@@ -314,7 +314,8 @@ public final class Coordinator {
     }
 
     private void save(int node, Report.Published published) {
-        var command = new RunCommand.Save(published.shard(), published.incarnation(), published.results());
+        var command = new RunCommand.Save(
+                published.shard(), published.incarnation(), published.results(), published.traces());
         // If the command had no effect, this copy of the shard is fenced off, and what it believes doesn't matter.
         var saved = new Direction.Saved(
                 published.shard(),

@@ -27,7 +27,7 @@ public record Course(
         long rollbacks,
         List<ShardRecord> shards) {
     /** That of every shard once it has been placed, since a run's first epoch has no owners. */
-    static final int FIRST_INCARNATION = 2;
+    public static final int FIRST_INCARNATION = 2;
 
     private static final long FIRST_SLACK_WORDS = 1 << 15;
     private static final long MAX_SLACK_WORDS = 1L << 40;

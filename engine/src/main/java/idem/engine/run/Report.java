@@ -1,5 +1,6 @@
 package idem.engine.run;
 
+import idem.engine.trace.ResultTrace;
 import idem.engine.wire.RecordCodec;
 import idem.verifier.outcome.Outcome;
 import java.util.List;
@@ -40,7 +41,8 @@ public sealed interface Report {
             implements Report {}
 
     /** Results whose blobs are stored, in the order published. */
-    record Published(int shard, int incarnation, List<SavedResult> results) implements Report {}
+    record Published(int shard, int incarnation, List<SavedResult> results, List<ResultTrace> traces)
+            implements Report {}
 
     /** A shard's part of the outcome, when it is asked for; {@code ids} are those of its histories. */
     record Ended(int shard, int[] ids, Outcome part) implements Report {}

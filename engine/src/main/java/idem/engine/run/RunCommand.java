@@ -1,6 +1,7 @@
 package idem.engine.run;
 
 import idem.engine.ports.BlobRef;
+import idem.engine.trace.ResultTrace;
 import java.util.List;
 
 /** An entry in the control group's log. One that names an epoch has no effect in any other, so repeats are harmless. */
@@ -12,7 +13,8 @@ public sealed interface RunCommand {
     record Commit(int epoch, List<NewLayer> layers, Verdict verdict) implements RunCommand {}
 
     /** Saves results, unless the shard has since been taken from the copy that published them. */
-    record Save(int shard, int incarnation, List<SavedResult> results) implements RunCommand {}
+    record Save(int shard, int incarnation, List<SavedResult> results, List<ResultTrace> traces)
+            implements RunCommand {}
 
     record Finish(BlobRef outcome) implements RunCommand {}
 

@@ -2,6 +2,7 @@ package idem.engine.run;
 
 import idem.engine.partition.Line;
 import idem.engine.ports.BlobRef;
+import idem.engine.trace.RunTrace;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -15,6 +16,7 @@ import org.jspecify.annotations.Nullable;
  * @param packs the shards as the wiring left them; like the shards' records, they are dropped when the run stops
  * @param line how the shards should first be placed
  * @param results in the order saved; entries are only ever added
+ * @param trace what the results waited for, which has no bearing on anything else
  * @param outcome an encoded {@link idem.verifier.outcome.Outcome}, once the run has finished
  * @param error why the run failed, or empty
  */
@@ -25,16 +27,29 @@ public record RunState(
         Line line,
         Course course,
         List<SavedResult> results,
+        RunTrace trace,
         @Nullable BlobRef outcome,
         String error) {
 
     public static RunState submitted(BlobRef plan, List<BlobRef> packs, int shards) {
         return new RunState(
-                Phase.RUNNING, plan, List.copyOf(packs), Line.EMPTY, Course.unplaced(shards), List.of(), null, "");
+                Phase.RUNNING,
+                plan,
+                List.copyOf(packs),
+                Line.EMPTY,
+                Course.unplaced(shards),
+                List.of(),
+                RunTrace.EMPTY,
+                null,
+                "");
     }
 
     public RunState along(Line firstLine) {
-        return new RunState(phase, plan, packs, firstLine, course, results, outcome, error);
+        return new RunState(phase, plan, packs, firstLine, course, results, trace, outcome, error);
+    }
+
+    public RunState withTrace(RunTrace nextTrace) {
+        return new RunState(phase, plan, packs, line, course, results, nextTrace, outcome, error);
     }
 
     /** Makes a run that has stopped, of which nothing else is left. */
@@ -46,6 +61,7 @@ public record RunState(
                 Line.EMPTY,
                 Course.unplaced(0),
                 results,
+                RunTrace.EMPTY,
                 outcome,
                 error);
     }
@@ -114,14 +130,15 @@ public record RunState(
         command.results().stream()
                 .filter(result -> offered.containsKey(result.name()))
                 .forEach(next::add);
-        return with(course, next);
+        return with(course, next).withTrace(trace.with(command.traces()));
     }
 
     private RunState with(Course nextCourse, List<SavedResult> nextResults) {
-        return new RunState(phase, plan, packs, line, nextCourse, nextResults, outcome, error);
+        return new RunState(phase, plan, packs, line, nextCourse, nextResults, trace, outcome, error);
     }
 
     private RunState stop(Phase last, @Nullable BlobRef finalOutcome, String why) {
-        return new RunState(last, plan, List.of(), Line.EMPTY, course.withoutShards(), results, finalOutcome, why);
+        return new RunState(
+                last, plan, List.of(), Line.EMPTY, course.withoutShards(), results, trace, finalOutcome, why);
     }
 }

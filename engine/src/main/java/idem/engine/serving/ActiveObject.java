@@ -9,6 +9,7 @@ import idem.engine.channels.Outbox;
 import idem.engine.frames.Strand;
 import idem.engine.futures.Cell;
 import idem.engine.futures.FutureName;
+import idem.engine.trace.Traced;
 import idem.verifier.outcome.Failure;
 import idem.verifier.outcome.Milestones;
 import idem.verifier.program.ObjectIds;
@@ -17,7 +18,7 @@ import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
 /** The engine's record of one active object. Running it wakes it: it joins its shard's queue of turns. */
-final class ActiveObject implements Caller, Runnable {
+final class ActiveObject extends Traced implements Caller, Runnable {
     static final long NOT_CHOSEN = -2;
     static final long NOBODY = -3;
 
@@ -105,7 +106,18 @@ final class ActiveObject implements Caller, Runnable {
 
     @Override
     public void run() {
+        population.tracer().woke(this);
         population.wake(this);
+    }
+
+    @Override
+    protected long id() {
+        return id;
+    }
+
+    @Override
+    protected Class<?> type() {
+        return state != null ? state.getClass() : protocol != null ? protocol.type() : Object.class;
     }
 
     @Override

@@ -16,7 +16,7 @@ public final class Glances {
     private static final ClassValue<String> SHORT_NAMES = new ClassValue<>() {
         @Override
         protected String computeValue(Class<?> type) {
-            return type.getName().substring(type.getName().lastIndexOf('.') + 1).replace('$', '.');
+            return LoadedProgram.shortName(type.getName());
         }
     };
 

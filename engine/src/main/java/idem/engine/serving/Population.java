@@ -8,6 +8,7 @@ import idem.engine.channels.Post;
 import idem.engine.futures.FutureName;
 import idem.engine.futures.FutureTable;
 import idem.engine.plan.LoadedProgram;
+import idem.engine.trace.Tracer;
 import idem.verifier.outcome.Children;
 import idem.verifier.program.ObjectIds;
 import java.util.ArrayDeque;
@@ -28,6 +29,7 @@ public final class Population implements Post.Nursery {
     private final LoadedProgram program;
     private final Post post;
     private final FutureTable futures;
+    private final Tracer tracer;
     private final Map<Long, ActiveObject> objects = new LinkedHashMap<>();
     private final ArrayDeque<ActiveObject> turns = new ArrayDeque<>();
 
@@ -46,10 +48,11 @@ public final class Population implements Post.Nursery {
     Children retired = Children.NONE;
     private long newChildren;
 
-    public Population(LoadedProgram program, Post post, FutureTable futures) {
+    public Population(LoadedProgram program, Post post, FutureTable futures, Tracer tracer) {
         this.program = program;
         this.post = post;
         this.futures = futures;
+        this.tracer = tracer;
     }
 
     @Override
@@ -57,6 +60,7 @@ public final class Population implements Post.Nursery {
         newChildren++;
         var object = new ActiveObject(child, new Inbox[] {fromParent}, this);
         objects.put(child, object);
+        tracer.woke(object);
         object.queued = true;
         unborn.addLast(object);
         turns.addLast(birth);
@@ -190,6 +194,11 @@ public final class Population implements Post.Nursery {
         return earliest;
     }
 
+    boolean isNextOfOtherType(ActiveObject object) {
+        ActiveObject next = turns.peekFirst();
+        return next != null && next.type() != object.type();
+    }
+
     @Nullable
     ActiveObject nextTurn() {
         ActiveObject object = turns.pollFirst();
@@ -217,6 +226,10 @@ public final class Population implements Post.Nursery {
 
     Post post() {
         return post;
+    }
+
+    Tracer tracer() {
+        return tracer;
     }
 
     FutureTable futures() {

@@ -33,6 +33,9 @@ public final class Server {
     private static final long BIRTH = -4;
     private static final int STEPS_BETWEEN_CLOCKS = 32;
 
+    /** In one slice, since two classes may take turns at every request. */
+    private static final int LOOKS_BETWEEN_CLASSES = 16;
+
     private final Population population;
     private final Post post;
     private final Services services;
@@ -48,6 +51,7 @@ public final class Server {
     private Strand strand = Strand.current();
     private long steps;
     private long firstStepOfSlice;
+    private int looksLeft;
     private boolean outOfTime;
 
     /**
@@ -77,6 +81,7 @@ public final class Server {
         strand.setQuantum(pollQuantum);
         Activity.enter(services);
         outOfTime = false;
+        looksLeft = LOOKS_BETWEEN_CLASSES;
         firstStepOfSlice = steps;
         try {
             while (!outOfTime) {
@@ -89,10 +94,19 @@ public final class Server {
                 turn(object);
                 object.runnerId = 0;
                 post.deliverLocally();
+                lookIfClassMayChange(object);
             }
         } finally {
             Activity.enter(null);
             strand.setYieldTest(() -> false);
+        }
+    }
+
+    /** The trace puts the time since the last look at the clock down to the latest object, which must be of the right class. */
+    private void lookIfClassMayChange(ActiveObject object) {
+        if (looksLeft > 0 && population.isNextOfOtherType(object)) {
+            looksLeft--;
+            population.tracer().sample();
         }
     }
 

@@ -17,6 +17,7 @@ import idem.engine.frames.Strand;
 import idem.engine.futures.Cell;
 import idem.engine.futures.FutureName;
 import idem.engine.tasks.TaskQueue;
+import idem.engine.trace.Traced;
 import idem.verifier.program.ObjectIds;
 import idem.verifier.program.WiredPublisher;
 import java.util.Arrays;
@@ -158,6 +159,11 @@ public final class Services extends Activity {
     /** Names the object that ran last, if any has. */
     public String lastRunning() {
         return running == null ? "" : running.name;
+    }
+
+    /** Returns the object that is running, or that ran last. */
+    public @Nullable Traced traced() {
+        return running;
     }
 
     void enter(ActiveObject object) {

@@ -2,6 +2,7 @@ package idem.engine.shard;
 
 import idem.engine.run.Interim;
 import idem.engine.run.Report;
+import idem.engine.trace.Birth;
 
 /** Whoever runs a shard. */
 public interface Driver {
@@ -13,6 +14,11 @@ public interface Driver {
 
     /** Says whether the shard should give its thread back before its slice is over. */
     boolean isHurried();
+
+    /** Says whether its objects may not run until a commit frees memory. */
+    boolean isPaused();
+
+    Birth birth();
 
     /** The shard's checkpoint of {@code epoch} is stored. */
     void checkpointed(int epoch, Report.Checkpoint checkpoint);

@@ -5,6 +5,8 @@ import idem.engine.run.Report;
 import idem.engine.run.SavedResult;
 import idem.engine.snapshot.ImageReader;
 import idem.engine.snapshot.ImageWriter;
+import idem.engine.trace.ResultTrace;
+import idem.engine.trace.Tracer;
 import java.lang.System.Logger.Level;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -26,6 +28,7 @@ final class Results {
     private final int incarnation;
     private final Surroundings world;
     private final Driver driver;
+    private final Tracer tracer;
     private final Deque<Result> unsaved = new ArrayDeque<>();
     private long bytes;
     private boolean reported;
@@ -34,6 +37,7 @@ final class Results {
     private static final class Result {
         final String name;
         final byte[] content;
+        final ResultTrace trace;
 
         @Nullable
         CompletableFuture<BlobRef> storing;
@@ -41,22 +45,24 @@ final class Results {
         @Nullable
         BlobRef blob;
 
-        Result(String name, byte[] content) {
+        Result(String name, byte[] content, ResultTrace trace) {
             this.name = name;
             this.content = content;
+            this.trace = trace;
         }
     }
 
-    Results(int shard, int incarnation, Surroundings world, Driver driver) {
+    Results(int shard, int incarnation, Surroundings world, Driver driver, Tracer tracer) {
         this.shard = shard;
         this.incarnation = incarnation;
         this.world = world;
         this.driver = driver;
+        this.tracer = tracer;
     }
 
     void add(String name, byte[] content) {
         LOG.log(Level.DEBUG, () -> "shard " + shard + " has the result " + name);
-        unsaved.addLast(new Result(name, content));
+        unsaved.addLast(new Result(name, content, tracer.published(name)));
         bytes += content.length;
     }
 
@@ -100,7 +106,12 @@ final class Results {
         if (!stored.isEmpty() && (!reported || nowNs - reportedNs >= RETRY_NS)) {
             reported = true;
             reportedNs = nowNs;
-            world.network().toCoordinator(new Report.Published(shard, incarnation, stored).toPacket());
+            long nowUs = world.trace().clock().toUs(nowNs);
+            List<ResultTrace> traces = unsaved.stream()
+                    .limit(stored.size())
+                    .map(result -> result.trace.offeredAt(nowUs))
+                    .toList();
+            world.network().toCoordinator(new Report.Published(shard, incarnation, stored, traces).toPacket());
         }
     }
 

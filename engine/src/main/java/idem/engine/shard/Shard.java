@@ -38,12 +38,17 @@ import idem.engine.snapshot.ImageWriter;
 import idem.engine.tasks.TaskImage;
 import idem.engine.tasks.TaskQueue;
 import idem.engine.tasks.TaskRunner;
+import idem.engine.trace.Arrival;
+import idem.engine.trace.Traced;
+import idem.engine.trace.Tracer;
+import idem.engine.trace.WaitKind;
 import idem.engine.wire.PacketKind;
 import idem.engine.wire.WordCursor;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One incarnation of one shard, as a state machine. Its driver calls {@link #enter}, then any of the methods that take
@@ -56,6 +61,7 @@ public final class Shard {
     private final int index;
     private final Surroundings world;
     private final Driver driver;
+    private final Tracer tracer;
     private final Links links;
     private final Subscriptions subscriptions;
     private final FutureTable futures;
@@ -90,19 +96,26 @@ public final class Shard {
         this.driver = driver;
         LoadedProgram program = world.program();
         standing = outlook.standing();
+        tracer = new Tracer(world.trace(), program, driver.birth(), this::latestObject);
         links = new Links(
-                index, outlook.owners(), standing.committed(), world.network(), world.slabs(), world.nanoClock());
-        subscriptions = new Subscriptions(index, world.relay(), world.nanoClock());
+                index,
+                outlook.owners(),
+                standing.committed(),
+                world.network(),
+                world.slabs(),
+                world.trace().clock(),
+                world.nanoClock());
+        subscriptions = new Subscriptions(index, world.relay(), tracer, world.nanoClock());
         futures = new FutureTable(program.values(), id -> program.shardOf(id) == index, subscriptions, this::await);
-        dispatch = new Dispatch(links);
+        dispatch = new Dispatch(links, tracer);
         post = new Post(
                 index, program::shardOf, futures, dispatch, world.tuning().queueBytes());
-        arrivals = new Arrivals(post, dispatch, subscriptions, links);
+        arrivals = new Arrivals(post, dispatch, subscriptions, links, tracer);
         sweeper = new Sweeper(post, links);
-        population = new Population(program, post, futures);
+        population = new Population(program, post, futures, tracer);
         post.tell(population);
         int incarnation = outlook.owners().get(index).incarnation();
-        results = new Results(index, incarnation, world, driver);
+        results = new Results(index, incarnation, world, driver, tracer);
         tasks = new TaskQueue(futures);
         taskRunner = new TaskRunner(
                 program,
@@ -146,11 +159,12 @@ public final class Shard {
 
     public void enter() {
         enteredNs = world.nanoClock().getAsLong();
+        tracer.begin(WaitKind.MESSAGES, enteredNs);
         post.enterThread();
     }
 
     /** Takes a packet from another shard, or a node's subscription. */
-    public void receive(int fromNode, byte[] packet) {
+    public void receive(int fromNode, byte[] packet, long arrivedNs) {
         packetsReceived += fromNode == links.nodeOf(index) ? 0 : 1;
         if (PacketKind.of(packet) == PacketKind.SUBSCRIPTION) {
             for (WordCursor in = new WordCursor(packet).seek(2); in.hasMore(); ) {
@@ -158,7 +172,7 @@ public final class Shard {
             }
         } else if (links.receive(packet)) {
             try {
-                arrivals.apply(packet, enteredNs);
+                arrivals.apply(fromNode, packet, arrivedNs, enteredNs);
             } catch (DivergenceException e) {
                 driver.fail(
                         describe(e.channel()) + ": " + e.getMessage()
@@ -169,8 +183,10 @@ public final class Shard {
         }
     }
 
-    public void receive(Parcel parcel) {
+    public void receive(Parcel parcel, long arrivedNs) {
+        tracer.takeIn(Arrival.ofParcel(parcel.chain(), arrivedNs));
         subscriptions.receive(parcel, links.checkpointed(), futures);
+        tracer.tookIn();
     }
 
     public void see(Outlook outlook) {
@@ -237,7 +253,10 @@ public final class Shard {
             boolean onlyComputed = server.steps() == stepsBefore + 1 && hasAwakeObjects() && dispatch.isEmpty();
             computingSlices = onlyComputed ? computingSlices + 1 : 0;
         }
-        stage = Occupation.Stage.MESSAGES;
+        if (stage != Occupation.Stage.MESSAGES) {
+            stage = Occupation.Stage.MESSAGES;
+            tracer.begin(WaitKind.MESSAGES);
+        }
         dispatch.flush();
         if (work != Work.NOTHING && (hasAwakeObjects() || tasks.hasAwaited())) {
             links.flushWhileBusy();
@@ -247,7 +266,9 @@ public final class Shard {
         subscriptions.flush(links.checkpointed());
         results.advance();
         checkpoints.sealIfReady();
-        meter.spent(world.nanoClock().getAsLong() - enteredNs);
+        long leftNs = world.nanoClock().getAsLong();
+        meter.spent(leftNs - enteredNs);
+        tracer.begin(nextWait(), leftNs);
     }
 
     /** Gives up whatever is being stored. */
@@ -336,13 +357,28 @@ public final class Shard {
         // Whole nodes may be waiting for a value that has just come, so it doesn't wait for the slice.
         subscriptions.flush(links.checkpointed());
         links.flush();
-        sliceEndNs = world.nanoClock().getAsLong() + world.tuning().sliceNs();
+        long nowNs = world.nanoClock().getAsLong();
+        sliceEndNs = nowNs + world.tuning().sliceNs();
         inTasks = work == Work.TASKS;
+        tracer.begin(inTasks ? WaitKind.TASKS : WaitKind.RUNNING, nowNs);
         stage = Occupation.Stage.OBJECTS;
+    }
+
+    /** An object that has nothing to do is most often woken by an arrival, and then its wait counts for nothing. */
+    private WaitKind nextWait() {
+        if (hasAwakeObjects() && driver.isPaused()) {
+            return WaitKind.MEMORY;
+        }
+        return hasAwakeObjects() || tasks.hasAwaited() ? WaitKind.CORE : WaitKind.FUTURE;
+    }
+
+    private @Nullable Traced latestObject() {
+        return services.traced();
     }
 
     private void checkpoint(int epoch) {
         long startNs = world.nanoClock().getAsLong();
+        tracer.begin(WaitKind.CHECKPOINT, startNs);
         dispatch.flush();
         links.flush();
         subscriptions.checkpoint(futures);
@@ -369,6 +405,7 @@ public final class Shard {
     /** It needs no pins: homes forget nothing until the next commit, and then it is no longer used. */
     private void takeInterim() {
         long startNs = world.nanoClock().getAsLong();
+        tracer.begin(WaitKind.CHECKPOINT, startNs);
         dispatch.flush();
         links.flush();
         Image image = snapshot().image();
@@ -421,7 +458,9 @@ public final class Shard {
         if (driver.isDismissed()) {
             throw new Dismissal();
         }
-        long leftNs = sliceEndNs - world.nanoClock().getAsLong();
+        long nowNs = world.nanoClock().getAsLong();
+        tracer.sample(nowNs);
+        long leftNs = sliceEndNs - nowNs;
         return leftNs <= 0 || (leftNs < MOST_GIVEN_UP * world.tuning().sliceNs() && driver.isHurried());
     }
 

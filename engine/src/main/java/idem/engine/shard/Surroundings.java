@@ -5,6 +5,7 @@ import idem.engine.links.Slabs;
 import idem.engine.plan.LoadedProgram;
 import idem.engine.ports.Blobs;
 import idem.engine.ports.Network;
+import idem.engine.trace.NodeTrace;
 import java.util.function.LongSupplier;
 
 /** All that a shard is handed. It touches nothing else, so a simulator can stand in for the world. */
@@ -15,5 +16,6 @@ public record Surroundings(
         Bundler bundler,
         Relay relay,
         Slabs slabs,
+        NodeTrace trace,
         LongSupplier nanoClock,
         Tuning tuning) {}

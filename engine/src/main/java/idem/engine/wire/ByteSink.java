@@ -3,12 +3,12 @@ package idem.engine.wire;
 import java.util.Arrays;
 
 /** A growing array of bytes. */
-final class ByteSink {
+public final class ByteSink {
     private byte[] bytes = new byte[64];
     private int end;
 
     /** Writes seven bits a byte, lowest first, with the top bit set on all but the last. */
-    void putUnsigned(long value) {
+    public void putUnsigned(long value) {
         reserve(10);
         long rest = value;
         while ((rest & ~0x7FL) != 0) {
@@ -19,7 +19,7 @@ final class ByteSink {
     }
 
     /** Writes 0, -1, 1, -2 and so on as 0, 1, 2, 3, so that small negative numbers are short too. */
-    void putSigned(long value) {
+    public void putSigned(long value) {
         putUnsigned((value << 1) ^ (value >> 63));
     }
 
@@ -30,7 +30,7 @@ final class ByteSink {
         end += content.length;
     }
 
-    byte[] toArray() {
+    public byte[] toArray() {
         return end == bytes.length ? bytes : Arrays.copyOf(bytes, end);
     }
 

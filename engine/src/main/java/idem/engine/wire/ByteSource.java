@@ -3,15 +3,15 @@ package idem.engine.wire;
 import java.util.Arrays;
 
 /** Reads what a {@link ByteSink} wrote, and trusts none of it. */
-final class ByteSource {
+public final class ByteSource {
     private final byte[] bytes;
     private int at;
 
-    ByteSource(byte[] bytes) {
+    public ByteSource(byte[] bytes) {
         this.bytes = bytes;
     }
 
-    long unsigned() {
+    public long unsigned() {
         long value = 0;
         for (int shift = 0; shift < Long.SIZE; shift += 7) {
             if (at == bytes.length) {
@@ -26,7 +26,7 @@ final class ByteSource {
         throw malformed("a number is longer than 64 bits");
     }
 
-    long signed() {
+    public long signed() {
         long folded = unsigned();
         return (folded >>> 1) ^ -(folded & 1);
     }
@@ -39,7 +39,7 @@ final class ByteSource {
         return value;
     }
 
-    int below(int limit) {
+    public int below(int limit) {
         return checkBelow(unsigned(), limit);
     }
 

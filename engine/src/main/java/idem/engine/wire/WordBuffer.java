@@ -47,6 +47,18 @@ public final class WordBuffer {
         return this;
     }
 
+    /** Puts a count, and then that many bytes, padded to a word. */
+    public WordBuffer putBytes(byte[] bytes) {
+        putInt(bytes.length);
+        for (int i = 0; i < bytes.length; i++) {
+            if (i % Integer.BYTES == 0) {
+                putInt(0);
+            }
+            words[size - 1] |= (bytes[i] & 0xFF) << (Byte.SIZE * (i % Integer.BYTES));
+        }
+        return this;
+    }
+
     public WordBuffer putString(String text) {
         putInt(text.length());
         for (int i = 0; i < text.length(); i += 2) {

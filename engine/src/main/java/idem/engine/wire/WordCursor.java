@@ -48,6 +48,15 @@ public final class WordCursor {
         words.get(target, at, count);
     }
 
+    public byte[] getBytes() {
+        byte[] bytes = new byte[words.get()];
+        for (int i = 0, word = 0; i < bytes.length; i++) {
+            word = i % Integer.BYTES == 0 ? words.get() : word >>> Byte.SIZE;
+            bytes[i] = (byte) word;
+        }
+        return bytes;
+    }
+
     public String getString() {
         char[] chars = new char[words.get()];
         for (int i = 0; i < chars.length; i += 2) {

@@ -3,6 +3,7 @@ package idem.engine.futures;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import idem.engine.ports.Network;
+import idem.engine.trace.Arrival;
 import idem.engine.wire.PacketKind;
 import idem.engine.wire.WordCursor;
 import java.util.ArrayDeque;
@@ -96,7 +97,7 @@ class RelayTest {
 
     @Test
     void aLargeValueIsPassedOnByTheNodeThatItsSubscriberWasReferredTo() {
-        var parcel = new Parcel(List.of(NAME), Parcel.FOR_EVER, new int[] {42}, new int[1_000]);
+        var parcel = new Parcel(List.of(NAME), Parcel.FOR_EVER, new int[] {42}, new int[1_000], Arrival.NO_CHAIN);
         List.of(1, 2, 3).forEach(node -> relays.get(node).changeWants(node, 0, List.of(), List.of(NAME)));
         inFlight.clear();
 
@@ -142,7 +143,7 @@ class RelayTest {
     }
 
     private static Parcel parcelOf(FutureName name) {
-        return new Parcel(List.of(name), Parcel.FOR_EVER, new int[] {42}, Parcel.NO_LARGE_VALUE);
+        return new Parcel(List.of(name), Parcel.FOR_EVER, new int[] {42}, Parcel.NO_LARGE_VALUE, Arrival.NO_CHAIN);
     }
 
     private final class Node implements Network, Relay.Surroundings {

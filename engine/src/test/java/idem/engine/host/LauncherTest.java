@@ -24,7 +24,10 @@ class LauncherTest {
         var launcher = new Launcher(new CompletableFuture<>(), new Trickle(), () -> nowNs);
         var layer = new Layer(3, new BlobRef("0".repeat(64), 37 << 20, List.of(1, 2, 3)), 0, 37 << 20);
         launcher.launch(
-                7, new ShardRunner(4, new ShardScheduler(null, () -> nowNs), null), Outlook.UNKNOWN, List.of(layer));
+                7,
+                new ShardRunner(4, null, new ShardScheduler(null, () -> nowNs), null),
+                Outlook.UNKNOWN,
+                List.of(layer));
         for (int second = 0; second < 100; second++) {
             nowNs += SECOND;
             fetchedBytes += 300_000;

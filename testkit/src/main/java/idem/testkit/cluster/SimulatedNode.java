@@ -88,6 +88,7 @@ final class SimulatedNode implements Machine {
                 blobs,
                 worker,
                 worker::nanoTime,
+                worker::peekNs,
                 world.conditions.settings(),
                 _ -> world.layout.loadedOn(node));
         var released = new CompletableFuture<Void>();

@@ -32,6 +32,11 @@ final class Worker implements Threads {
         return clockNs;
     }
 
+    /** Reads the same clock, and takes no time. */
+    long peekNs() {
+        return clockNs + Math.max(0, core.nanoTime() - clockNs);
+    }
+
     long workedNs() {
         return workedNs;
     }

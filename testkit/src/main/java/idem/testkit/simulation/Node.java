@@ -57,6 +57,7 @@ final class Node implements Network, Threads {
                 blobs,
                 this,
                 this::nanoTime,
+                () -> originNs + Math.max(clockNs, timeline.nowNs()),
                 cluster.conditions.settings(),
                 _ -> cluster.layout.loadedOn(number));
         post(dice.upTo(TICK_NS), this::tick);

@@ -22,6 +22,7 @@ final class Wires {
         int cuts;
         int connection;
         long lastDueNs;
+        long extraNs;
     }
 
     Wires(Timeline timeline, Dice dice, long latencyNs) {
@@ -47,7 +48,7 @@ final class Wires {
         if (dice.chance(weather.reordering())) {
             to.post(dice.upTo(STRAGGLER_FACTOR * latencyNs), delivery);
         } else {
-            wire.lastDueNs = Math.max(wire.lastDueNs, timeline.nowNs() + dice.upTo(latencyNs));
+            wire.lastDueNs = Math.max(wire.lastDueNs, timeline.nowNs() + wire.extraNs + dice.upTo(latencyNs));
             to.post(wire.lastDueNs - timeline.nowNs(), delivery);
         }
     }
@@ -67,6 +68,10 @@ final class Wires {
 
     void mend(Machine from, Machine to) {
         wire(from, to).cuts--;
+    }
+
+    void slowDown(Machine from, Machine to, long extraNs) {
+        wire(from, to).extraNs = extraNs;
     }
 
     /** Loses whatever is on its way. */

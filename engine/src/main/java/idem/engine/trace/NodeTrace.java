@@ -1,0 +1,46 @@
+package idem.engine.trace;
+
+import java.util.ArrayDeque;
+import java.util.Iterator;
+
+/** What the tracers of one node's shards share. It is thread-safe. */
+public final class NodeTrace {
+    private static final int CHECKPOINTS_KEPT = 64;
+
+    final int node;
+    private final RunClock clock;
+
+    /** The latest that its shards took, which tell why another had to wait for a core. */
+    private final ArrayDeque<Interval> checkpoints = new ArrayDeque<>();
+
+    private record Interval(long fromNs, long toNs) {}
+
+    public NodeTrace(int node, RunClock clock) {
+        this.node = node;
+        this.clock = clock;
+    }
+
+    public RunClock clock() {
+        return clock;
+    }
+
+    synchronized void checkpointed(long fromNs, long toNs) {
+        if (checkpoints.size() == CHECKPOINTS_KEPT) {
+            checkpoints.removeFirst();
+        }
+        checkpoints.addLast(new Interval(fromNs, toNs));
+    }
+
+    /** Returns how much of an interval went on checkpoints. */
+    synchronized long checkpointNsIn(long fromNs, long toNs) {
+        long sumNs = 0;
+        for (Iterator<Interval> older = checkpoints.descendingIterator(); older.hasNext(); ) {
+            Interval taken = older.next();
+            if (taken.toNs - fromNs <= 0) {
+                break;
+            }
+            sumNs += Math.max(0, Math.min(taken.toNs - fromNs, toNs - fromNs) - Math.max(taken.fromNs - fromNs, 0));
+        }
+        return Math.min(sumNs, toNs - fromNs);
+    }
+}

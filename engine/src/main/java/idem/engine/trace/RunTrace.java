@@ -1,0 +1,60 @@
+package idem.engine.trace;
+
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Optional;
+
+/**
+ * The traces of a run's results, which the control group keeps.
+ *
+ * @param results in the order published. One that a replay published again is here twice, since later results may have
+ *     waited for that. When there are too many, the first stands for all that were dropped.
+ */
+public record RunTrace(List<ResultTrace> results) {
+    public static final RunTrace EMPTY = new RunTrace(List.of());
+
+    static final int MOST_RESULTS = 1024;
+    private static final int SPANS_KEPT_OF_DROPPED = 64;
+
+    /** Adds those that it doesn't have. */
+    public RunTrace with(List<ResultTrace> offered) {
+        List<ResultTrace> next = new ArrayList<>(results);
+        offered.stream().filter(trace -> !has(trace)).forEach(next::add);
+        next.sort(Comparator.comparingLong(ResultTrace::publishedUs));
+        if (next.size() > MOST_RESULTS) {
+            List<ResultTrace> older = next.subList(0, next.size() - MOST_RESULTS / 2);
+            ResultTrace summary = CriticalPath.of(older, 0).summary(older.getLast(), SPANS_KEPT_OF_DROPPED);
+            older.clear();
+            next.addFirst(summary);
+        }
+        return new RunTrace(next);
+    }
+
+    /** Returns the path from the start to the last result, which there must be. */
+    public CriticalPath wholePath() {
+        return CriticalPath.of(results, 0);
+    }
+
+    /** Returns the part of {@link #wholePath} in which the last {@code count} results were published. */
+    public CriticalPath pathOfLatest(int count) {
+        int before = results.size() - count - 1;
+        return CriticalPath.of(results, before < 0 ? 0 : results.get(before).publishedUs());
+    }
+
+    /** Returns the path of a result, back to the last other result that it waited for. */
+    public Optional<CriticalPath> pathOf(String name) {
+        for (int i = 0; i < results.size(); i++) {
+            if (results.get(i).name().equals(name)) {
+                return Optional.of(CriticalPath.lastLegOf(results.subList(0, i + 1)));
+            }
+        }
+        return Optional.empty();
+    }
+
+    private boolean has(ResultTrace trace) {
+        return results.stream()
+                .anyMatch(known -> known.publishedUs() == trace.publishedUs()
+                        && known.name().equals(trace.name()));
+    }
+}

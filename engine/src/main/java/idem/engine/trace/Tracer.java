@@ -1,0 +1,168 @@
+package idem.engine.trace;
+
+import static idem.engine.trace.RunClock.NS_PER_US;
+
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** One shard's part in the trace. */
+public final class Tracer {
+    /** A path through the overlay has so many hops at most, and a batch may linger at each. */
+    private static final int HOPS = 2;
+
+    private final NodeTrace node;
+    private final RunClock clock;
+    private final Naming naming;
+    private final Birth birth;
+    private final Supplier<@Nullable Traced> latest;
+    private final TimeSheet sheet;
+    private final Cause born;
+
+    /** What is being taken in, if it has a chain. It becomes a cause only if it wakes somebody. */
+    private @Nullable Arrival arrival;
+
+    private @Nullable Cause arrived;
+
+    /** Makes a tracer for a shard that is about to be built. {@code latest} gives the object that runs or ran last. */
+    public Tracer(NodeTrace node, Naming naming, Birth birth, Supplier<@Nullable Traced> latest) {
+        this.node = node;
+        this.naming = naming;
+        this.birth = birth;
+        this.latest = latest;
+        clock = node.clock();
+        sheet = new TimeSheet(node, naming, clock.localNs());
+        born = new Cause(sheet, null);
+    }
+
+    /** Hears what the shard's time goes on from now. One that has nothing to do is said to wait for a future. */
+    public void begin(WaitKind next, long nowNs) {
+        sheet.look(nowNs, latest.get(), next);
+    }
+
+    public void begin(WaitKind next) {
+        begin(next, clock.localNs());
+    }
+
+    public void sample() {
+        sample(clock.localNs());
+    }
+
+    /** Takes a sample of what is running. */
+    public void sample(long nowNs) {
+        begin(sheet.doing(), nowNs);
+    }
+
+    /** Puts whatever is woken from now until {@link #tookIn} down to an arrival. */
+    public void takeIn(Arrival next) {
+        arrival = next.chain().length == 0 ? null : next;
+    }
+
+    public void tookIn() {
+        arrival = null;
+        arrived = null;
+    }
+
+    /** Hears that what an object waited for has come. */
+    @SuppressWarnings("ReferenceEquality") // Storing the same cause again would give the garbage collector work.
+    public void woke(Traced object) {
+        Cause now = current();
+        if (now != null && now != object.cause) {
+            object.cause = now;
+            now.waiter = now.waiter == null ? object : now.waiter;
+        }
+    }
+
+    /** Returns the cause of what is happening now, or null if the shard is doing it of its own accord. */
+    public @Nullable Cause current() {
+        if (sheet.doing() == WaitKind.RUNNING) {
+            return causeOf(latest.get());
+        }
+        if (arrived == null && arrival != null) {
+            arrived = new Cause(sheet, arrival);
+        }
+        return arrived;
+    }
+
+    /** Returns the chain for a message that is leaving because of {@code cause}. */
+    public byte[] chainOf(@Nullable Cause cause) {
+        if (cause == null) {
+            return Arrival.NO_CHAIN;
+        }
+        if (cause.sent.length == 0 || cause.sentNs != sheet.lookedNs()) {
+            cause.sent = untilNow(cause).encode();
+            cause.sentNs = sheet.lookedNs();
+        }
+        return cause.sent;
+    }
+
+    /** Ends the running object's chain at a result, and starts another there. */
+    public ResultTrace published(String name) {
+        sample();
+        Traced publisher = latest.get();
+        Chain chain = untilNow(causeOf(publisher));
+        if (publisher != null) {
+            publisher.cause = new Cause(sheet, null);
+            publisher.cause.waiter = publisher;
+            publisher.cause.chain = new Chain(WaitKind.UNTRACED, Span.NO_NODE, chain.endUs());
+        }
+        return chain.endAt(name, naming);
+    }
+
+    private Cause causeOf(@Nullable Traced object) {
+        return object == null || object.cause == null ? born : object.cause;
+    }
+
+    private Chain untilNow(Cause cause) {
+        if (cause.chain == null && cause.arrival != null) {
+            cause.chain = follow(cause.arrival, cause.sinceNs, cause.waiter);
+        }
+        Chain chain;
+        if (cause.chain == null) {
+            chain = sinceBirth();
+        } else {
+            chain = cause.chain.copy();
+            sheet.addSince(cause.reading, WaitKind.RUNNING, WaitKind.FUTURE, cause.waiter, chain);
+        }
+        chain.maker = node.node;
+        return chain;
+    }
+
+    /** It is never kept, since a node that has just started learns the time only from its first packets. */
+    private Chain sinceBirth() {
+        var chain = new Chain(birth.after(), birth.formerNode(), clock.toUs(birth.assignedNs()));
+        sheet.addWait(WaitKind.FETCH, (born.sinceNs - birth.assignedNs()) / NS_PER_US, latest.get(), chain);
+        boolean first = birth.after() == WaitKind.START;
+        sheet.addSince(
+                born.reading,
+                first ? WaitKind.RUNNING : WaitKind.REPLAY,
+                first ? WaitKind.START : WaitKind.REPLAY,
+                latest.get(),
+                chain);
+        return chain;
+    }
+
+    /** Extends the chain that came until it was taken in. Returns null if it is older than this shard. */
+    private @Nullable Chain follow(Arrival came, long takenNs, @Nullable Traced waiter) {
+        Chain chain = Chain.decode(came.chain());
+        // It may have come while earlier events were being taken in, whose time is on the sheet already.
+        long arrivedNs = takenNs - Math.max(0, takenNs - came.arrivedNs());
+        clock.wasAtLeast(chain.endUs(), came.arrivedNs());
+        if (chain.endUs() < clock.toUs(birth.assignedNs())) {
+            return null;
+        }
+        long arrivedUs = clock.toUs(arrivedNs);
+        int from = chain.maker;
+        if (came.fromNode() != Span.NO_NODE && came.fromNode() != from) {
+            // It is from the log in a checkpoint, whose new owner has just sent it again.
+            chain = new Chain(WaitKind.FAILOVER, from, arrivedUs);
+        }
+        chain.addHop(WaitKind.SENDING, from, node.node, Math.min(came.sentUs(), arrivedUs) - chain.endUs());
+        long lingerUs = Math.min(HOPS * came.lingerNs() / NS_PER_US, arrivedUs - chain.endUs());
+        chain.addHop(WaitKind.LINGER, from, node.node, lingerUs);
+        chain.addHop(WaitKind.NETWORK, from, node.node, arrivedUs - chain.endUs());
+        long checkpointNs = node.checkpointNsIn(arrivedNs, takenNs);
+        sheet.addWait(WaitKind.CHECKPOINT, checkpointNs / NS_PER_US, waiter, chain);
+        sheet.addWait(WaitKind.CORE, clock.toUs(takenNs) - chain.endUs(), waiter, chain);
+        return chain;
+    }
+}

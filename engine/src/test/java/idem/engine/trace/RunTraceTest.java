@@ -1,0 +1,65 @@
+package idem.engine.trace;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import idem.engine.wire.RecordCodec;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+
+class RunTraceTest {
+    /** A result that ran from {@code startUs}, but for its last ten microseconds, which were many short hops. */
+    private static ResultTrace result(String name, WaitKind after, long startUs, long publishedUs) {
+        var ran = new Span(WaitKind.RUNNING, 1, Span.NO_NODE, "Worker", name, startUs, publishedUs - startUs - 10);
+        return new ResultTrace(
+                name, after, 7, startUs, List.of(ran), Map.of(WaitKind.NETWORK, 10L), 1, publishedUs, publishedUs);
+    }
+
+    @Test
+    void aPathLeadsThroughTheResultsThatWereWaitedForAndPastTheOthers() {
+        RunTrace trace = RunTrace.EMPTY.with(List.of(
+                result("a", WaitKind.START, 50, 100),
+                result("beside", WaitKind.START, 50, 150),
+                result("b", WaitKind.UNTRACED, 100, 200),
+                result("c", WaitKind.FAILOVER, 900, 1000)));
+
+        assertThat(trace.wholePath().spans()).extracting(Span::object).containsExactly("", "a", "b", "", "c");
+        assertThat(trace.wholePath().usByKind())
+                .isEqualTo(Map.of(
+                        WaitKind.START, 50L, WaitKind.RUNNING, 220L, WaitKind.NETWORK, 30L, WaitKind.FAILOVER, 700L));
+        assertThat(trace.pathOf("c").orElseThrow().fromUs()).isEqualTo(200);
+        assertThat(trace.pathOfLatest(2).spans().getFirst().startUs()).isEqualTo(150);
+    }
+
+    @Test
+    void aRepeatedOfferChangesNothingButAReplayIsKept() {
+        ResultTrace first = result("a", WaitKind.START, 50, 100);
+        RunTrace trace = RunTrace.EMPTY.with(List.of(first));
+
+        assertThat(trace.with(List.of(first.offeredAt(400)))).isEqualTo(trace);
+        assertThat(trace.with(List.of(result("a", WaitKind.FAILOVER, 500, 600))).results())
+                .hasSize(2);
+    }
+
+    @Test
+    void aLongRunKeepsItsSumsAndItsLongestWaitsInBoundedRoom() {
+        int results = 5 * RunTrace.MOST_RESULTS;
+        RunTrace trace = RunTrace.EMPTY.with(List.of(result("first", WaitKind.START, 0, 100)));
+        long nowUs = 100;
+        for (int i = 1; i < results; i++) {
+            long startUs = i == 9 ? nowUs + 5000 : nowUs;
+            nowUs = startUs + 100;
+            trace = trace.with(
+                    List.of(result("r" + i, i == 9 ? WaitKind.FAILOVER : WaitKind.UNTRACED, startUs, nowUs)));
+        }
+
+        assertThat(trace.results()).hasSizeLessThanOrEqualTo(RunTrace.MOST_RESULTS);
+        assertThat(trace.wholePath().usByKind())
+                .isEqualTo(Map.of(
+                        WaitKind.RUNNING, 90L * results, WaitKind.NETWORK, 10L * results, WaitKind.FAILOVER, 5000L));
+        assertThat(trace.wholePath().longestFirst().getFirst())
+                .isEqualTo(Span.unnamed(WaitKind.FAILOVER, 7, 900, 5900));
+        RecordCodec<RunTrace> codec = RecordCodec.of(RunTrace.class);
+        assertThat(codec.decode(codec.encode(trace))).isEqualTo(trace);
+    }
+}
