@@ -368,13 +368,9 @@ public final class Server {
     }
 
     private RequestFailedException describe(Throwable thrown) {
-        MachineFailures.rethrowAnyIn(thrown);
-        if (thrown instanceof RequestFailedException passedOn) {
-            return passedOn;
-        }
         strand.pin();
         try {
-            return new RequestFailedException(thrown.getClass().getName(), Exceptions.message(thrown));
+            return Exceptions.summary(thrown);
         } finally {
             strand.unpin();
         }

@@ -49,6 +49,17 @@ class TasksTest {
         assertThat(script.state().phase()).isEqualTo(Phase.FINISHED);
     }
 
+    @Test
+    void veryLongTasksHoldUpNoOtherThatIsAwaited() {
+        var script = new Script(Workload.sized(Hogged.class), 1, 1);
+        script.runUntilSaved(1);
+        long quickNs = script.cluster.timeline.nowNs();
+        assertThat(script.state().results().getFirst().name()).isEqualTo("quick");
+        script.runUntilSaved(2);
+        assertThat(quickNs).isLessThan(script.cluster.timeline.nowNs() / 4);
+        assertThat(script.finish().violations()).isEmpty();
+    }
+
     private static long timeLostToAStall(int lag) {
         return timeToFinish(lag, SECOND * 3 / 4) - timeToFinish(lag, 0);
     }
@@ -64,6 +75,25 @@ class TasksTest {
         long endNs = script.cluster.timeline.nowNs();
         assertThat(script.finish().violations()).isEmpty();
         return endNs;
+    }
+
+    /** Two objects that each start a long task which they never read, and then wait for another. */
+    public static final class Hogged implements Program {
+        private static final long LONG_WORK = 300_000;
+
+        @Override
+        public void wire(Wiring wiring) {
+            wiring.create("slow", Paced.Starter.class, new Reader("slow", LONG_WORK, wiring.publisher("slow"))).start();
+            wiring.create("quick", Paced.Starter.class, new Reader("quick", 1000, wiring.publisher("quick"))).start();
+        }
+
+        private record Reader(String name, long work, Publisher results) implements Paced.Starter {
+            @Override
+            public void start() {
+                var _ = Idem.task(Paced.Job::run, new Paced.Job(new long[1], LONG_WORK));
+                results.publish(name, Long.toString(Idem.task(Paced.Job::run, new Paced.Job(new long[1], work)).get()[0]));
+            }
+        }
     }
 
     /** A worker that needs a task's result and a tick from elsewhere for each step, and starts the task {@code lag} early. */
