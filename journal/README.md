@@ -68,6 +68,7 @@ describes the code as it was then. For how it is now, read [ARCHITECTURE.md](../
 - [data-path-speed](data-path-speed.md): what a request costs, and each attempt to lower it.
 - [the-other-programs](the-other-programs.md): why `stencil`, `fanout` and `tally` were slow.
 - [small-machines](small-machines.md): where a period's time goes on one-core VMs.
+- [working-through-a-stall](working-through-a-stall.md): tasks, and how nodes work ahead while a fault holds up the rest.
 - [earlier-phases-first](earlier-phases-first.md): why equal shares left cores idle, and nodes that come back.
 - [a-thousand-processes](a-thousand-processes.md): a thousand nodes on one machine.
 - [six-hundred-machines](six-hundred-machines.md): each attempt at `night` on 600 VMs.

@@ -16,7 +16,6 @@ import idem.engine.frames.Strand;
 import idem.verifier.heap.RawFields;
 import idem.verifier.outcome.Failure;
 import idem.verifier.runtime.Exceptions;
-import idem.verifier.runtime.MachineFailures;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;

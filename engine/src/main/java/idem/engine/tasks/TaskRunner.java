@@ -22,7 +22,9 @@ public final class TaskRunner implements Dispatcher {
     /** One turn of a task's loop may take nanoseconds or tens of microseconds, so polls are spaced by time. */
     private static final int LOOKS_PER_SLICE = 32;
 
-    private static final int LEAST_QUANTUM = 8;
+    /** But where the clock is slow to read, looking that often would leave a task little time to work. */
+    private static final int LEAST_WORK_PER_LOOK = 16;
+
     private static final int SLICES_PER_STINT = 8;
 
     private final LoadedProgram program;
@@ -31,11 +33,10 @@ public final class TaskRunner implements Dispatcher {
     private final LongSupplier nanoClock;
     private final long sliceNs;
     private final int mostQuantum;
-    private final int leastQuantum;
     private final boolean roundTrips;
     private final BooleanSupplier yieldTest = this::shouldYield;
     private Strand strand = Strand.current();
-    private int quantum;
+    private int quantum = 1;
     private long lookedNs;
     private long steps;
     private long latestCaller;
@@ -62,8 +63,6 @@ public final class TaskRunner implements Dispatcher {
         this.sliceNs = sliceNs;
         this.roundTrips = roundTrips;
         mostQuantum = pollQuantum;
-        leastQuantum = Math.min(pollQuantum, LEAST_QUANTUM);
-        quantum = leastQuantum;
     }
 
     /** Counts the times that a task was started or resumed. */
@@ -116,11 +115,13 @@ public final class TaskRunner implements Dispatcher {
 
     private boolean shouldYield() {
         long nowNs = nanoClock.getAsLong();
-        boolean late = nowNs - lookedNs > sliceNs / LOOKS_PER_SLICE;
-        quantum = Math.clamp(late ? quantum / 2L : quantum * 2L, leastQuantum, mostQuantum);
-        lookedNs = nowNs;
+        long workedNs = nowNs - lookedNs;
+        boolean over = sliceOver.getAsBoolean();
+        lookedNs = nanoClock.getAsLong();
+        boolean late = workedNs > Math.max(sliceNs / LOOKS_PER_SLICE, LEAST_WORK_PER_LOOK * (lookedNs - nowNs));
+        quantum = Math.clamp(late ? quantum / 2L : quantum * 2L, 1, mostQuantum);
         strand.setQuantum(quantum);
-        return sliceOver.getAsBoolean();
+        return over;
     }
 
     @SuppressWarnings("unchecked") // The compiler matched the argument to the function at the call of Idem.task.

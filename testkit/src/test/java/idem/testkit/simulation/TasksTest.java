@@ -9,11 +9,15 @@ import idem.api.Program;
 import idem.api.Publisher;
 import idem.api.Wiring;
 import idem.engine.run.Phase;
+import idem.engine.shard.Tuning;
 import idem.examples.common.Scramble;
 import idem.examples.common.Sizes;
+import idem.examples.tangle.Tangle;
 import java.util.ArrayDeque;
 import java.util.Queue;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class TasksTest {
     private static final int STEPS = 60;
@@ -29,7 +33,7 @@ class TasksTest {
     @Test
     void waitingArgumentsAndResultsAreStoredOnlyOnce() {
         int words = 10_000;
-        var script = new Script(Workload.sized(Paced.class, "lag=" + STEPS / 2, "words=" + words, "work=20000"), 3, 2);
+        var script = paced(Workload.sized(Paced.class, "lag=" + STEPS / 2, "words=" + words, "work=20000"), 3, 2);
         assertThat(script.finish().violations()).isEmpty();
         long allArgumentsBytes = (long) STEPS * words * Long.BYTES;
         assertThat(script.state().committedEpoch()).isGreaterThan(12);
@@ -38,7 +42,7 @@ class TasksTest {
 
     @Test
     void aLongTaskGoesOnFromItsCheckpoint() {
-        var script = new Script(Workload.sized(Paced.class, "steps=2", "work=400000"), 3, 2);
+        var script = paced(Workload.sized(Paced.class, "steps=2", "work=400000"), 3, 2);
         script.runUntilSaved(1);
         long firstNs = script.cluster.timeline.nowNs();
         script.runUntil(() -> script.cluster.timeline.nowNs() > firstNs * 19 / 10);
@@ -51,7 +55,7 @@ class TasksTest {
 
     @Test
     void veryLongTasksHoldUpNoOtherThatIsAwaited() {
-        var script = new Script(Workload.sized(Hogged.class), 1, 1);
+        var script = paced(Workload.sized(Hogged.class), 1, 1);
         script.runUntilSaved(1);
         long quickNs = script.cluster.timeline.nowNs();
         assertThat(script.state().results().getFirst().name()).isEqualTo("quick");
@@ -60,12 +64,26 @@ class TasksTest {
         assertThat(script.finish().violations()).isEmpty();
     }
 
+    /** In these the clock is slow to read, and tasks that looked at it too often outlasted the watchdog. */
+    @ParameterizedTest
+    @CsvSource({"23,9091", "25,9061"})
+    void tasksGetOnWhereTheClockIsSlow(long tangle, long seed) {
+        Subject subject =
+                Workload.sized(Tangle.class, "seed=" + tangle, "task_odds=2").subject();
+        assertThat(Simulation.run(subject, seed).violations()).isEmpty();
+    }
+
+    /** Virtual time passes as the clock is read, so these programs take as long as is meant only at a fixed quantum. */
+    private static Script paced(Workload workload, int machines, int shards) {
+        return new Script(workload, Conditions.calm(machines, shards, new Tuning(Timeline.MS, 8, 1 << 20, false)));
+    }
+
     private static long timeLostToAStall(int lag) {
         return timeToFinish(lag, SECOND * 3 / 4) - timeToFinish(lag, 0);
     }
 
     private static long timeToFinish(int lag, long stallNs) {
-        var script = new Script(Workload.sized(Paced.class, "lag=" + lag), 3, 3);
+        var script = paced(Workload.sized(Paced.class, "lag=" + lag), 3, 3);
         script.runUntilSaved(STEPS / 4);
         Node clock = script.machineOf("clock").node;
         assertThat(clock).isNotSameAs(script.machineOf("worker").node);
@@ -83,15 +101,20 @@ class TasksTest {
 
         @Override
         public void wire(Wiring wiring) {
-            wiring.create("slow", Paced.Starter.class, new Reader("slow", LONG_WORK, wiring.publisher("slow"))).start();
-            wiring.create("quick", Paced.Starter.class, new Reader("quick", 1000, wiring.publisher("quick"))).start();
+            wiring.create("slow", Paced.Starter.class, new Reader("slow", LONG_WORK, wiring.publisher("slow")))
+                    .start();
+            wiring.create("quick", Paced.Starter.class, new Reader("quick", 1000, wiring.publisher("quick")))
+                    .start();
         }
 
         private record Reader(String name, long work, Publisher results) implements Paced.Starter {
             @Override
             public void start() {
                 var _ = Idem.task(Paced.Job::run, new Paced.Job(new long[1], LONG_WORK));
-                results.publish(name, Long.toString(Idem.task(Paced.Job::run, new Paced.Job(new long[1], work)).get()[0]));
+                results.publish(
+                        name,
+                        Long.toString(Idem.task(Paced.Job::run, new Paced.Job(new long[1], work))
+                                .get()[0]));
             }
         }
     }
