@@ -15,12 +15,14 @@ import idem.examples.common.Sizes;
 import idem.examples.tangle.Tangle;
 import java.util.ArrayDeque;
 import java.util.Queue;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 class TasksTest {
     private static final int STEPS = 60;
+    private static final int LAST_STEPS = 15;
 
     @Test
     void aNodeWorksAheadWhileWhatItWaitsForIsStalled() {
@@ -78,21 +80,30 @@ class TasksTest {
         return new Script(workload, Conditions.calm(machines, shards, new Tuning(Timeline.MS, 8, 1 << 20, false)));
     }
 
+    /** Takes the median over the last results, since a checkpoint may delay the saving of any one. */
     private static long timeLostToAStall(int lag) {
-        return timeToFinish(lag, SECOND * 3 / 4) - timeToFinish(lag, 0);
+        long[] stalledNs = timesOfLastResults(lag, SECOND * 3 / 4);
+        long[] calmNs = timesOfLastResults(lag, 0);
+        return IntStream.range(0, LAST_STEPS)
+                .mapToLong(i -> stalledNs[i] - calmNs[i])
+                .sorted()
+                .toArray()[LAST_STEPS / 2];
     }
 
-    private static long timeToFinish(int lag, long stallNs) {
+    private static long[] timesOfLastResults(int lag, long stallNs) {
         var script = paced(Workload.sized(Paced.class, "lag=" + lag), 3, 3);
         script.runUntilSaved(STEPS / 4);
         Node clock = script.machineOf("clock").node;
         assertThat(clock).isNotSameAs(script.machineOf("worker").node);
         clock.pause();
         script.cluster.timeline.after(stallNs, clock::resume);
-        script.runUntilSaved(STEPS);
-        long endNs = script.cluster.timeline.nowNs();
+        long[] savedNs = new long[LAST_STEPS];
+        for (int i = 0; i < LAST_STEPS; i++) {
+            script.runUntilSaved(STEPS - LAST_STEPS + 1 + i);
+            savedNs[i] = script.cluster.timeline.nowNs();
+        }
         assertThat(script.finish().violations()).isEmpty();
-        return endNs;
+        return savedNs;
     }
 
     /** Two objects that each start a long task which they never read, and then wait for another. */
