@@ -135,7 +135,7 @@ final class Reporter {
         for (ShardRunner runner : runners) {
             exposure = exposure.plus(runner.isYetToTrim(standing.epoch()) ? 0 : runner.exposureNs());
         }
-        return exposure;
+        return runners.stream().anyMatch(ShardRunner::isAhead) ? exposure.whileAhead() : exposure;
     }
 
     private boolean isIdle(Collection<ShardRunner> runners) {

@@ -59,6 +59,7 @@ final class ShardRunner implements Driver {
     private volatile int accountedEpoch;
     private volatile long activity;
     private volatile long exposureNs;
+    private volatile boolean ahead;
     private volatile Progress progress = new Progress(0, 0);
 
     /** The host, as its runners see it. They call it from any thread. */
@@ -142,6 +143,11 @@ final class ShardRunner implements Driver {
 
     long exposureNs() {
         return exposureNs;
+    }
+
+    /** Says whether the shard has only tasks that nobody awaits yet. */
+    boolean isAhead() {
+        return ahead;
     }
 
     long activity() {
@@ -236,6 +242,7 @@ final class ShardRunner implements Driver {
             return;
         }
         Demand demand = running.demand(!paused);
+        ahead = demand.task() != null && !demand.task().awaited();
         if (demand.objects() || demand.task() != null) {
             // It stays marked as scheduled, or mail could queue a turn that knew nothing of the tasks.
             workers.execute(slice, demand);

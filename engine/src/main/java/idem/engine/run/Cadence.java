@@ -1,7 +1,9 @@
 package idem.engine.run;
 
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.Map;
+import java.util.Set;
 
 /**
  * Decides when a busy run takes its next checkpoints, and may move shards. Checkpoints hold the run up, but without
@@ -16,7 +18,8 @@ import java.util.Map;
  * </pre>
  *
  * So hosts keep saying how long a replay would take, and the call comes early enough for its commit to bound that. Only
- * checkpoints that are too dear for it come later.
+ * checkpoints that are too dear for it come later. They are dearer, and a replay is cheaper, while most nodes have tasks
+ * to get on with.
  */
 final class Cadence {
     /** With about a second to find a loss and restore a shard, this keeps a recovery under three. */
@@ -40,12 +43,14 @@ final class Cadence {
     private static final long LEAST_BALANCING_GAP_NS = 7_000_000_000L;
 
     private final long beganNs;
+    private final Set<Integer> nodesAhead = new HashSet<>();
     private final Map<Integer, Long> replayDueNsByNode = new HashMap<>();
     private long balancingDueNs;
     private long calledNs;
     private long committedCallNs;
     private long tookNs;
     private long earliestNs;
+    private long earliestWhileAheadNs;
     private long latestNs;
     private boolean putOff;
 
@@ -55,6 +60,7 @@ final class Cadence {
         committedCallNs = nowNs;
         balancingDueNs = nowNs + 2 * USUAL_LEAST_REST_NS;
         earliestNs = nowNs + USUAL_LEAST_REST_NS;
+        earliestWhileAheadNs = earliestNs;
         latestNs = earliestNs;
     }
 
@@ -74,6 +80,7 @@ final class Cadence {
         committedCallNs = calledNs;
         putOff = false;
         replayDueNsByNode.clear();
+        nodesAhead.clear();
         long stallNs = Math.max(longestSnapshotNs, (long) (busiestNode * (double) tookNs));
         // Shards that wait for each other wait again in a replay, which hosts can't see. But they leave cores idle.
         long thriftyRestNs = Math.clamp(
@@ -82,6 +89,7 @@ final class Cadence {
         long longestRestNs = Math.max(USUAL_LEAST_REST_NS, Math.min(thriftyRestNs, calledNs - beganNs));
         long leastRestNs = Math.min(LEAST_RESTS_PER_STALL * stallNs, Math.max(USUAL_LEAST_REST_NS, tookNs));
         earliestNs = nowNs + Math.min(leastRestNs, longestRestNs);
+        earliestWhileAheadNs = nowNs + Math.min(LEAST_RESTS_PER_STALL * stallNs, longestRestNs);
         latestNs = nowNs + longestRestNs;
     }
 
@@ -90,6 +98,11 @@ final class Cadence {
         double growth = Math.min(1, (double) replayNs / (double) Math.max(1, nowNs - committedCallNs));
         double leftNs = (double) (MOST_REPLAY_NS - replayNs) / growth - (double) tookNs;
         replayDueNsByNode.put(node, nowNs + (long) Math.min(leftNs, (double) (latestNs - nowNs)));
+    }
+
+    /** Hears that {@code node} has tasks which nobody awaits yet. */
+    void heardAhead(int node) {
+        nodesAhead.add(node);
     }
 
     /**
@@ -118,7 +131,9 @@ final class Cadence {
     }
 
     boolean isDue(long nowNs) {
+        boolean mostAreAhead = 2 * nodesAhead.size() > replayDueNsByNode.size();
         return nowNs - earliestNs >= 0
+                && (!mostAreAhead || nowNs - earliestWhileAheadNs >= 0)
                 && (nowNs - latestNs >= 0 || replayDueNsByNode.values().stream().anyMatch(dueNs -> nowNs - dueNs >= 0));
     }
 }

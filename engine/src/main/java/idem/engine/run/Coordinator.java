@@ -155,6 +155,9 @@ public final class Coordinator {
             remind(now, node, status.epoch());
         } else if (status.epoch() == epoch && !checkpointWanted) {
             cadence.heard(nanoClock.getAsLong(), node, status.exposure().replayNs(coresAfterLosing(node)));
+            if (status.exposure().ahead()) {
+                cadence.heardAhead(node);
+            }
         }
         if (now.epoch.isComplete()) {
             decide(now);

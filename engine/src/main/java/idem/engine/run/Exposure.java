@@ -4,12 +4,17 @@ package idem.engine.run;
  * The work that some shards have done since their committed checkpoints, and would do again if they were lost.
  *
  * @param longestNs that of the shard that has done most
+ * @param ahead whether any of them has tasks that nobody awaits yet, which would keep its core busy during a replay elsewhere
  */
-public record Exposure(long longestNs, long totalNs) {
-    public static final Exposure NONE = new Exposure(0, 0);
+public record Exposure(long longestNs, long totalNs, boolean ahead) {
+    public static final Exposure NONE = new Exposure(0, 0, false);
 
     public Exposure plus(long shardNs) {
-        return new Exposure(Math.max(longestNs, shardNs), totalNs + shardNs);
+        return new Exposure(Math.max(longestNs, shardNs), totalNs + shardNs, ahead);
+    }
+
+    public Exposure whileAhead() {
+        return new Exposure(longestNs, totalNs, true);
     }
 
     /** Estimates how long so many {@code cores} would need for it. A shard can use only one. */

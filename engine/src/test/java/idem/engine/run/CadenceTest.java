@@ -63,6 +63,13 @@ class CadenceTest {
     }
 
     @Test
+    void restsThreeTimesAsLongAsTheStallWhileNodesCouldWorkThroughAReplay() {
+        checkpoint(2_000, 10, 1);
+        cadence.heardAhead(1);
+        assertThat(restMs(sinceMs -> sinceMs)).isEqualTo(6_000);
+    }
+
+    @Test
     void measuresAYoungRunAgainSoon() {
         nowMs = 2_500;
         checkpoint(1_000, 10, 0.8);
