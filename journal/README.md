@@ -35,6 +35,7 @@ describes the code as it was then. For how it is now, read [ARCHITECTURE.md](../
 - [incremental-images](incremental-images.md): storing only what has changed.
 - [what-checkpoints-cost](what-checkpoints-cost.md): their disk and time, and the remedies.
 - [bounding-the-replay](bounding-the-replay.md): timing checkpoints so that a loss at any moment is soon made good.
+- [interim-checkpoints](interim-checkpoints.md): moves that copy first, hubs that checkpoint by themselves, and the other waits after a fault.
 - [blob-store](blob-store.md): three copies of everything, despite slow, dead and rotting disks.
 
 ## Placement

@@ -137,17 +137,17 @@ final class ShardRunner implements Driver {
         return shard != null && accountedEpoch < epoch;
     }
 
+    /** Says whether the shard has tasks, none of which is awaited yet. */
+    boolean isAhead() {
+        return ahead;
+    }
+
     boolean isIdle() {
         return idle;
     }
 
     long exposureNs() {
         return exposureNs;
-    }
-
-    /** Says whether the shard has only tasks that nobody awaits yet. */
-    boolean isAhead() {
-        return ahead;
     }
 
     long activity() {
