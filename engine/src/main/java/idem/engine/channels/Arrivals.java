@@ -7,6 +7,7 @@ import idem.engine.links.Header;
 import idem.engine.links.Links;
 import idem.engine.trace.Arrival;
 import idem.engine.trace.Tracer;
+import idem.engine.wire.ByteSource;
 import idem.engine.wire.MalformedException;
 import idem.engine.wire.WordCursor;
 import java.util.ArrayList;
@@ -21,8 +22,6 @@ public final class Arrivals {
     private final Tracer tracer;
     private final List<Cell> mentioned = new ArrayList<>();
     private long segments;
-    /** The least of the batch being applied. */
-    private long slackNs;
 
     public Arrivals(Post post, Dispatch dispatch, Subscriptions subscriptions, Links links, Tracer tracer) {
         this.post = post;
@@ -37,40 +36,48 @@ public final class Arrivals {
         return segments;
     }
 
+    /** Takes a batch as {@link BatchWriter} lays it out. */
     public void apply(int fromNode, byte[] batch, long arrivedNs, long nowNs) {
-        slackNs = Long.MAX_VALUE;
-        var in = new WordCursor(batch);
-        int itemsEnd = in.seek(Header.WORDS).getInt();
+        var in = new ByteSource(batch).seek(BatchWriter.SEGMENTS_END);
+        int segmentsEnd = in.getInt();
         long lingerNs = links.lingerNsFrom(Header.fromShard(batch));
-        tracer.takeIn(new Arrival(in.getBytes(), fromNode, Header.sentUs(batch), lingerNs, arrivedNs));
-        int itemsStart = in.position();
-        Cell[] cells = post.futures().absorb(in.seek(itemsEnd));
-        in.seek(itemsStart);
-        while (in.position() < itemsEnd) {
-            switch (in.getInt()) {
-                case Dispatch.SEGMENT -> segment(in, cells, nowNs);
-                case Dispatch.CREDIT -> post.credited(Channel.read(in), in.getLong());
-                case Dispatch.FORGET -> post.forgetInbox(Channel.read(in));
-                case Dispatch.PIN -> pin(Header.fromShard(batch), in);
-                default -> throw new MalformedException("a batch holds an unknown item");
-            }
+        tracer.takeIn(new Arrival(in.bytes(), fromNode, Header.sentUs(batch), lingerNs, arrivedNs));
+        Cell[] cells = applyFuturesAndNotes(batch, Math.ceilDiv(segmentsEnd, Integer.BYTES));
+        long leastSlackNs = Long.MAX_VALUE;
+        while (in.position() < segmentsEnd) {
+            Inbox inbox = post.receiving(in.signed(), in.signed(), in.unsigned() != 0);
+            leastSlackNs = Math.min(leastSlackNs, inbox.slackNs(nowNs));
+            segment(inbox, in, cells);
         }
-        if (slackNs != Long.MAX_VALUE) {
-            links.observeSlack(Header.fromShard(batch), slackNs);
+        if (leastSlackNs != Long.MAX_VALUE) {
+            links.observeSlack(Header.fromShard(batch), leastSlackNs);
         }
         tracer.tookIn();
     }
 
-    private void segment(WordCursor in, Cell[] cells, long nowNs) {
-        Inbox inbox = post.receiving(Channel.read(in));
-        slackNs = Math.min(slackNs, inbox.slackNs(nowNs));
-        long start = in.getLong();
+    private Cell[] applyFuturesAndNotes(byte[] batch, int start) {
+        var in = new WordCursor(batch).seek(start);
+        Cell[] cells = post.futures().absorb(in);
+        while (in.hasMore()) {
+            switch (in.getInt()) {
+                case Dispatch.CREDIT -> post.credited(Channel.read(in), in.getLong());
+                case Dispatch.FORGET -> post.forgetInbox(Channel.read(in));
+                case Dispatch.PIN -> pin(Header.fromShard(batch), in);
+                default -> throw new MalformedException("a batch holds an unknown note");
+            }
+        }
+        return cells;
+    }
+
+    private void segment(Inbox inbox, ByteSource in, Cell[] cells) {
+        long start = in.unsigned();
+        int positions = (int) in.unsigned();
         long startHash = in.getLong();
         long endHash = in.getLong();
-        for (int left = in.getInt(); left > 0; left--) {
-            mentioned.add(cells[in.getInt()]);
+        for (long left = in.unsigned(); left > 0; left--) {
+            mentioned.add(cells[in.below(cells.length)]);
         }
-        if (inbox.take(start, startHash, endHash, in, mentioned)) {
+        if (inbox.take(start, startHash, endHash, positions, in, mentioned)) {
             segments++;
         }
         mentioned.clear();

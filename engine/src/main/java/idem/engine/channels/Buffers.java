@@ -3,7 +3,7 @@ package idem.engine.channels;
 import java.util.Arrays;
 
 /**
- * A worker thread's spare arrays. A channel holds one only while it has words in it, so the few that are in use stay in
+ * A worker thread's scratch space and spare arrays. A channel holds an array only while it has words in it, so the few that are in use stay in
  * the cache, and 100,000 quiet channels cost no memory.
  */
 final class Buffers {
@@ -21,6 +21,7 @@ final class Buffers {
             Runtime.getRuntime().maxMemory() / 16 / Runtime.getRuntime().availableProcessors() / Integer.BYTES;
 
     final KeySort keySort = new KeySort();
+    final BatchWriter batchWriter = new BatchWriter();
 
     private final int[][][] spare = new int[MOST_SHIFT + 1][1][];
     private final int[] counts = new int[MOST_SHIFT + 1];

@@ -32,7 +32,9 @@ public record Channel(long sender, long receiver, boolean replies) {
 
     /** Digests one end's view of the stream. It is zero while the stream is empty, since the other end may not exist. */
     long digest(long length, long hash) {
-        return length == 0 || isSorted() ? 0 : ObjectIds.mix(ObjectIds.mix(identity() + length) + hash);
+        return length == 0 || isSorted()
+                ? 0
+                : ObjectIds.mix(ObjectIds.mix(identity(sender, receiver, replies) + length) + hash);
     }
 
     @Override
@@ -45,10 +47,14 @@ public record Channel(long sender, long receiver, boolean replies) {
 
     @Override
     public int hashCode() {
-        return (int) identity();
+        return hashOf(sender, receiver, replies);
     }
 
-    private long identity() {
+    static int hashOf(long sender, long receiver, boolean replies) {
+        return (int) identity(sender, receiver, replies);
+    }
+
+    private static long identity(long sender, long receiver, boolean replies) {
         return ObjectIds.mix(sender * SPREAD + 2 * receiver + (replies ? 1 : 0));
     }
 }

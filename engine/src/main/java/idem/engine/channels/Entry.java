@@ -1,5 +1,7 @@
 package idem.engine.channels;
 
+import idem.engine.wire.WordBuffer;
+
 /**
  * The layout of one entry in a stream. A <em>run</em> holds any number of flat requests of one method, and any other entry
  * one item.
@@ -76,6 +78,20 @@ public final class Entry {
     /** Counts the words of an entry that take no position. */
     static int framing(int header) {
         return !isRun(header) ? 0 : carriesFuture(header) ? 4 : 2;
+    }
+
+    /**
+     * Copies the entries between two indexes, less those in the first so many {@code positions}. Returns how many of those
+     * lie beyond them.
+     */
+    static long copyAfter(long positions, int[] words, int from, int to, WordBuffer out) {
+        long left = positions;
+        int entry = from;
+        for (; left > 0 && entry < to; entry = end(words, entry)) {
+            left -= end(words, entry) - entry - framing(words[entry]);
+        }
+        out.append(words, entry, to);
+        return left;
     }
 
     /** Counts the requests in the entry at {@code at}. */

@@ -1,14 +1,17 @@
 package idem.engine.channels;
 
+import static java.util.Objects.requireNonNull;
+
 import idem.api.Future;
 import idem.engine.calls.Protocol;
 import idem.engine.calls.WordReader;
 import idem.engine.calls.Words;
 import idem.engine.futures.Cell;
 import idem.engine.futures.FutureName;
+import idem.engine.wire.ByteSource;
 import idem.engine.wire.WordBuffer;
-import idem.engine.wire.WordCursor;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -21,8 +24,11 @@ public final class Inbox extends WordReader {
     final Channel channel;
     private final Post post;
 
-    /** Every request needs this, and the channel would be one more cache line to fetch. */
+    /** Every segment needs these, and the channel would be one more cache line to fetch. */
     private final long sender;
+
+    private final long receiver;
+    private final boolean replies;
 
     /** The position up to which words have come, and, if from another shard, their hash. */
     long received;
@@ -40,10 +46,14 @@ public final class Inbox extends WordReader {
 
     boolean closed;
 
-    /** The futures that the queued words may mention, in order. Holding them here keeps their values. */
-    final ArrayDeque<Cell> attached = new ArrayDeque<>(0);
+    /** What the last checkpoint has of the queue, if that is worth building on. */
+    @Nullable
+    SavedQueue saved;
 
+    /** The futures that the queued words may mention, in order. Holding them keeps their values. Most often there is one. */
     private @Nullable Cell firstAttached;
+
+    private @Nullable ArrayDeque<Cell> laterAttached;
 
     /** The number of the future that was read last, and how often in a row it has been. */
     private long phaseNumber;
@@ -61,6 +71,8 @@ public final class Inbox extends WordReader {
         this.post = post;
         this.channel = channel;
         sender = channel.sender();
+        receiver = channel.receiver();
+        replies = channel.replies();
     }
 
     public long sender() {
@@ -108,8 +120,7 @@ public final class Inbox extends WordReader {
 
     /** Names the future that was read last, or else the first that is queued, if there is one. */
     public @Nullable FutureName phase() {
-        Cell cell = attached.peekFirst();
-        return cell == null ? null : cell.name();
+        return firstAttached == null ? null : firstAttached.name();
     }
 
     /** Says whether a request is queued, and not only marks. */
@@ -157,7 +168,7 @@ public final class Inbox extends WordReader {
         end += 2 + length;
         // The wiring has no outbox, so these lie before the stream's start, and earn no credit.
         consumed -= 2 + length;
-        attached.addAll(mentioned);
+        mentioned.forEach(this::attach);
     }
 
     @Override
@@ -243,24 +254,26 @@ public final class Inbox extends WordReader {
     void takeFrom(Outbox outbox) {
         int count = outbox.size();
         int positions = outbox.positions();
-        attach(outbox.attached);
+        for (int i = 0; i < outbox.mentions(); i++) {
+            attach(outbox.mentioned(i));
+        }
         add(outbox.detach(), count, positions);
     }
 
     /** Takes the new part of a segment from another shard, and says whether there was any. */
-    boolean take(long start, long startHash, long endHash, WordCursor in, List<Cell> mentioned) {
-        int positions = in.getInt();
-        int length = in.getInt();
+    boolean take(long start, long startHash, long endHash, int positions, ByteSource in, List<Cell> mentioned) {
+        int length = (int) in.unsigned();
+        int packedBytes = in.getInt();
         long overlap = received - start;
         if (overlap > positions) {
-            in.seek(in.position() + length);
+            in.seek(in.position() + packedBytes);
             return false;
         }
         if (overlap < 0) {
             throw new DivergenceException(channel, "some of its messages are missing");
         }
         int[] array = post.buffers().take(length);
-        in.copyTo(array, 0, length);
+        EntryCodec.unpack(in, array, 0, length);
         if (startHash + StreamHash.of(array, (int) overlap, start) != hash) {
             throw new DivergenceException(channel, "a replay sent other messages than were sent before");
         }
@@ -269,32 +282,59 @@ public final class Inbox extends WordReader {
             System.arraycopy(array, repeated, array, 0, length - repeated);
         }
         hash = endHash;
-        attach(mentioned);
+        for (int i = 0; i < mentioned.size(); i++) {
+            attach(mentioned.get(i));
+        }
         add(array, length - repeated, positions - (int) overlap);
         return overlap < positions;
     }
 
     /** Takes a run that a merge has put in order, in an array that nobody else holds. */
     void takeSorted(int[] run, @Nullable Cell future) {
-        if (future != null) {
-            attached.addLast(future);
-        }
+        firstAttached = future;
         words = run;
         end = Entry.end(run, 0);
         received += end - Entry.payload(run, 0);
     }
 
-    /** Leaves the queue's arrays as they are: a new, large one would live just long enough to be promoted. */
-    void copyQueueTo(WordBuffer out) {
-        out.append(words, at, end);
+    /** Copies the queued entries from a position on, at which one must start. */
+    void copyQueueTo(WordBuffer out, long from) {
+        long unwanted = Entry.copyAfter(from - consumed, words, at, end, out);
         if (overflow != null) {
-            overflow.copyTo(out);
+            overflow.copyAfter(unwanted, out);
         }
     }
 
-    void restore(int[] queue) {
+    /** Takes entries of which so many {@code positions} have been served. */
+    void restore(int[] queue, int positions) {
+        at = Entry.skip(queue, 0, positions);
         words = queue;
         end = queue.length;
+    }
+
+    boolean isOf(long otherSender, long otherReceiver, boolean ofReplies) {
+        return sender == otherSender && receiver == otherReceiver && replies == ofReplies;
+    }
+
+    List<Cell> attached() {
+        List<Cell> cells = new ArrayList<>();
+        if (firstAttached != null) {
+            cells.add(firstAttached);
+        }
+        if (laterAttached != null) {
+            cells.addAll(laterAttached);
+        }
+        return cells;
+    }
+
+    @SuppressWarnings("ReferenceEquality") // One cell serves any number of mentions in a row.
+    void attach(Cell cell) {
+        if (firstAttached == null) {
+            firstAttached = cell;
+        } else if (cell != (laterAttached == null ? firstAttached : laterAttached.getLast())) {
+            laterAttached = laterAttached == null ? new ArrayDeque<>(3) : laterAttached;
+            laterAttached.addLast(cell);
+        }
     }
 
     private static long keyOfEntry(int[] array, int entry, Protocol protocol) {
@@ -322,15 +362,6 @@ public final class Inbox extends WordReader {
         overflow = null;
     }
 
-    @SuppressWarnings("ReferenceEquality") // One cell serves any number of mentions in a row.
-    private void attach(List<Cell> cells) {
-        for (int i = 0; i < cells.size(); i++) {
-            if (attached.peekLast() != cells.get(i)) {
-                attached.addLast(cells.get(i));
-            }
-        }
-    }
-
     /** Queues the first {@code count} words of an array that nobody else holds. */
     private void add(int[] array, int count, int positions) {
         received += positions;
@@ -352,7 +383,7 @@ public final class Inbox extends WordReader {
             at = end;
             consumed = received;
             tidy();
-        } else if (channel.replies()) {
+        } else if (replies) {
             fillFutures();
         } else if (waiter != null) {
             waiter.run();
@@ -363,7 +394,7 @@ public final class Inbox extends WordReader {
     private void fillFutures() {
         while (!isEmpty()) {
             var _ = open();
-            var name = new FutureName(channel.receiver(), getLong());
+            var name = new FutureName(receiver, getLong());
             Cell[] nested = new Cell[words[entryEnd - 1]];
             int valueEnd = entryEnd - 1 - nested.length * Entry.NAME_WORDS;
             int[] value = Arrays.copyOfRange(words, at, valueEnd);
@@ -378,12 +409,12 @@ public final class Inbox extends WordReader {
 
     /** The futures in the words are a subsequence of those attached, which also has those of dropped repeats. */
     private Cell advanceTo(long caller, long number) {
-        Cell cell = firstAttached != null ? firstAttached : attached.getFirst();
+        Cell cell = requireNonNull(firstAttached);
         while (cell.number() != number || cell.caller() != caller) {
-            attached.removeFirst();
-            cell = attached.getFirst();
+            cell = requireNonNull(laterAttached).removeFirst();
+            firstAttached = cell;
+            laterAttached = laterAttached.isEmpty() ? null : laterAttached;
         }
-        firstAttached = cell;
         return cell;
     }
 
@@ -402,8 +433,9 @@ public final class Inbox extends WordReader {
         if (overflow == null) {
             words = Buffers.NONE;
             end = 0;
-            attached.clear();
             firstAttached = null;
+            laterAttached = null;
+            saved = null;
             return;
         }
         Overflow.Piece piece = overflow.removeFirst();

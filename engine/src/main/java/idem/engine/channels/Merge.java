@@ -193,8 +193,39 @@ public final class Merge {
         int sender = (int) inbox.sender();
         for (int i = first; i < first + count; i++, from += stride) {
             int to = start + places[i] * step;
-            System.arraycopy(words, from, run, to, stride);
+            copy(words, from, run, to, stride);
             run[to + stride] = sender;
+        }
+    }
+
+    /** For so few words, either a loop or a call would cost more than the copying. */
+    @SuppressWarnings("fallthrough")
+    private static void copy(int[] words, int from, int[] run, int to, int count) {
+        switch (count) {
+            case 8:
+                run[to + 7] = words[from + 7];
+            // falls through
+            case 7:
+                run[to + 6] = words[from + 6];
+            // falls through
+            case 6:
+                run[to + 5] = words[from + 5];
+            // falls through
+            case 5:
+                run[to + 4] = words[from + 4];
+            // falls through
+            case 4:
+                run[to + 3] = words[from + 3];
+            // falls through
+            case 3:
+                run[to + 2] = words[from + 2];
+            // falls through
+            case 2:
+                run[to + 1] = words[from + 1];
+                run[to] = words[from];
+                break;
+            default:
+                System.arraycopy(words, from, run, to, count);
         }
     }
 }

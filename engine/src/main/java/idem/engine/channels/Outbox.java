@@ -40,9 +40,6 @@ public final class Outbox extends Outlet {
     /** Whether the checkpoint being taken has found a reference that writes here. */
     boolean referenced;
 
-    /** The futures in the words that have not left, with no two neighbours the same. */
-    final List<Cell> attached = new ArrayList<>(0);
-
     @Nullable
     Inbox localInbox;
 
@@ -67,7 +64,11 @@ public final class Outbox extends Outlet {
     private int framing;
 
     private int expectedWords;
-    private @Nullable NamedFuture<?> lastAttached;
+
+    /** The futures in the words that have not left, with no two neighbours the same. Most often there is only a last. */
+    private @Nullable List<Cell> earlierMentioned;
+
+    private @Nullable Cell lastMentioned;
     private @Nullable Runnable waiter;
 
     Outbox(Post post, Channel channel, int receiverShard) {
@@ -230,6 +231,17 @@ public final class Outbox extends Outlet {
         return end - framing;
     }
 
+    /** Counts the futures in those words. */
+    int mentions() {
+        return (earlierMentioned == null ? 0 : earlierMentioned.size()) + (lastMentioned == null ? 0 : 1);
+    }
+
+    Cell mentioned(int index) {
+        return earlierMentioned != null && index < earlierMentioned.size()
+                ? earlierMentioned.get(index)
+                : requireNonNull(lastMentioned);
+    }
+
     /** Gives the last run its length, after which {@link #array} holds whole entries. */
     void closeRun() {
         if (runStart != NO_ENTRY) {
@@ -249,8 +261,8 @@ public final class Outbox extends Outlet {
         expectedWords = Math.min(end, Post.LEAST_WINDOW_WORDS);
         words = Buffers.NONE;
         end = 0;
-        attached.clear();
-        lastAttached = null;
+        earlierMentioned = null;
+        lastMentioned = null;
         return array;
     }
 
@@ -270,11 +282,15 @@ public final class Outbox extends Outlet {
     @Override
     @SuppressWarnings("ReferenceEquality") // This only skips work, and must cost next to nothing.
     protected void attach(NamedFuture<?> future) {
-        if (future != lastAttached) {
-            lastAttached = future;
-            attached.add((Cell) future);
-            post.futures().escape((Cell) future);
+        if (future == lastMentioned) {
+            return;
         }
+        if (lastMentioned != null) {
+            earlierMentioned = earlierMentioned == null ? new ArrayList<>() : earlierMentioned;
+            earlierMentioned.add(lastMentioned);
+        }
+        lastMentioned = (Cell) future;
+        post.futures().escape(lastMentioned);
     }
 
     @SuppressWarnings("ReferenceEquality") // As in append.

@@ -31,9 +31,11 @@ final class Overflow {
         return array;
     }
 
-    void copyTo(WordBuffer out) {
+    /** Copies all the entries but those in the first so many {@code positions}. */
+    void copyAfter(long positions, WordBuffer out) {
+        long left = positions;
         for (Piece piece : pieces) {
-            out.append(piece.array, 0, piece.end);
+            left = Entry.copyAfter(left, piece.array, 0, piece.end, out);
         }
     }
 

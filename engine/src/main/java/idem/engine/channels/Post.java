@@ -27,7 +27,7 @@ public final class Post {
     private final long queueBudgetWords;
 
     final Map<Channel, Outbox> outboxes = new HashMap<>();
-    final Map<Channel, Inbox> inboxes = new HashMap<>();
+    final Inboxes inboxes = new Inboxes();
     private final List<Outbox> writtenLocally = new ArrayList<>();
     private Buffers buffers = Buffers.ofThisThread();
     private long slackWords;
@@ -77,16 +77,16 @@ public final class Post {
     }
 
     public Inbox inbox(Channel channel) {
-        Inbox inbox = inboxes.get(channel);
+        Inbox inbox = inboxes.find(channel);
         if (inbox == null) {
             inbox = new Inbox(this, channel);
-            inboxes.put(channel, inbox);
+            inboxes.add(inbox);
         }
         return inbox;
     }
 
     public @Nullable Inbox existingInbox(Channel channel) {
-        return inboxes.get(channel);
+        return inboxes.find(channel);
     }
 
     /** Says, once, that a request has been read which follows a long run of requests that carried another future. */
@@ -103,7 +103,8 @@ public final class Post {
         for (int i = 0; i < writtenLocally.size(); i++) {
             Outbox outbox = writtenLocally.get(i);
             if (outbox.localInbox == null) {
-                outbox.localInbox = receiving(outbox.channel);
+                Channel channel = outbox.channel;
+                outbox.localInbox = receiving(channel.sender(), channel.receiver(), channel.replies());
             }
             outbox.localInbox.takeFrom(outbox);
         }
@@ -124,16 +125,17 @@ public final class Post {
         for (Outbox outbox : outboxes.values()) {
             sum += outbox.channel.digest(outbox.position, outbox.hash);
         }
-        for (Inbox inbox : inboxes.values()) {
+        for (Inbox inbox : inboxes.list()) {
             sum -= inbox.channel.digest(inbox.received, inbox.hash);
         }
         return sum;
     }
 
     /** Returns the inbox for words that have come, and makes the receiver if it is a new child. */
-    Inbox receiving(Channel channel) {
-        Inbox inbox = inboxes.get(channel);
+    Inbox receiving(long sender, long receiver, boolean replies) {
+        Inbox inbox = inboxes.find(sender, receiver, replies);
         if (inbox == null) {
+            var channel = new Channel(sender, receiver, replies);
             inbox = inbox(channel);
             if (isFromParent(channel) && nursery != null) {
                 nursery.conceive(channel.receiver(), inbox);
@@ -156,7 +158,7 @@ public final class Post {
     }
 
     void forgetInbox(Channel channel) {
-        Inbox inbox = inboxes.get(channel);
+        Inbox inbox = inboxes.find(channel);
         if (inbox == null) {
             return;
         }

@@ -6,7 +6,9 @@ import idem.engine.futures.FutureName;
 import idem.engine.links.Links;
 import idem.engine.snapshot.ImageReader;
 import idem.engine.snapshot.ImageWriter;
+import idem.engine.wire.ByteSink;
 import idem.engine.wire.WordBuffer;
+import java.util.List;
 
 /** A shard's channels in its checkpoint. Outboxes are flushed first, so only inboxes have words. */
 public final class PostImage {
@@ -25,8 +27,8 @@ public final class PostImage {
         }
         out.writeInt(post.inboxes.size());
         var queue = new WordBuffer();
-        var codec = new QueueCodec();
-        for (Inbox inbox : post.inboxes.values()) {
+        var packed = new ByteSink();
+        for (Inbox inbox : post.inboxes.list()) {
             write(inbox.channel, out);
             out.writeLong(inbox.received);
             out.writeLong(inbox.received - inbox.consumed);
@@ -34,12 +36,10 @@ public final class PostImage {
             out.writeLong(inbox.creditAt);
             out.writeLong(inbox.lastKey);
             out.writeBoolean(inbox.closed);
-            queue.clear();
-            inbox.copyQueueTo(queue);
-            out.writeInt(queue.size());
-            out.writeBytes(codec.pack(queue.array(), queue.size()));
-            out.writeInt(inbox.attached.size());
-            for (Cell cell : inbox.attached) {
+            SavedQueue.write(inbox, queue, packed, out);
+            List<Cell> attached = inbox.attached();
+            out.writeInt(attached.size());
+            for (Cell cell : attached) {
                 held.add(cell);
                 out.writeLong(cell.caller());
                 out.writeLong(cell.number());
@@ -68,10 +68,9 @@ public final class PostImage {
             inbox.creditAt = in.readLong();
             inbox.lastKey = in.readLong();
             inbox.closed = in.readBoolean();
-            int queued = in.readInt();
-            inbox.restore(new QueueCodec().unpack(in.readBytes(), queued));
+            SavedQueue.read(inbox, in);
             for (int cells = in.readInt(); cells > 0; cells--) {
-                inbox.attached.add(post.futures().named(new FutureName(in.readLong(), in.readLong())));
+                inbox.attach(post.futures().named(new FutureName(in.readLong(), in.readLong())));
             }
         }
     }

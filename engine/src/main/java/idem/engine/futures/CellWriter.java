@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.ToIntFunction;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Writes what is known of some futures, and of all those nested in their values. {@link FutureTable#absorb} reads it.
@@ -28,10 +29,15 @@ public final class CellWriter {
     static final int UNSETTLED = 3;
     static final int AT_HOME = 4;
 
+    private static final int FEW_CELLS = 8;
+
     private final ToIntFunction<Cell> kindIfLarge;
     private final boolean wholeHeap;
     private final List<Cell> cells = new ArrayList<>(2);
-    private final IdentityHashMap<Cell, Integer> indexes = new IdentityHashMap<>(2);
+
+    /** Null while there are so few cells that looking through them is quicker. */
+    private @Nullable IdentityHashMap<Cell, Integer> indexes;
+
     private final Set<FutureName> largeInUse = new LinkedHashSet<>(0);
     private final List<Cell.Producer> producers = new ArrayList<>(0);
 
@@ -78,13 +84,35 @@ public final class CellWriter {
     }
 
     /** Includes a cell, whether or not anything refers to it. */
+    @SuppressWarnings("ReferenceEquality") // Two cells may have one name.
     int include(Cell cell) {
-        Integer index = indexes.putIfAbsent(cell, cells.size());
-        if (index != null) {
-            return index;
+        if (indexes == null && cells.size() > FEW_CELLS) {
+            indexes = new IdentityHashMap<>();
+            for (Cell known : cells) {
+                indexes.put(known, indexes.size());
+            }
+        }
+        if (indexes == null) {
+            for (int i = 0; i < cells.size(); i++) {
+                if (cells.get(i) == cell) {
+                    return i;
+                }
+            }
+        } else {
+            Integer index = indexes.putIfAbsent(cell, cells.size());
+            if (index != null) {
+                return index;
+            }
         }
         cells.add(cell);
         return cells.size() - 1;
+    }
+
+    /** Makes it as good as new. */
+    public void clear() {
+        cells.clear();
+        indexes = null;
+        largeInUse.clear();
     }
 
     /** Writes the cells, and returns the names of those whose values a reader will have to get from their homes. */

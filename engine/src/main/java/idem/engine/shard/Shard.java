@@ -107,7 +107,7 @@ public final class Shard {
                 world.nanoClock());
         subscriptions = new Subscriptions(index, world.relay(), tracer, world.nanoClock());
         futures = new FutureTable(program.values(), id -> program.shardOf(id) == index, subscriptions, this::await);
-        dispatch = new Dispatch(links, tracer);
+        dispatch = new Dispatch(index, links, tracer);
         post = new Post(
                 index, program::shardOf, futures, dispatch, world.tuning().queueBytes());
         arrivals = new Arrivals(post, dispatch, subscriptions, links, tracer);

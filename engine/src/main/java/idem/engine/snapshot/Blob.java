@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
  * manifest = count:4 (name:16 length:4)*    this blob's chunks, in order
  *            count:4 (seal:8)*              the earlier blobs that it needs, oldest first
  *            count:4 (place:4)*             the chunks of the stream
- *            count:4 (place:4)*             the chunks of the large arrays
+ *            count:4 (place:4)*             the chunks of the large arrays, and sealed bytes
  * place    = age:1 number:3                 age 0 is this blob; -n stands for n chunks of zeros
  * </pre>
  *

@@ -1,6 +1,7 @@
 package idem.engine.snapshot;
 
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 
 /** Checks a chain of blobs, and hands out the newest one's chunks in the order written. */
@@ -50,6 +51,16 @@ final class ChunkReader {
 
     Blob holderOf(int place) {
         return newestFirst.get(Blob.ageOf(place));
+    }
+
+    /** Returns a copy of the next chunk that is not part of the stream. */
+    byte[] nextWhole() {
+        if (zerosLeft > 0 || nextArray == newest.arrayPlaces.length || newest.arrayPlaces[nextArray] < 0) {
+            throw ImageException.misread("it has no sealed bytes here");
+        }
+        int place = newest.arrayPlaces[nextArray++];
+        Blob blob = holderOf(place);
+        return Arrays.copyOfRange(blob.bytes, blob.start(place), blob.end(place));
     }
 
     /** Fills a primitive array that is still all zeros. */

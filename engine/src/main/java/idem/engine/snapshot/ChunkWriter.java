@@ -14,6 +14,9 @@ final class ChunkWriter {
     /** About the most that a byte of the stream becomes in the heap, as it does in a map of small boxed numbers. */
     private static final int HEAP_BYTES_PER_STREAM_BYTE = 12;
 
+    /** It is kept as it is, and unpacked besides. */
+    private static final int HEAP_BYTES_PER_SEALED_BYTE = 3;
+
     private final ImageChain previous;
     private final Map<ChunkName, Chunk> distinct = new LinkedHashMap<>();
     private final List<Chunk> stream = new ArrayList<>();
@@ -53,6 +56,15 @@ final class ChunkWriter {
             chunk.queued |= queued;
             arrays.add(chunk);
         }
+    }
+
+    void addSealed(Sealed sealed) {
+        int length = sealed.bytes().length;
+        heapBytes += (long) HEAP_BYTES_PER_SEALED_BYTE * length;
+        Chunk chunk = distinct.get(sealed.name);
+        chunk = chunk != null ? chunk : admit(new Chunk(sealed.name, sealed.bytes(), 0, length));
+        chunk.queued = true;
+        arrays.add(chunk);
     }
 
     Image finish() {

@@ -76,6 +76,10 @@ public final class ImageReader {
         return values;
     }
 
+    public Sealed readSealed() {
+        return new Sealed(chunks.nextWhole());
+    }
+
     /**
      * Reads a graph. The program's classes are initialized as they are met. Its only other code that may run is the
      * {@code hashCode} of a key whose hash depends on the JVM.

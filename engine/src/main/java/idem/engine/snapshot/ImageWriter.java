@@ -77,6 +77,10 @@ public final class ImageWriter {
         out.writeArray(values, 0, values.length);
     }
 
+    public void writeSealed(Sealed bytes) {
+        out.writeSealed(bytes);
+    }
+
     /**
      * Writes an exact copy of everything that {@code root} reaches, running none of the program's code. Identity is
      * kept within one call. All the calls on one image must agree on which classes are external.

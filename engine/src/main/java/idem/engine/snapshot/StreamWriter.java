@@ -91,6 +91,10 @@ final class StreamWriter {
         }
     }
 
+    void writeSealed(Sealed bytes) {
+        chunks.addSealed(bytes);
+    }
+
     Image finish() {
         while (used > 0) {
             cut();

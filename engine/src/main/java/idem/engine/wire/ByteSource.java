@@ -1,14 +1,63 @@
 package idem.engine.wire;
 
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
+import java.nio.IntBuffer;
 import java.util.Arrays;
 
 /** Reads what a {@link ByteSink} wrote, and trusts none of it. */
 public final class ByteSource {
+    /** From this many on, a bulk copy repays the cost of setting it up. */
+    static final int LEAST_BULK_WORDS = 48;
+
     private final byte[] bytes;
     private int at;
 
     public ByteSource(byte[] bytes) {
         this.bytes = bytes;
+    }
+
+    public int position() {
+        return at;
+    }
+
+    public ByteSource seek(int position) {
+        at = position;
+        return this;
+    }
+
+    public int getInt() {
+        return (int) ByteSink.INT.get(bytes, take(Integer.BYTES));
+    }
+
+    public long getLong() {
+        return Integer.toUnsignedLong(getInt()) | (long) getInt() << 32;
+    }
+
+    public void getWords(int[] words, int from, int to) {
+        int count = to - from;
+        int start = take(Math.multiplyExact(count, Integer.BYTES));
+        if (count < LEAST_BULK_WORDS) {
+            for (int i = 0; i < count; i++) {
+                words[from + i] = (int) ByteSink.INT.get(bytes, start + Integer.BYTES * i);
+            }
+        } else {
+            asWords(bytes, start, count).get(words, from, count);
+        }
+    }
+
+    /** Reads what {@link ByteSink#putColumn} wrote. Three bytes at least must have come before it. */
+    public void getColumn(int[] words, int from, int rows, int stride) {
+        int width = below(Integer.BYTES + 1);
+        // A difference is read as the top of the four bytes that end with it, which gives it its sign.
+        int next = take(width * rows) + width - Integer.BYTES;
+        int unusedBits = Integer.SIZE - Byte.SIZE * width;
+        byte[] in = bytes;
+        int word = words[from - stride];
+        for (int to = from, stop = from + rows * stride; to < stop; to += stride, next += width) {
+            word += width == 0 ? 0 : (int) ByteSink.INT.get(in, next) >> unusedBits;
+            words[to] = word;
+        }
     }
 
     public long unsigned() {
@@ -49,7 +98,7 @@ public final class ByteSource {
         return checkBelow(count, bytes.length - at + 1);
     }
 
-    byte[] bytes() {
+    public byte[] bytes() {
         int length = count();
         at += length;
         return Arrays.copyOfRange(bytes, at - length, at);
@@ -63,6 +112,21 @@ public final class ByteSource {
 
     MalformedException malformed(String problem) {
         return new MalformedException(problem + ", at byte " + at + " of " + bytes.length);
+    }
+
+    static IntBuffer asWords(byte[] array, int start, int count) {
+        return ByteBuffer.wrap(array, start, Integer.BYTES * count)
+                .order(ByteOrder.LITTLE_ENDIAN)
+                .asIntBuffer();
+    }
+
+    /** Moves past {@code count} bytes, and returns where they start. */
+    private int take(int count) {
+        if (count < 0 || count > bytes.length - at) {
+            throw malformed("the message is cut short");
+        }
+        at += count;
+        return at - count;
     }
 
     private int checkBelow(long value, int limit) {

@@ -44,10 +44,6 @@ public final class WordCursor {
         return result;
     }
 
-    public void copyTo(int[] target, int at, int count) {
-        words.get(target, at, count);
-    }
-
     public byte[] getBytes() {
         byte[] bytes = new byte[words.get()];
         for (int i = 0, word = 0; i < bytes.length; i++) {

@@ -1,8 +1,9 @@
 package idem.testkit.simulation;
 
+import idem.engine.channels.EntryCodec;
 import idem.engine.links.Batch;
 import idem.engine.links.Links;
-import idem.engine.wire.WordCursor;
+import idem.engine.wire.ByteSource;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
@@ -40,9 +41,10 @@ public final class Hooks {
         return 0;
     }
 
-    /** Copies a segment, but swaps its first two requests if they are for one method, and of one length. */
-    public static void copySwapped(WordCursor in, int[] words, int at, int length) {
-        in.copyTo(words, at, length);
+    /** Unpacks a segment, but swaps its first two requests if they are for one method, and of one length. */
+    public static void unpackSwapped(ByteSource in, int[] words, int at, int end) {
+        EntryCodec.unpack(in, words, at, end);
+        int length = end - at;
         if (length > 0 && words[at] < 0) {
             int stride = words[at] >>> 16 & 0x3FFF;
             int first = at + ((words[at] & 1 << 30) == 0 ? 2 : 4);

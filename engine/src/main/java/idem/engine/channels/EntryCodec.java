@@ -1,0 +1,88 @@
+package idem.engine.channels;
+
+import idem.engine.wire.ByteSink;
+import idem.engine.wire.ByteSource;
+
+/**
+ * Packs entries for the network or a disk, where a byte costs far more than here. The requests of a run are much alike, as
+ * are entries that follow each other with one code and length. So they are taken for the rows of a table, and each column
+ * is stored as its differences from row to row.
+ *
+ * <pre>
+ * entries = (count, that many words as they are, table)*     a table's first row is the end of those words
+ * table   = 0 | rows, stride, block*
+ * block   = each column of up to 128 rows, as ByteSink writes it
+ * </pre>
+ */
+public final class EntryCodec {
+    private static final int LEAST_ROWS = 8;
+    private static final int MOST_STRIDE = 32;
+
+    /** So many rows stay in the cache while all their columns are read. */
+    private static final int BLOCK_ROWS = 128;
+
+    private EntryCodec() {}
+
+    /** Packs the first {@code count} words of an array, which are whole entries. */
+    static void pack(int[] words, int count, ByteSink out) {
+        int packed = 0;
+        for (int entry = 0, end; entry < count; entry = end) {
+            int header = words[entry];
+            end = Entry.end(words, entry);
+            int first = entry + Entry.framing(header);
+            int stride = Entry.isRun(header) ? Entry.stride(header) : end - entry;
+            while (!Entry.isRun(header)
+                    && end < count
+                    && words[end] == header
+                    && Entry.end(words, end) == end + stride) {
+                end += stride;
+            }
+            if (stride <= MOST_STRIDE && end - first >= LEAST_ROWS * stride) {
+                putPlain(words, packed, first + stride, out);
+                putTable(words, first + stride, (end - first) / stride - 1, stride, out);
+                packed = end;
+            }
+        }
+        copy(words, packed, count, out);
+    }
+
+    /** Writes words in the same form, but quickly and no smaller. */
+    static void copy(int[] words, int from, int to, ByteSink out) {
+        if (from < to) {
+            putPlain(words, from, to, out);
+            out.putUnsigned(0);
+        }
+    }
+
+    /** Fills an array from {@code from} up to {@code to}. */
+    public static void unpack(ByteSource in, int[] words, int from, int to) {
+        for (int at = from; at < to; ) {
+            int plain = in.below(to - at + 1);
+            in.getWords(words, at, at + plain);
+            at += plain;
+            int rows = in.below(to - at + 1);
+            int stride = rows == 0 ? 0 : in.below(MOST_STRIDE + 1);
+            for (int row = 0; row < rows; row += BLOCK_ROWS) {
+                for (int column = 0; column < stride; column++) {
+                    in.getColumn(words, at + row * stride + column, Math.min(BLOCK_ROWS, rows - row), stride);
+                }
+            }
+            at += rows * stride;
+        }
+    }
+
+    private static void putPlain(int[] words, int from, int to, ByteSink out) {
+        out.putUnsigned(to - from);
+        out.putWords(words, from, to);
+    }
+
+    private static void putTable(int[] words, int from, int rows, int stride, ByteSink out) {
+        out.putUnsigned(rows);
+        out.putUnsigned(stride);
+        for (int row = 0; row < rows; row += BLOCK_ROWS) {
+            for (int column = 0; column < stride; column++) {
+                out.putColumn(words, from + row * stride + column, Math.min(BLOCK_ROWS, rows - row), stride);
+            }
+        }
+    }
+}
