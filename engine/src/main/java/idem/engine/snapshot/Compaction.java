@@ -8,7 +8,7 @@ import java.util.List;
  * Which earlier blobs a new image builds on. What it needs of the others, the survivors, it stores again.
  *
  * <p>A kept blob costs its size on three disks, and a fetch in every restore. So few are kept, and their garbage stays
- * within a quarter of the image. Most chunks are gone by the next image, but those that survive tend to last. Stored
+ * within a quarter of the image, unless that is small. Most chunks are gone by the next image, but those that survive tend to last. Stored
  * apart, they make a blob that is worth keeping, where among new chunks they would be stored again and again.
  *
  * <p>{@linkplain Chunk#queued Queued} chunks are known to last, so they are stored apart from the start. A blob that is
@@ -22,19 +22,19 @@ record Compaction(int kept, boolean apart) {
     static final int MOST_KEPT = 24;
 
     /** A large blob is fetched in many requests anyway, so only small ones are merged for a restore's sake. */
-    static final int MOST_SMALL = 4;
+    static final int MOST_SMALL = 8;
 
     private static final int SMALL_BYTES = 1 << 20;
     private static final int IMAGE_BYTES_PER_GARBAGE_BYTE = 4;
+
+    /** So much is fetched in no time, while storing a small image again and again adds up. */
+    private static final int HARMLESS_GARBAGE_BYTES = 512 << 10;
 
     /** A blob that supplies this much less than is new is not worth a fetch. */
     private static final int FRESH_BYTES_PER_TRIFLE = 16;
 
     /** Fewer cost less to store once more than another blob does. */
-    private static final int LEAST_APART_BYTES = 64 << 10;
-
-    /** These would be stored many times more. */
-    private static final int LEAST_QUEUED_APART_BYTES = 16 << 10;
+    private static final int LEAST_APART_BYTES = 16 << 10;
 
     /** A blob is kept for its queued chunks until they are this small a part of it. */
     private static final int STORED_BYTES_PER_QUEUED_BYTE = 3;
@@ -60,7 +60,7 @@ record Compaction(int kept, boolean apart) {
         List<Candidate> queued =
                 kept.stream().filter(Candidate::queued).limit(MOST_KEPT / 2).toList();
         kept.removeAll(queued);
-        limitGarbage(kept, (liveBytes[0] + oldBytes) / IMAGE_BYTES_PER_GARBAGE_BYTE);
+        limitGarbage(kept, Math.max(HARMLESS_GARBAGE_BYTES, (liveBytes[0] + oldBytes) / IMAGE_BYTES_PER_GARBAGE_BYTE));
         limitCount(kept, MOST_KEPT - queued.size());
         kept.addAll(queued);
         int bits = 0;
@@ -71,8 +71,7 @@ record Compaction(int kept, boolean apart) {
         }
         return new Compaction(
                 bits,
-                queuedBytes[0] > LEAST_QUEUED_APART_BYTES
-                        || survivorBytes > Math.max(LEAST_APART_BYTES, 2 * trifleBytes));
+                queuedBytes[0] > LEAST_APART_BYTES || survivorBytes > Math.max(LEAST_APART_BYTES, 2 * trifleBytes));
     }
 
     private static void limitGarbage(List<Candidate> kept, long mostBytes) {

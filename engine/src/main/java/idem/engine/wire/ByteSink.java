@@ -21,7 +21,6 @@ public final class ByteSink {
     /** A large array that belongs at a place in {@link #bytes}. It is copied only once, into the result. */
     private record Insertion(int at, byte[] content) {}
 
-    /** Counts the bytes, other than those of large arrays. */
     public int size() {
         return end;
     }
@@ -105,13 +104,18 @@ public final class ByteSink {
         end += width * rows;
     }
 
-    /** Writes a length and then an array, which must not change before {@link #toArray}. */
+    /** As {@link #putBytes}, but a large array is not counted by {@link #size}, and must not change before {@link #toArray}. */
+    void insertBytes(byte[] content) {
+        if (content.length < LEAST_INSERTED_BYTES) {
+            putBytes(content);
+        } else {
+            putUnsigned(content.length);
+            insertions.add(new Insertion(end, content));
+        }
+    }
+
     public void putBytes(byte[] content) {
         putUnsigned(content.length);
-        if (content.length >= LEAST_INSERTED_BYTES) {
-            insertions.add(new Insertion(end, content));
-            return;
-        }
         reserve(content.length);
         System.arraycopy(content, 0, bytes, end, content.length);
         end += content.length;

@@ -44,8 +44,8 @@ enum Leaf implements Shape {
             case CHAR -> out.putUnsigned((Character) value);
             case FLOAT -> out.putSigned(Float.floatToIntBits((Float) value));
             case DOUBLE -> out.putSigned(Double.doubleToLongBits((Double) value));
-            case STRING -> out.putBytes(((String) value).getBytes(UTF_8));
-            case BYTES -> out.putBytes((byte[]) value);
+            case STRING -> out.insertBytes(((String) value).getBytes(UTF_8));
+            case BYTES -> out.insertBytes((byte[]) value);
             case INTS -> {
                 out.putUnsigned(((int[]) value).length);
                 for (int element : (int[]) value) {

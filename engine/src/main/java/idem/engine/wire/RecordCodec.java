@@ -34,7 +34,7 @@ public final class RecordCodec<T> {
     public byte[] encode(T value) {
         ByteSink out = new ByteSink();
         shape.write(value, out, 0);
-        return out.finish();
+        return out.toArray();
     }
 
     /**

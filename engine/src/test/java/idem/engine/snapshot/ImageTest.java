@@ -198,6 +198,30 @@ class ImageTest {
     }
 
     @Test
+    void soAreSealedBytes() {
+        int rounds = 40;
+        int sealedBytes = 80_000;
+        int changingLongs = 3000;
+        Deque<Sealed> queue = new ArrayDeque<>();
+        for (int round = 0; round < rounds; round++) {
+            byte[] bytes = new byte[sealedBytes];
+            random.nextBytes(bytes);
+            queue.addLast(new Sealed(bytes));
+            if (queue.size() > 10) {
+                queue.removeFirst();
+            }
+            ImageWriter out = new ImageWriter(STATICS, chain);
+            queue.forEach(out::writeSealed);
+            out.writeLongs(random.longs(changingLongs).toArray());
+            store(out.finish());
+        }
+
+        assertThat(writtenBytes).isLessThan(rounds * (sealedBytes + 8L * changingLongs) * 21 / 20);
+        var in = new ImageReader(STATICS, stored);
+        queue.forEach(block -> assertThat(in.readSealed().bytes()).isEqualTo(block.bytes()));
+    }
+
+    @Test
     void equalHeapsGiveEqualBytes() {
         List<byte[]> blobs = IntStream.range(0, 2)
                 .mapToObj(_ -> {
