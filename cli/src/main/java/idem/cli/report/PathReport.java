@@ -61,6 +61,7 @@ public record PathReport(CriticalPath path, NodeNames names) {
         return new Json()
                 .put("kind", StatusReport.word(span.kind()))
                 .put("at_seconds", span.startUs() / 1e6)
+                .put("until_seconds", span.endUs() / 1e6)
                 .put("seconds", span.lengthUs() / 1e6)
                 .put("class", span.type())
                 .put("object", span.object())
@@ -70,11 +71,12 @@ public record PathReport(CriticalPath path, NodeNames names) {
     }
 
     private static Table spanTable(String title, List<Span> spans, NodeNames names) {
-        var table = new Table(title, ">SECONDS", ">AT", "CLASS", "OBJECT", "WHERE");
+        var table = new Table(title, ">SECONDS", ">FROM", ">TO", "CLASS", "OBJECT", "WHERE");
         spans.forEach(span -> table.add(
                 StatusReport.word(span.kind()),
                 Units.exactSeconds(span.lengthUs()),
                 Units.exactSeconds(span.startUs()),
+                Units.exactSeconds(span.endUs()),
                 span.type(),
                 span.object(),
                 names.placeOf(span)));

@@ -5,15 +5,18 @@ import idem.engine.trace.RunTrace;
 import idem.engine.trace.Span;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
 
 /**
  * A trace in the JSON of the Trace Event Format, which Perfetto opens. The run's critical path is on one track, and again
- * on a track for each node. Each result has its own waits, on the first track that is free at the time.
+ * on a track for each node. The results take turns on a few more, each with its own waits.
  */
 public final class PerfettoTrace {
     private static final int PATH = 1;
     private static final int RESULTS = 2;
     private static final int NODES = 3;
+    private static final int RESULT_TRACKS = 4;
     private static final int MOST_TRACKS = 100_000_000;
 
     private final NodeNames names;
@@ -33,48 +36,52 @@ public final class PerfettoTrace {
     }
 
     private void addPath(List<Span> spans) {
-        spans.forEach(span -> add(PATH, 1, span));
-        List<Span> placed =
-                spans.stream().filter(span -> span.node() != Span.NO_NODE).toList();
-        placed.forEach(span -> add(NODES, trackOf(span.node()), span));
-        placed.stream()
-                .map(Span::node)
-                .distinct()
-                .forEach(node -> name("thread_name", NODES, trackOf(node), names.of(node)));
+        add(PATH, 1, spans);
+        Map<Integer, List<Span>> byNode =
+                spans.stream().filter(span -> span.node() != Span.NO_NODE).collect(Collectors.groupingBy(Span::node));
+        byNode.forEach((node, there) -> {
+            name("thread_name", NODES, node + 1, names.of(node));
+            add(NODES, node + 1, there);
+        });
     }
 
+    /** Where no result waits for another, every chain goes back to the start, so only its end is drawn. */
     private void addResults(List<ResultTrace> results) {
-        List<Long> freeUs = new ArrayList<>();
-        for (ResultTrace result : results) {
-            int track = 0;
-            while (track < freeUs.size() && freeUs.get(track) > result.startUs()) {
-                track++;
-            }
-            if (track == freeUs.size()) {
-                freeUs.add(0L);
-            }
-            freeUs.set(track, result.offeredUs());
-            events.add(slice(RESULTS, track + 1, result.name(), result.startUs(), result.offeredUs()));
-            for (Span span : result.spans()) {
-                add(RESULTS, track + 1, span);
-            }
-            add(RESULTS, track + 1, result.saving());
+        long[] freeUs = new long[RESULT_TRACKS];
+        for (int i = 0; i < results.size(); i++) {
+            ResultTrace result = results.get(i);
+            int track = i % RESULT_TRACKS;
+            long fromUs = Math.max(result.startUs(), freeUs[track]);
+            freeUs[track] = result.publishedUs();
+            events.add(slice(RESULTS, track + 1, result.name(), fromUs, result.publishedUs())
+                    .put(
+                            "args",
+                            new Json().put("saving_seconds", result.saving().lengthUs() / 1e6)));
+            add(
+                    RESULTS,
+                    track + 1,
+                    result.spans().stream()
+                            .map(span -> span.within(fromUs, result.publishedUs()))
+                            .filter(span -> span.lengthUs() > 0)
+                            .toList());
         }
     }
 
-    private void add(int group, int track, Span span) {
-        String kind = StatusReport.word(span.kind());
-        events.add(slice(group, track, (kind + " " + span.type()).strip(), span.startUs(), span.endUs())
-                .put("cat", kind)
-                .put("args", PathReport.json(span, names)));
+    /** Slices may not overlap, so the spans of one stay are drawn one after another. */
+    private void add(int group, int track, List<Span> spans) {
+        long endUs = 0;
+        for (Span span : spans) {
+            long fromUs = Math.max(endUs, span.startUs());
+            endUs = Math.max(fromUs, Math.min(fromUs + span.lengthUs(), span.endUs()));
+            String kind = StatusReport.word(span.kind());
+            events.add(slice(group, track, (kind + " " + span.type()).strip(), fromUs, endUs)
+                    .put("cat", kind)
+                    .put("args", PathReport.json(span, names)));
+        }
     }
 
     private void name(String what, int group, int track, String name) {
         events.add(event("M", group, track, what).put("args", new Json().put("name", name)));
-    }
-
-    private static int trackOf(int node) {
-        return node + 1;
     }
 
     private static Json slice(int group, int track, String name, long fromUs, long toUs) {

@@ -12,7 +12,8 @@ import java.util.Map;
  *
  * <pre>
  * chain = maker's node, what went before, its node, start in us, count, part*, kinds:bits, brief us of each such kind
- * part  = kind, node, ms since the last part ended, ms, then the node that a hop began at, or else class and object
+ * part  = kind, node, ms, stretch, then the node that a hop began at, or else class and object
+ * stretch = 0 if it is the last part's; or else 1 + ms since that began, and ms that the part does not fill
  * </pre>
  *
  * Every number takes as few bytes as it can.
@@ -37,7 +38,12 @@ final class Chain {
     private long endUs;
 
     /** A span in numbers. {@code subject} is a hop's first node, or else a class. */
-    private record Part(WaitKind kind, int node, int subject, int object, long offsetMs, long lengthMs) {}
+    private record Part(WaitKind kind, int node, int subject, int object, Stretch stretch, long lengthMs) {}
+
+    /** When a hop or a stay began, counted from the start of the chain, and how long it took. */
+    private record Stretch(long offsetMs, long extentMs) {
+        static final Stretch NONE = new Stretch(0, 0);
+    }
 
     /** Starts a chain. Any time between the last result and {@code startUs} went on {@code after}. */
     Chain(WaitKind after, int afterNode, long startUs) {
@@ -52,16 +58,16 @@ final class Chain {
         int maker = (int) in.unsigned();
         var chain = new Chain(WaitKind.ALL[in.below(WaitKind.ALL.length)], (int) in.signed(), in.signed());
         chain.maker = maker;
-        long endMs = 0;
+        Stretch stretch = Stretch.NONE;
         for (long left = in.unsigned(); left > 0; left--) {
             WaitKind kind = WaitKind.ALL[in.below(WaitKind.ALL.length)];
             int node = (int) in.unsigned();
-            long offsetMs = endMs + in.unsigned();
             long lengthMs = in.unsigned();
+            long step = in.unsigned();
+            stretch = step == 0 ? stretch : new Stretch(stretch.offsetMs + step - 1, lengthMs + in.unsigned());
             int subject = (int) in.signed();
             chain.parts.add(
-                    new Part(kind, node, subject, kind.isHop() ? NOBODY : (int) in.signed(), offsetMs, lengthMs));
-            endMs = offsetMs + lengthMs;
+                    new Part(kind, node, subject, kind.isHop() ? NOBODY : (int) in.signed(), stretch, lengthMs));
             chain.endUs += lengthMs * US_PER_MS;
         }
         for (long kinds = in.unsigned(); kinds != 0; kinds &= kinds - 1) {
@@ -79,17 +85,22 @@ final class Chain {
         out.putSigned(afterNode);
         out.putSigned(startUs);
         out.putUnsigned(parts.size());
-        long endMs = 0;
+        Stretch stretch = Stretch.NONE;
         for (Part part : parts) {
             out.putUnsigned(part.kind.code());
             out.putUnsigned(part.node);
-            out.putUnsigned(part.offsetMs - endMs);
             out.putUnsigned(part.lengthMs);
+            if (part.stretch.equals(stretch)) {
+                out.putUnsigned(0);
+            } else {
+                out.putUnsigned(1 + part.stretch.offsetMs - stretch.offsetMs);
+                out.putUnsigned(part.stretch.extentMs - part.lengthMs);
+            }
             out.putSigned(part.subject);
             if (!part.kind.isHop()) {
                 out.putSigned(part.object);
             }
-            endMs = part.offsetMs + part.lengthMs;
+            stretch = part.stretch;
         }
         long kinds = 0;
         for (int kind = 0; kind < briefUs.length; kind++) {
@@ -120,12 +131,18 @@ final class Chain {
     }
 
     void add(WaitKind kind, int node, int subject, int object, long lengthUs) {
+        addOfStay(kind, node, subject, object, lengthUs, endUs, endUs + lengthUs);
+    }
+
+    /** Adds time that was spread over the stay from {@code fromUs} to {@code toUs}. */
+    void addOfStay(WaitKind kind, int node, int subject, int object, long lengthUs, long fromUs, long toUs) {
         if (lengthUs <= 0) {
             return;
         }
         briefUs[kind.code()] += lengthUs % US_PER_MS;
         if (lengthUs >= US_PER_MS) {
-            parts.add(new Part(kind, node, subject, object, (endUs - startUs) / US_PER_MS, lengthUs / US_PER_MS));
+            var stretch = new Stretch((fromUs - startUs) / US_PER_MS, (toUs - fromUs) / US_PER_MS);
+            parts.add(new Part(kind, node, subject, object, stretch, lengthUs / US_PER_MS));
         }
         endUs += lengthUs;
         if (parts.size() > MOST_PARTS) {
@@ -152,7 +169,8 @@ final class Chain {
                 hop ? part.subject : Span.NO_NODE,
                 hop || part.subject < 0 ? "" : naming.classNumbered(part.subject),
                 part.object < 0 ? "" : naming.nameOf(part.object),
-                startUs + part.offsetMs * US_PER_MS,
+                startUs + part.stretch.offsetMs * US_PER_MS,
+                startUs + (part.stretch.offsetMs + part.stretch.extentMs) * US_PER_MS,
                 part.lengthMs * US_PER_MS);
     }
 

@@ -2,6 +2,7 @@ package idem.engine.trace;
 
 import java.util.ArrayDeque;
 import java.util.Iterator;
+import java.util.concurrent.atomic.AtomicLong;
 
 /** What the tracers of one node's shards share. It is thread-safe. */
 public final class NodeTrace {
@@ -13,6 +14,8 @@ public final class NodeTrace {
     /** The latest that its shards took, which tell why another had to wait for a core. */
     private final ArrayDeque<Interval> checkpoints = new ArrayDeque<>();
 
+    private final AtomicLong taskNs = new AtomicLong();
+
     private record Interval(long fromNs, long toNs) {}
 
     public NodeTrace(int node, RunClock clock) {
@@ -22,6 +25,14 @@ public final class NodeTrace {
 
     public RunClock clock() {
         return clock;
+    }
+
+    void ranTasks(long ns) {
+        taskNs.addAndGet(ns);
+    }
+
+    long taskNs() {
+        return taskNs.get();
     }
 
     synchronized void checkpointed(long fromNs, long toNs) {

@@ -10,7 +10,7 @@ final class TimeSheet {
     /** How far an object may get ahead of the others of its class, and so how soon another can take its place. */
     private static final long MOST_LEAD_NS = 50_000_000;
 
-    /** In the order in which a stay's spans are laid out. Running objects come after these. */
+    /** In the order in which a stay's spans are listed. Running objects come after these. */
     private static final List<WaitKind> KINDS = List.of(
             WaitKind.RESTORE,
             WaitKind.FUTURE,
@@ -32,6 +32,9 @@ final class TimeSheet {
 
     private WaitKind doing = WaitKind.RESTORE;
     private long lookedNs;
+
+    /** How long the node had run tasks when this shard began to wait for a core. */
+    private long nodeTaskNs;
 
     /** One class, and the object of it that has lately run most, by a majority vote that is weighted by time. */
     private static final class Occupant {
@@ -82,13 +85,18 @@ final class TimeSheet {
         } else if (doing == WaitKind.CORE) {
             long checkpointNs = node.checkpointNsIn(lookedNs, nowNs);
             spentNs[SLOTS[WaitKind.CHECKPOINT.code()]] += checkpointNs;
-            spentNs[SLOTS[WaitKind.CORE.code()]] += ns - checkpointNs;
+            long taskNs = Math.min(node.taskNs() - nodeTaskNs, ns - checkpointNs);
+            spentNs[SLOTS[WaitKind.TASKS.code()]] += taskNs;
+            spentNs[SLOTS[WaitKind.CORE.code()]] += ns - checkpointNs - taskNs;
         } else {
             spentNs[SLOTS[doing.code()]] += ns;
         }
         if (doing == WaitKind.CHECKPOINT) {
             node.checkpointed(lookedNs, nowNs);
+        } else if (doing == WaitKind.TASKS) {
+            node.ranTasks(ns);
         }
+        nodeTaskNs = next == WaitKind.CORE ? node.taskNs() : 0;
         lookedNs = nowNs;
         doing = next;
     }
@@ -100,24 +108,39 @@ final class TimeSheet {
      * @param idle what having nothing to do counts as
      */
     void addSince(long[] earlierNs, WaitKind running, WaitKind idle, @Nullable Traced waiter, Chain chain) {
+        int type = typeOf(waiter);
+        int object = objectOf(waiter);
+        long fromUs = chain.endUs();
+        long toUs = fromUs;
         for (int slot = 0; slot < spentNs.length; slot++) {
-            long lengthUs = (spentNs[slot] - (slot < earlierNs.length ? earlierNs[slot] : 0)) / RunClock.NS_PER_US;
+            toUs += usSince(earlierNs, slot);
+        }
+        for (int slot = 0; slot < spentNs.length; slot++) {
+            long lengthUs = usSince(earlierNs, slot);
             if (slot < KINDS.size()) {
-                addWait(KINDS.get(slot) == WaitKind.FUTURE ? idle : KINDS.get(slot), lengthUs, waiter, chain);
+                WaitKind kind = KINDS.get(slot) == WaitKind.FUTURE ? idle : KINDS.get(slot);
+                chain.addOfStay(kind, node.node, type, object, lengthUs, fromUs, toUs);
             } else {
                 Occupant ran = classes.get(slot - KINDS.size());
-                chain.add(running, node.node, ran.number, numberOf(ran.object), lengthUs);
+                chain.addOfStay(running, node.node, ran.number, numberOf(ran.object), lengthUs, fromUs, toUs);
             }
         }
     }
 
     void addWait(WaitKind kind, long lengthUs, @Nullable Traced waiter, Chain chain) {
-        if (waiter == null) {
-            chain.add(kind, node.node, Chain.NOBODY, Chain.NOBODY, lengthUs);
-        } else if (lengthUs > 0) {
-            int place = placeOf(waiter.type());
-            chain.add(kind, node.node, classes.get(place).number, numberOf(waiter.id()), lengthUs);
-        }
+        chain.add(kind, node.node, typeOf(waiter), objectOf(waiter), lengthUs);
+    }
+
+    private long usSince(long[] earlierNs, int slot) {
+        return Math.max(0, spentNs[slot] - (slot < earlierNs.length ? earlierNs[slot] : 0)) / RunClock.NS_PER_US;
+    }
+
+    private int typeOf(@Nullable Traced object) {
+        return object == null ? Chain.NOBODY : classes.get(placeOf(object.type())).number;
+    }
+
+    private int objectOf(@Nullable Traced object) {
+        return object == null ? Chain.NOBODY : numberOf(object.id());
     }
 
     /** Only its own shard knows a child's name. */

@@ -3,7 +3,7 @@ package idem.engine.trace;
 /** What time on a critical path went on. */
 public enum WaitKind {
     RUNNING("objects ran"),
-    TASKS("background tasks ran"),
+    TASKS("the shard, or another on its node, ran tasks"),
     CORE("a shard waited for a core"),
     MESSAGES("a shard took messages in, or sent them"),
     SENDING("a batch was packed, waited for its link's window, or was lost and sent again"),

@@ -57,6 +57,14 @@ class ChainTest {
         assertThat(trace.publishedUs()).isEqualTo(5 + totalUs);
         long atUs = longestAtUs - (longestAtUs - 5) % 1000;
         assertThat(trace.spans())
-                .contains(new Span(WaitKind.CHECKPOINT, 599, Span.NO_NODE, "Class3", "object-400000", atUs, 2_000_000));
+                .contains(new Span(
+                        WaitKind.CHECKPOINT,
+                        599,
+                        Span.NO_NODE,
+                        "Class3",
+                        "object-400000",
+                        atUs,
+                        atUs + 2_000_000,
+                        2_000_000));
     }
 }

@@ -10,7 +10,15 @@ import org.junit.jupiter.api.Test;
 class RunTraceTest {
     /** A result that ran from {@code startUs}, but for its last ten microseconds, which were many short hops. */
     private static ResultTrace result(String name, WaitKind after, long startUs, long publishedUs) {
-        var ran = new Span(WaitKind.RUNNING, 1, Span.NO_NODE, "Worker", name, startUs, publishedUs - startUs - 10);
+        var ran = new Span(
+                WaitKind.RUNNING,
+                1,
+                Span.NO_NODE,
+                "Worker",
+                name,
+                startUs,
+                publishedUs - 10,
+                publishedUs - startUs - 10);
         return new ResultTrace(
                 name, after, 7, startUs, List.of(ran), Map.of(WaitKind.NETWORK, 10L), 1, publishedUs, publishedUs);
     }
@@ -29,6 +37,18 @@ class RunTraceTest {
                         WaitKind.START, 50L, WaitKind.RUNNING, 220L, WaitKind.NETWORK, 30L, WaitKind.FAILOVER, 700L));
         assertThat(trace.pathOf("c").orElseThrow().fromUs()).isEqualTo(200);
         assertThat(trace.pathOfLatest(2).spans().getFirst().startUs()).isEqualTo(150);
+    }
+
+    @Test
+    void theEndOfALongStayHasItsShareOfEverythingThatWasDoneByTurns() {
+        List<Span> stay = List.of(
+                new Span(WaitKind.CORE, 1, Span.NO_NODE, "", "", 0, 1000, 750),
+                new Span(WaitKind.TASKS, 1, Span.NO_NODE, "", "", 0, 1000, 250));
+        RunTrace trace = RunTrace.EMPTY.with(List.of(
+                result("a", WaitKind.START, 0, 900),
+                new ResultTrace("b", WaitKind.START, 7, 0, stay, Map.of(), 1, 1000, 1000)));
+
+        assertThat(trace.pathOfLatest(1).usByKind()).isEqualTo(Map.of(WaitKind.CORE, 75L, WaitKind.TASKS, 25L));
     }
 
     @Test
