@@ -75,6 +75,7 @@ describes the code as it was then. For how it is now, read [ARCHITECTURE.md](../
 - [six-hundred-machines](six-hundred-machines.md): each attempt at `night` on 600 VMs.
 - [slow-motion](slow-motion.md): 600 one-core machines, emulated on one by slowing their clocks.
 - [slow-is-not-dead](slow-is-not-dead.md): why healthy nodes lost their shards on 600 VMs, and what the leader was spared.
+- [tracing-the-critical-path](tracing-the-critical-path.md): how each result comes to know what it waited for, and what that costs.
 
 ## Testing
 - [simulated-schedules](simulated-schedules.md): the seeded simulator, and the bugs that it found.

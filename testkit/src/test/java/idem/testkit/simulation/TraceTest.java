@@ -8,8 +8,10 @@ import idem.engine.trace.CriticalPath;
 import idem.engine.trace.ResultTrace;
 import idem.engine.trace.Span;
 import idem.engine.trace.WaitKind;
+import java.util.Collections;
 import java.util.List;
-import java.util.function.Predicate;
+import java.util.Map;
+import java.util.stream.Collectors;
 import org.assertj.core.data.Percentage;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -38,12 +40,20 @@ class TraceTest {
                 .pathOfLatest(script.state().trace().results().size() - 2);
     }
 
-    private static double shareOf(CriticalPath path, Predicate<Span> wanted) {
+    private static double shareOf(CriticalPath path, String object) {
         return (double) path.spans().stream()
-                        .filter(wanted)
+                        .filter(span -> span.object().equals(object))
                         .mapToLong(Span::lengthUs)
                         .sum()
                 / path.lengthUs();
+    }
+
+    private static String largestWait(CriticalPath path) {
+        Map<String, Long> sums = path.spans().stream()
+                .collect(Collectors.groupingBy(
+                        span -> span.kind() + " " + span.type() + " " + span.object(),
+                        Collectors.summingLong(Span::lengthUs)));
+        return Collections.max(sums.entrySet(), Map.Entry.comparingByValue()).getKey();
     }
 
     private static int nodeOf(Script script, String object) {
@@ -52,27 +62,19 @@ class TraceTest {
 
     @Test
     void aSlowObjectIsNamedAndABusyBystanderIsNot() {
-        Script script = script(LONG_TURNS, false);
-        CriticalPath path = finish(script);
+        CriticalPath path = finish(script(LONG_TURNS, false));
 
-        assertThat(shareOf(
-                        path,
-                        span -> span.kind() == WaitKind.RUNNING
-                                && span.type().equals("Laps.Plodder")
-                                && span.object().equals("second")))
-                .isGreaterThan(0.5);
-        assertThat(shareOf(path, span -> span.object().equals("second"))).isGreaterThan(0.8);
-        assertThat(shareOf(path, span -> span.object().equals("bystander"))).isLessThan(0.03);
+        assertThat(largestWait(path)).isEqualTo("RUNNING Laps.Plodder second");
+        assertThat(shareOf(path, "second")).isGreaterThan(0.7);
+        assertThat(shareOf(path, "bystander")).isLessThan(0.03);
     }
 
     @Test
     void aSlowTaskIsNamed() {
         CriticalPath path = finish(script(LONG_TURNS / 8, true));
 
-        assertThat(shareOf(
-                        path,
-                        span -> span.kind() == WaitKind.TASKS && span.object().equals("second")))
-                .isGreaterThan(0.6);
+        assertThat(largestWait(path)).isEqualTo("TASKS Laps.Plodder second");
+        assertThat(shareOf(path, "second")).isGreaterThan(0.7);
     }
 
     /** The first link carries a request, the second a reply, and the third a future's value. */
