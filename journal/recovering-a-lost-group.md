@@ -50,3 +50,28 @@ number stays a convenience. The client's folder is the one witness outside the c
 Eight processes with TLS, three of the five voters killed: the recovery took 11.5 s, of which 8 s is the wait to be sure that no leader
 is coming. All 33 results of two runs came back identical. So did the 22 of a run on 24 processes whose five voters were all wiped. No recovery has been tried on
 separate machines, or on more nodes than that.
+
+## An independent trial
+An operator who had read no code worked from [the manual](../docs/operations.md) alone, with three or five processes on
+loopback, each with its own address and folder, and TLS. Each trial was made once, between runs, and results were compared with copies fetched earlier.
+
+| Trial | Outcome |
+| --- | --- |
+| Three of five voters' folders destroyed | All 44 results came back, by luck: with three other disks away, a later recovery named some as missing. They were back once one of those returned. |
+| Of three nodes, one dead and one restarted | All 44 came back. The dead one later returned, set its seat aside, and voted again. |
+| All five folders restored from a backup | The older 12 came back, and the two later runs were named as forgotten, but only to the folder that had submitted them. |
+| No cluster up | All 45 were read from the folders, which did not change. |
+| Three full disks, restarted twice, then freed | Results could be fetched while they were full, and all 34 afterwards. New runs were refused until there was room. |
+| One bit flipped in every file under 300 KB of one folder | The node joined as a new disk, and all 45 were intact. |
+
+No result changed, a new run worked after each repair, and the manual was enough. These tripped the operator, and were changed:
+
+- **A number could name the wrong run.** After the restore, a client with its own copy of the folder was given number 3
+  again. Once a recovery had reported the old run 3 as lost, `idem results 3` gave the new one's results without a word. The
+  number is now refused wherever the folder knows better. A warning would have been too little, since `cancel` takes numbers too.
+- **A lost run's number was given out again** if the backup was restored a second time, since the lines that a recovery strikes
+  out of `submitted` were no longer read. This was found by reading, after the trial, and then shown by a test.
+- **A missing result** made `idem results --out` print one blob's hash and an empty list, with no names and no manifest.
+- **A normal first start** warned that too few disks had answered "to be sure of what it saved", and pointed to a recovery.
+- **`no leader answered`** described only the first node. The manual said to start those that the logs name, but a voter
+  that has not restarted names none.

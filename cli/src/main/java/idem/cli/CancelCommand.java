@@ -3,6 +3,7 @@ package idem.cli;
 import idem.cli.report.StatusReport;
 import idem.cluster.client.ClusterClient;
 import idem.cluster.protocol.RunStatus;
+import java.io.IOException;
 import java.time.Duration;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -14,8 +15,8 @@ final class CancelCommand extends ClientCommand {
     private RunOption run = new RunOption();
 
     @Override
-    int call(ClusterClient client) {
-        long id = run.find(client).id();
+    int call(ClusterClient client) throws IOException {
+        long id = run.find(cluster.checkedStatus(client, run, stderr())).id();
         client.cancel(id);
         RunStatus status = client.watch(id, 0, Duration.ZERO).status();
         json.print(StatusReport.line(status), StatusReport.json(status));

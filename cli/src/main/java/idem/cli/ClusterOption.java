@@ -28,11 +28,12 @@ final class ClusterOption {
         return Setup.attempt(() -> ClusterConfig.load(folder));
     }
 
-    /** Asks for the cluster's status, and warns if it has forgotten runs. */
-    ClusterStatus checkedStatus(ClusterClient client, PrintWriter err) throws IOException {
+    /** Asks for the cluster's status, and warns if it has forgotten runs, and refuses a name that would mislead. */
+    ClusterStatus checkedStatus(ClusterClient client, RunOption run, PrintWriter err) throws IOException {
         SubmissionLog submitted = new SubmissionLog(folder);
         ClusterStatus status = client.status();
         submitted.warnOfForgotten(status, err);
+        run.checkAgainst(submitted, status);
         return status;
     }
 

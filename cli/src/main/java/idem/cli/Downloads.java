@@ -1,12 +1,17 @@
 package idem.cli;
 
 import idem.cluster.client.ClusterClient;
+import idem.cluster.client.ClusterException;
+import idem.engine.ports.BlobGoneException;
 import idem.engine.run.SavedResult;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 
@@ -17,27 +22,50 @@ final class Downloads implements AutoCloseable {
     private final ClusterClient client;
     private final ExecutorService threads =
             Executors.newFixedThreadPool(AT_ONCE, Thread.ofPlatform().daemon().factory());
-    private final List<CompletableFuture<?>> started = new ArrayList<>();
+    private final Map<String, CompletableFuture<?>> started = new LinkedHashMap<>();
 
     Downloads(ClusterClient client) {
         this.client = client;
     }
 
     void start(SavedResult result, OutOption out) {
-        started.add(CompletableFuture.runAsync(
-                () -> {
-                    try {
-                        out.write(result.name(), client.fetch(result.blob()));
-                    } catch (IOException e) {
-                        throw new UncheckedIOException(e);
-                    }
-                },
-                threads));
+        started.put(
+                result.name(),
+                CompletableFuture.runAsync(
+                        () -> {
+                            try {
+                                out.write(result.name(), client.fetch(result.blob()));
+                            } catch (IOException e) {
+                                throw new UncheckedIOException(e);
+                            }
+                        },
+                        threads));
     }
 
     /** Waits for every download, so that one failure costs no other result, and then throws if any failed. */
     void awaitAll() {
-        CompletableFuture.allOf(started.toArray(CompletableFuture[]::new)).join();
+        CompletableFuture.allOf(started.values().toArray(CompletableFuture[]::new))
+                .join();
+    }
+
+    /** Like {@link #awaitAll}, but returns the names of the results that no disk holds, instead of failing for them. */
+    List<String> awaitSurvivors() {
+        CompletableFuture.allOf(started.values().toArray(CompletableFuture[]::new))
+                .exceptionally(_ -> null)
+                .join();
+        List<String> gone = new ArrayList<>();
+        started.forEach((name, download) -> {
+            try {
+                download.join();
+            } catch (CompletionException e) {
+                if (!(e.getCause() instanceof ClusterException failure
+                        && failure.getCause() instanceof BlobGoneException)) {
+                    throw e;
+                }
+                gone.add(name);
+            }
+        });
+        return gone;
     }
 
     @Override

@@ -67,12 +67,10 @@ final class ResultsCommand extends Subcommand {
     }
 
     private int fetchFrom(ClusterClient client) throws IOException {
-        RunStatus status = run.find(cluster.checkedStatus(client, stderr()));
+        RunStatus status = run.find(cluster.checkedStatus(client, run, stderr()));
         List<SavedResult> results = client.results(status.id());
         manifest.prepare(out);
-        if (out != null) {
-            fetch(client, results, out);
-        }
+        List<String> missing = out == null ? List.of() : fetch(client, results, out);
         // A recovery gives no holder to a blob that it did not find.
         saveManifest(
                 status.identity(),
@@ -82,8 +80,10 @@ final class ResultsCommand extends Subcommand {
                 blob -> blob.holders().isEmpty() ? Optional.empty() : Optional.of(client.fetch(blob)));
         Map<String, String> remarks = new HashMap<>();
         status.unconfirmed().forEach(name -> remarks.put(name, ResultsReport.UNCONFIRMED));
-        print(new ResultsReport(status.id(), status.identity(), StatusReport.word(status.phase()), results, remarks));
-        return ExitCode.DONE;
+        missing.forEach(name -> remarks.put(name, ResultsReport.MISSING));
+        return print(
+                new ResultsReport(status.id(), status.identity(), StatusReport.word(status.phase()), results, remarks),
+                "on the cluster's disks; start a node on any other disk that survives, or run the program again");
     }
 
     private int readFrom(DataFolders folders) throws IOException {
@@ -121,9 +121,7 @@ final class ResultsCommand extends Subcommand {
                 Stream.concat(listing.results().stream(), found.disputed().stream())
                         .toList(),
                 remarks);
-        print(report);
-        report.shortfall().ifPresent(why -> stderr().println("idem: " + why));
-        return report.shortfall().isPresent() ? ExitCode.RUN_FAILED : ExitCode.DONE;
+        return print(report, "in these folders; name more of the cluster's with --data");
     }
 
     /** Leaves out what was lost with the disks that held it, since that must not keep anyone from the results. */
@@ -152,15 +150,19 @@ final class ResultsCommand extends Subcommand {
         });
     }
 
-    private void print(ResultsReport report) {
+    private int print(ResultsReport report, String advice) {
         json.print(report.text() + (out == null ? "" : ", now in " + out.folder()), report.json());
+        Optional<String> shortfall = report.shortfall(advice);
+        shortfall.ifPresent(why -> stderr().println("idem: " + why));
+        return shortfall.isPresent() ? ExitCode.RUN_FAILED : ExitCode.DONE;
     }
 
-    private static void fetch(ClusterClient client, List<SavedResult> results, OutOption out) {
+    /** Returns the names of those that no disk holds. */
+    private static List<String> fetch(ClusterClient client, List<SavedResult> results, OutOption out) {
         out.prepare();
         try (Downloads downloads = new Downloads(client)) {
             results.forEach(result -> downloads.start(result, out));
-            downloads.awaitAll();
+            return downloads.awaitSurvivors();
         }
     }
 }

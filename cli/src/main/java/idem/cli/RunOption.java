@@ -37,6 +37,30 @@ final class RunOption {
                                 : "this cluster has no run " + name + "; `idem status` lists those that it has"));
     }
 
+    /** Refuses a name that the cluster's folder knows for a run that has since been forgotten or renumbered. */
+    void checkAgainst(SubmissionLog submitted, ClusterStatus cluster) {
+        if (name == null) {
+            return;
+        }
+        List<String> ours = submitted.all().stream()
+                .filter(run -> matches(run.number(), run.identity()))
+                .map(SubmissionLog.Submission::identity)
+                .toList();
+        List<String> theirs = cluster.runs().stream()
+                .filter(run -> matches(run.id(), run.identity()))
+                .map(RunStatus::identity)
+                .toList();
+        if (!theirs.containsAll(ours)) {
+            throw CommandException.badUsage(
+                    theirs.isEmpty()
+                            ? "this cluster has no run " + name + ", though it was submitted from here; unless a disk"
+                                    + " that knows it can be brought back, submit it again"
+                            : "more than one run has had the number " + name + "; name one by its identity (submitted"
+                                    + " from here: " + String.join(", ", ours) + "; the cluster's: "
+                                    + theirs.getFirst() + ")");
+        }
+    }
+
     /** Takes runs in the order of their numbers, which two may share if the cluster was restored from a backup. */
     FoundRun find(List<FoundRun> runs) {
         List<RunListing> named = runs.stream()

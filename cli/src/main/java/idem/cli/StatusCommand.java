@@ -45,7 +45,7 @@ final class StatusCommand extends ClientCommand {
 
     @Override
     int call(ClusterClient client) throws IOException {
-        ClusterStatus status = cluster.checkedStatus(client, stderr());
+        ClusterStatus status = cluster.checkedStatus(client, run, stderr());
         if (object != null) {
             locate(client, object);
         } else if (run.isGiven()) {

@@ -9,6 +9,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.regex.Matcher;
@@ -21,7 +22,7 @@ import java.util.stream.Stream;
  * this is the only witness of the runs that came after it.
  */
 final class SubmissionLog {
-    private static final Pattern LINE = Pattern.compile("(\\d{1,18}) (\\S{36})");
+    private static final Pattern LINE = Pattern.compile("(lost )?(\\d{1,18}) (\\S{36})");
 
     record Submission(long number, String identity) {
         @Override
@@ -32,6 +33,7 @@ final class SubmissionLog {
 
     private final Path file;
     private final List<Submission> earlier = new ArrayList<>();
+    private final Set<Submission> struckOut = new HashSet<>();
 
     /** Reads the log. That must come before asking the cluster, or a run submitted in between would seem forgotten. */
     SubmissionLog(Path clusterFolder) throws IOException {
@@ -40,9 +42,18 @@ final class SubmissionLog {
                 Files.isReadable(file) ? Files.readAllLines(file, StandardCharsets.ISO_8859_1) : List.<String>of()) {
             Matcher fields = LINE.matcher(line);
             if (fields.matches()) {
-                earlier.add(new Submission(Long.parseLong(fields.group(1)), fields.group(2)));
+                Submission run = new Submission(Long.parseLong(fields.group(2)), fields.group(3));
+                earlier.add(run);
+                if (fields.group(1) != null) {
+                    struckOut.add(run);
+                }
             }
         }
+    }
+
+    /** Includes those that are struck out, whose numbers are still in somebody's records. */
+    List<Submission> all() {
+        return List.copyOf(earlier);
     }
 
     /** Returns 0 if there is none. */
@@ -52,7 +63,9 @@ final class SubmissionLog {
 
     List<Submission> forgottenBy(ClusterStatus cluster) {
         Set<String> known = cluster.runs().stream().map(RunStatus::identity).collect(Collectors.toSet());
-        return earlier.stream().filter(run -> !known.contains(run.identity())).toList();
+        return earlier.stream()
+                .filter(run -> !known.contains(run.identity()) && !struckOut.contains(run))
+                .toList();
     }
 
     /** Says so if the cluster has forgotten runs that this log, or one of its own disks, knows of. */

@@ -65,6 +65,12 @@ class RecoverCommandTest {
         assertThat(rotten.exitCode()).isOne();
         assertThat(rotten.out()).contains("(missing)");
         assertThat(folder.resolve("none")).isEmptyDirectory();
+
+        succeed("cluster", "up");
+        Invocation gone = invoke("results", 1, "--out", folder.resolve("gone"));
+        assertThat(gone.exitCode()).isOne();
+        assertThat(gone.out()).contains(result.getFileName() + "  (missing)");
+        assertThat(identityIn("gone")).isEqualTo(identityIn("first"));
     }
 
     @Test
@@ -95,6 +101,51 @@ class RecoverCommandTest {
         assertThat(succeed("cluster", "recover").out())
                 .contains("run 2 (" + identityIn("forgotten") + ") was submitted from here", "kept the control group");
         assertThat(succeed("status").err()).isEmpty();
+    }
+
+    @Test
+    void aNumberThatAnotherClientWasGivenAgainNamesNeitherRun() throws IOException {
+        forgetTheSecondRun();
+        Path elsewhere = Files.createDirectory(folder.resolve("elsewhere"));
+        Files.copy(folder.resolve("cluster/cluster.properties"), elsewhere.resolve("cluster.properties"));
+        assertThat(Invocation.of("submit", "hello", "--cluster", elsewhere, "--out", folder.resolve("other"))
+                        .err())
+                .contains("hello is run 2");
+        succeed("cluster", "recover");
+
+        for (String command : List.of("results", "status", "cancel")) {
+            Invocation ambiguous = invoke(command, 2);
+            assertThat(ambiguous.exitCode()).as(command).isEqualTo(ExitCode.BAD_USAGE_OR_INPUT);
+            assertThat(ambiguous.err()).contains(identityIn("forgotten"), identityIn("other"));
+        }
+        assertThat(succeed("results", identityIn("other")).out()).contains("run 2 (finished)");
+    }
+
+    @Test
+    void aLostRunKeepsItsNumberWhenTheBackupIsRestoredOnceMore() throws IOException {
+        forgetTheSecondRun();
+        succeed("cluster", "recover");
+        restoreTheBackup();
+
+        assertThat(succeed("submit", "hello").err()).contains("hello is run 3");
+        assertThat(invoke("results", 2).err()).contains("has no run 2", "it was submitted from here");
+    }
+
+    private void forgetTheSecondRun() throws IOException {
+        succeed("cluster", "up", "--nodes", 1, "--heap", "256m", "--cores", 1);
+        succeed("submit", "hello");
+        succeed("cluster", "down");
+        Folders.copy(data(0), folder.resolve("backup"));
+        succeed("cluster", "up");
+        succeed("submit", "hello", "--out", folder.resolve("forgotten"));
+        restoreTheBackup();
+    }
+
+    private void restoreTheBackup() throws IOException {
+        succeed("cluster", "down");
+        Folders.delete(data(0));
+        Folders.copy(folder.resolve("backup"), data(0));
+        succeed("cluster", "up");
     }
 
     private Path data(int node) {

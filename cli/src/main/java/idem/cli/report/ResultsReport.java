@@ -52,14 +52,13 @@ public record ResultsReport(
                                 .toList());
     }
 
-    /** Says why some results can't be had, if any can't. */
-    public Optional<String> shortfall() {
+    /** Says why some results can't be had, if any can't. The advice says where missing ones were sought, and what to do. */
+    public Optional<String> shortfall(String advice) {
         if (remarks.containsValue(DISPUTED)) {
             return Optional.of("the disks give two hashes for " + count(DISPUTED)
                     + " of the names, so those are left out; suspect a machine, and run the program again");
         }
-        return Optional.of(count(MISSING) + " of the results have no intact copy in these folders;"
-                        + " name more of the cluster's with --data")
+        return Optional.of(count(MISSING) + " of the results have no intact copy " + advice)
                 .filter(_ -> remarks.containsValue(MISSING));
     }
 

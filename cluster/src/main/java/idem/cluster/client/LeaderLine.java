@@ -12,9 +12,11 @@ import idem.cluster.transport.Address;
 import idem.cluster.transport.ClusterConfig;
 import idem.cluster.transport.Era;
 import java.time.Duration;
+import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** Puts requests to whichever node leads, through failovers, until its patience runs out. It is thread-safe. */
@@ -23,6 +25,8 @@ final class LeaderLine {
     private static final Duration OVERDUE = Duration.ofMillis(300);
     private static final Reply SILENCE = new Reply.Redirect(null);
     private static final Duration PAUSE = Duration.ofMillis(25);
+    /** How many of the first nodes an error describes. */
+    private static final int MOST_NAMED = 7;
 
     private final ClusterConfig config;
     private final Calls calls;
@@ -125,17 +129,20 @@ final class LeaderLine {
     }
 
     private String noLeader() {
-        Address first = config.founders().getFirst();
-        String found = calls.send(first, new Request.WhoLeads(), ANSWER_TIMEOUT)
-                .handle((_, failure) -> failure == null ? "it answers, but knows of none" : cause(failure))
-                .join();
-        return "no leader answered in " + patience.toSeconds() + " s (" + first + ": " + found
-                + "); check that the cluster is up, and that most of its voters can reach each other;"
-                + " if some are lost for good, see `idem cluster recover`";
+        List<CompletableFuture<String>> probes = config.founders().stream()
+                .limit(MOST_NAMED)
+                .map(node -> calls.send(node, new Request.WhoLeads(), ANSWER_TIMEOUT)
+                        .handle((_, failure) -> failure == null ? node + " is up" : trouble(node, failure)))
+                .toList();
+        return "no leader answered in " + patience.toSeconds() + " s ("
+                + probes.stream().map(CompletableFuture::join).collect(Collectors.joining(", "))
+                + "); most voters must be up and in touch, or all of them at a cluster's first start;"
+                + " only if some are lost for good, see `idem cluster recover`";
     }
 
-    private static String cause(Throwable failure) {
+    private static String trouble(Address node, Throwable failure) {
         Throwable cause = Objects.requireNonNullElse(failure.getCause(), failure);
-        return Objects.requireNonNullElse(cause.getMessage(), "no answer");
+        String why = Objects.requireNonNullElse(cause.getMessage(), "no answer");
+        return why.startsWith(node + ": ") ? why : node + ": " + why;
     }
 }

@@ -27,6 +27,7 @@ public final class Reopening {
     private final Calls calls;
     private final Loop loop;
     private final long startedNs;
+    private boolean announced;
     private boolean complained;
 
     public Reopening(Replica voter, Calls calls, Loop loop) {
@@ -71,9 +72,23 @@ public final class Reopening {
         boolean waited = loop.nanoTime() - startedNs > PATIENCE.toNanos();
         Optional<Fence.Floor> floor = survey.floor(waited);
         floor.ifPresent(voter.fence()::lowerTo);
-        if (floor.isEmpty() && waited && !complained) {
+        if (floor.isEmpty() && waited) {
+            explainWait(survey);
+        }
+    }
+
+    private void explainWait(Survey survey) {
+        List<Address> silent = survey.silent();
+        if (survey.isOfNewGroup() && !silent.isEmpty()) {
+            if (!announced) {
+                announced = true;
+                LOG.info(
+                        "{}: a new cluster begins once all of its first voters are up; waiting for {}",
+                        voter.seat().address(),
+                        silent);
+            }
+        } else if (!complained) {
             complained = true;
-            List<Address> silent = survey.silent();
             LOG.warn(
                     "{}: the control group has no leader, and too few of its disks have answered to be sure of what"
                             + " it saved; {}; if that can't be done, see `idem cluster recover`",

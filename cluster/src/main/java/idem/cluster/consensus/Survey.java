@@ -59,6 +59,11 @@ final class Survey {
         return Optional.of(new Fence.Floor(term, best.log()));
     }
 
+    /** Says whether all that has been heard fits a group whose founders are still being started. */
+    boolean isOfNewGroup() {
+        return lost.isEmpty() && mostAdvanced().log().equals(LogPosition.EMPTY);
+    }
+
     List<Address> silent() {
         return electorate().stream()
                 .filter(seat -> !reports.containsKey(seat.id()) && !lost.contains(seat.id()))

@@ -29,6 +29,21 @@ class SurveyTest {
         SILENT
     }
 
+    @Test
+    void aGroupIsBeingFoundedOnlyWhileNoSeatShowsAHistoryOrIsLost() {
+        Seating seating = new Seating(seats(0, 3), List.of());
+        List<Seat> seats = seating.all();
+        SeatReport blank = new SeatReport(0, LogPosition.EMPTY, seating, false);
+        Survey survey = new Survey(seats.get(0).id(), blank);
+        assertThat(survey.isOfNewGroup()).isTrue();
+        survey.add(seats.get(1).id(), new SeatReport(1, OLD, seating, false));
+        assertThat(survey.isOfNewGroup()).isFalse();
+
+        Survey bereft = new Survey(seats.get(0).id(), blank);
+        bereft.add(seats.get(1).id(), null);
+        assertThat(bereft.isOfNewGroup()).isFalse();
+    }
+
     /** Tries every quorum that could hold an entry, against every fate of every seat. */
     @ParameterizedTest
     @ValueSource(ints = {2, 3, 4, 5})

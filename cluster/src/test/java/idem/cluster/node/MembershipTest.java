@@ -212,6 +212,18 @@ class MembershipTest {
         }
     }
 
+    @Test
+    void aClientThatFindsNoLeaderSaysWhichNodesAreDown() throws IOException {
+        try (var cluster = new InProcessCluster(root, 3);
+                var client = ClusterClient.connect(cluster.config, Duration.ofSeconds(1))) {
+            List<Address> founders = cluster.config.founders();
+            cluster.kill(founders.subList(1, 3));
+            assertThatThrownBy(() -> client.cancel(7))
+                    .hasMessageContainingAll(
+                            founders.get(0) + " is up", founders.get(1) + ": ", founders.get(2) + ": ");
+        }
+    }
+
     /** Kills a follower, and then whichever spare is offered its seat, which it returns. */
     private static Address killASpareAsItTakesASeat(InProcessCluster cluster, ClusterStatus status)
             throws InterruptedException {
