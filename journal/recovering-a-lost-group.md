@@ -73,5 +73,7 @@ No result changed, a new run worked after each repair, and the manual was enough
   out of `submitted` were no longer read. This was found by reading, after the trial, and then shown by a test.
 - **A missing result** made `idem results --out` print one blob's hash and an empty list, with no names and no manifest.
 - **A normal first start** warned that too few disks had answered "to be sure of what it saved", and pointed to a recovery.
+  It now says whom it waits for. The first fix still warned as the last founder came up, since a node answers before it has
+  made its seat, so the warning waits three seconds more. That wait was checked only by hand.
 - **`no leader answered`** described only the first node. The manual said to start those that the logs name, but a voter
   that has not restarted names none.

@@ -27,12 +27,16 @@ public final class Reopening {
     private final Calls calls;
     private final Loop loop;
     private final long startedNs;
+    /** A founder answers a moment before it has made its seat, and must not be taken at once for one that lost it. */
+    private long seemedNewNs;
+
     private boolean announced;
     private boolean complained;
 
     public Reopening(Replica voter, Calls calls, Loop loop) {
         this.loop = loop;
         startedNs = loop.nanoTime();
+        seemedNewNs = startedNs;
         this.voter = voter;
         this.calls = calls;
     }
@@ -72,6 +76,9 @@ public final class Reopening {
         boolean waited = loop.nanoTime() - startedNs > PATIENCE.toNanos();
         Optional<Fence.Floor> floor = survey.floor(waited);
         floor.ifPresent(voter.fence()::lowerTo);
+        if (survey.isOfNewGroup()) {
+            seemedNewNs = loop.nanoTime();
+        }
         if (floor.isEmpty() && waited) {
             explainWait(survey);
         }
@@ -87,7 +94,7 @@ public final class Reopening {
                         voter.seat().address(),
                         silent);
             }
-        } else if (!complained) {
+        } else if (!complained && loop.nanoTime() - seemedNewNs > PATIENCE.toNanos()) {
             complained = true;
             LOG.warn(
                     "{}: the control group has no leader, and too few of its disks have answered to be sure of what"
