@@ -32,6 +32,8 @@ first, and there are already several shards for each core. This is only reasonin
 - *Polls are spaced by time.* A turn of the job's outer loop takes 20 µs, so the usual 256 turns between looks at the clock
   would be 5 ms. A fixed 8 was right for the job, but in the simulator, whose clock is slow to read, 2 of 700 schedules
   then outlasted the watchdog. The spacing now allows for what a look costs.
+- *The oldest background task keeps its worker from slice to slice.* While it queued again behind younger ones each time, one more
+  schedule in 1,200 outlasted the watchdog, which counts only requests as progress.
 
 On one-core nodes of a busy machine, a turn for objects waited for a running task for 0.16 ms or less at the median, and 0.3 to 0.4 ms at the
 90th percentile, with the fixed spacing. With the present one, and the machine more overloaded, the median was as before and the 90th percentile 0.2 to 4 ms.

@@ -41,6 +41,10 @@ final class FairPool implements AutoCloseable {
         return !pool.getQueue().isEmpty();
     }
 
+    int waitingTasks() {
+        return pool.getQueue().size();
+    }
+
     /** Even the rest of one slice is long to wait, for a run that does little but pass requests on. */
     boolean hasWaitingLightRun() {
         return waitingOfLightRuns.get() > 0;

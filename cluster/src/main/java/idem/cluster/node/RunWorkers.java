@@ -45,6 +45,11 @@ final class RunWorkers implements Threads {
     }
 
     @Override
+    public boolean areWantedByOthers() {
+        return held || pool.waitingTasks() > unfinished.get() - running.size();
+    }
+
+    @Override
     public boolean areUrgentlyWanted() {
         return pool.hasWaitingLightRun();
     }

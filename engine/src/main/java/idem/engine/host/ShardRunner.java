@@ -262,6 +262,13 @@ final class ShardRunner implements Driver {
         for (int extra = 0; extra < extraSlices(running) && !paused && !dismissed && !workers.areWanted(); extra++) {
             advance(running);
         }
+        for (int extra = 0; extra < MOST_EXTRA_SLICES && keepsWorkerForTasks(running); extra++) {
+            advance(running);
+        }
+    }
+
+    private boolean keepsWorkerForTasks(Shard running) {
+        return workers.work() == Work.TASKS && workers.isStillOldest(running.demand(!paused));
     }
 
     private static long extraSlices(Shard running) {

@@ -7,6 +7,11 @@ public interface Threads extends Executor {
     /** Says whether a task that could go on should give its thread back now. */
     boolean areWanted();
 
+    /** Says the same, but leaves out this run's own tasks if it can tell them apart. */
+    default boolean areWantedByOthers() {
+        return areWanted();
+    }
+
     /** Says whether a run that has lately used little is waiting, so that even a slice should be cut short. */
     default boolean areUrgentlyWanted() {
         return false;

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import idem.engine.futures.FutureName;
 import idem.engine.ports.Threads;
+import idem.engine.tasks.NextTask;
 import java.util.PriorityQueue;
 import java.util.Queue;
 import java.util.concurrent.atomic.AtomicLong;
@@ -200,6 +201,21 @@ public final class ShardScheduler {
                 return areUrgentlyWanted();
             }
             return workers.areWanted() || (purpose != Purpose.OBJECTS && hasMail.getAsBoolean());
+        }
+
+        /** Says whether the running turn is in the background, and would get the worker straight back for this demand. */
+        public boolean isStillOldest(Demand demand) {
+            NextTask task = demand.task();
+            if (purpose != Purpose.BACKGROUND_TASKS || task == null || task.awaited() || demand.objects()) {
+                return false;
+            }
+            if (areUrgentlyWanted() || workers.areWantedByOthers()) {
+                return false;
+            }
+            synchronized (ShardScheduler.this) {
+                return background.isEmpty()
+                        || task.number() <= background.element().job.taskNumber();
+            }
         }
 
         /** Says whether the running turn should end even before its slice is over. */

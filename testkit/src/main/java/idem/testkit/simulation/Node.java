@@ -136,6 +136,11 @@ final class Node implements Network, Threads {
     }
 
     @Override
+    public boolean areWantedByOthers() {
+        return false;
+    }
+
+    @Override
     public boolean areWanted() {
         return !tasks.isEmpty();
     }

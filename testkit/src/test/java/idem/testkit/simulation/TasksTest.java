@@ -66,12 +66,12 @@ class TasksTest {
         assertThat(script.finish().violations()).isEmpty();
     }
 
-    /** In these the clock is slow to read, and tasks that looked at it too often outlasted the watchdog. */
+    /** Tasks that looked at the clock too often, or waited for a worker after every slice, outlasted the watchdog. */
     @ParameterizedTest
-    @CsvSource({"23,9091", "25,9061"})
-    void tasksGetOnWhereTheClockIsSlow(long tangle, long seed) {
-        Subject subject =
-                Workload.sized(Tangle.class, "seed=" + tangle, "task_odds=2").subject();
+    @CsvSource({"23,2,9091", "25,2,9061", "12,3,253098601900142"})
+    void tasksGetOnWhereClocksAndWorkersAreSlow(long tangle, int odds, long seed) {
+        Subject subject = Workload.sized(Tangle.class, "seed=" + tangle, "task_odds=" + odds)
+                .subject();
         assertThat(Simulation.run(subject, seed).violations()).isEmpty();
     }
 
