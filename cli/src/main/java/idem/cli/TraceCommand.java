@@ -36,8 +36,8 @@ final class TraceCommand extends ClientCommand {
     private @Nullable Path out;
 
     @Override
-    int call(ClusterClient client) {
-        ClusterStatus status = client.status();
+    int call(ClusterClient client) throws IOException {
+        ClusterStatus status = cluster.checkedStatus(client, run, stderr());
         RunStatus found = run.find(status);
         RunTrace trace = client.trace(found.id());
         if (trace.results().isEmpty()) {

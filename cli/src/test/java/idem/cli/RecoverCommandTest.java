@@ -113,7 +113,7 @@ class RecoverCommandTest {
                 .contains("hello is run 2");
         succeed("cluster", "recover");
 
-        for (String command : List.of("results", "status", "cancel")) {
+        for (String command : List.of("results", "status", "cancel", "trace")) {
             Invocation ambiguous = invoke(command, 2);
             assertThat(ambiguous.exitCode()).as(command).isEqualTo(ExitCode.BAD_USAGE_OR_INPUT);
             assertThat(ambiguous.err()).contains(identityIn("forgotten"), identityIn("other"));
