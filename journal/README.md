@@ -44,6 +44,7 @@ describes the code as it was then. For how it is now, read [ARCHITECTURE.md](../
 - [balancing-by-measurement](balancing-by-measurement.md): moving shards by what they were seen to cost.
 - [huddles](huddles.md): why a small run that waits for packets is moved onto one node.
 - [processions](processions.md): putting a ring's neighbours on one node, and huddling on small clusters.
+- [one-placer](one-placer.md): one cost function in place of those three mechanisms.
 - [light-beside-heavy](light-beside-heavy.md): keeping a run that waits for packets from also waiting for cores.
 
 ## The cluster

@@ -23,3 +23,24 @@ extra shards, so that the guess above never affects the balance of the ordinary 
 
 **Weak.** The weights and thresholds are guesses that no run has tuned. Equal counts are not equal work: where some
 workers are called far more than others, only spreading many shards over each core, or moving them, evens it out.
+
+## With the only receiver, on many nodes
+
+**Problem.** Policies lived with their region, so on 600 nodes each node's claims went to about 56 books in every period. A book waits for all its senders, so those
+packets are inside the loop and can't wait for company. Assessments come from one sender and wait for no index.
+
+**Chosen.** An object whose only receiver is a merge follows that merge in the walk, and each node starts with a stretch of those shards, with the merge's own in their midst
+(`Roles`, `Line`). The senders that they left get shards of their own. On a graph like `night`'s, at 600 nodes, claims then cross between 584 pairs of nodes.
+
+**We expected it to be no worse on a few nodes. It was.** Assessments are larger than claims, and they queue, and so are checkpointed. With few nodes it saves no packets either,
+since every node talks to every other anyway. These are single runs of one-core processes on a busy machine, before requests travelled in runs.
+
+| | cut | MB sent | writes | core-seconds |
+| --- | --- | --- | --- | --- |
+| `medium` on 6 nodes | by sender | 4,440 | 83,500 | 122 |
+| | by receiver (`73bb1e2`) | 6,220 | 111,800 | 155 |
+| `small` on 10 nodes | by sender | 71 | 12,100 | 25.5 |
+| | by receiver | 52 | 7,500 | 26.6 |
+
+So it applies only where two nodes would have fewer than 32 such references between them, which for `night` is from 35 nodes on. `medium` had 1,080 there, and `small` 10; the limit
+between them is a guess.

@@ -50,8 +50,8 @@ public final class Audit implements Callable<Integer> {
 
     @Option(
             names = "--programs",
-            description = "USUAL; LIGHT for long runs that huddle on 7 nodes or more; SUDDEN, with --runs 1, for"
-                    + " runs that then fill their node; SPREAD for rings that are too large to huddle; or FLOODED, with"
+            description = "USUAL; LIGHT for long runs that gather on one node; SUDDEN, with --runs 1, for"
+                    + " runs that then fill their node; SPREAD for rings that are too large for one node; or FLOODED, with"
                     + " --runs 1 and 12 nodes, for such rings that then fill a node.")
     private Repertoire programs = Repertoire.USUAL;
 

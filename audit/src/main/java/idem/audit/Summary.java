@@ -37,8 +37,8 @@ final class Summary {
                 + runs.stream().filter(run -> run.recoveries() > 0).count() + " of them made "
                 + runs.stream().mapToInt(Listed::recoveries).sum() + " recoveries");
         out.println("runs seen on one node: "
-                + logbook.all(Observation.Huddled.class).stream()
-                        .map(Observation.Huddled::run)
+                + logbook.all(Observation.Gathered.class).stream()
+                        .map(Observation.Gathered::run)
                         .distinct()
                         .count()
                 + ", faults aimed at such a node: "

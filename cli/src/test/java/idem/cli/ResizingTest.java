@@ -24,7 +24,7 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 
 /**
- * Adds, drains and removes node processes during a run. Every step of the stencil crosses the network, so a delay on
+ * Adds, drains and removes node processes during a run. Every lap of the convoy crosses the network, so a delay on
  * the links keeps the run going on any machine, until the test lifts it.
  */
 @Timeout(300)
@@ -42,11 +42,12 @@ class ResizingTest {
     @Test
     void aRunThatOutlivesMostOfItsNodesGivesTheReferencesBytes() throws Exception {
         Path input = Files.createDirectory(folder.resolve("input"));
-        Files.writeString(input.resolve("settings.csv"), "key,value\nwidth,6\nheight,6\nsteps,6000\nreport_every,50\n");
+        Path jar = folder.resolve("convoy.jar");
+        Jars.pack(Path.of("target/test-classes"), "com/example/convoy/", jar);
         start("up", 3);
         ClusterConfig config = ClusterConfig.load(folder.resolve("cluster"));
         try (ClusterClient client = ClusterClient.connect(config)) {
-            succeed("submit", "stencil", "--input", input, "--detach");
+            succeed("submit", jar, "--input", input, "--detach");
             eventually(() -> assertThat(run(client).results()).isPositive());
             NodeRecord first = nodeAt(client, client.status().leader().address());
             NodeRecord second = client.status().live().stream()
@@ -83,7 +84,7 @@ class ResizingTest {
         succeed("results", "--out", folder.resolve("actual"));
 
         Invocation reference =
-                Invocation.of("reference", "stencil", "--input", input, "--out", folder.resolve("expected"), "--json");
+                Invocation.of("reference", jar, "--input", input, "--out", folder.resolve("expected"), "--json");
         assertThat(reference.out()).contains(succeed("status", 1).replaceAll("(?s).*receipt: (\\w{64}).*", "$1"));
         String[] names = folder.resolve("expected").toFile().list();
         assertThat(folder.resolve("actual").toFile().list()).isNotEmpty().containsExactlyInAnyOrder(names);

@@ -69,8 +69,8 @@ record Witness(ClusterClient client, Logbook logbook) implements AutoCloseable {
                 .toList();
         logbook.add(new Observation.Listed(
                 askedMs, logbook.nowMs(), status.id(), status.phase(), status.error(), status.recoveries(), results));
-        if (Observation.Huddled.is(status)) {
-            logbook.add(new Observation.Huddled(askedMs, status.id()));
+        if (Observation.Gathered.is(status)) {
+            logbook.add(new Observation.Gathered(askedMs, status.id()));
         }
         if (Observation.LinedUp.is(status)) {
             logbook.add(new Observation.LinedUp(askedMs, status.id()));

@@ -20,7 +20,7 @@ import java.util.random.RandomGenerator;
 /**
  * The cluster under audit, and the choosing and waiting that go with each fault.
  *
- * @param aimed whether faults seek out the node on which a run is huddled, which chance would seldom strike
+ * @param aimed whether faults seek out the node on which a run is gathered, which chance would seldom strike
  */
 record Site(
         LocalCluster cluster,
@@ -32,7 +32,7 @@ record Site(
     /** How long the cluster may take over anything that it does by itself, once a fault has ended. */
     static final Duration TIME_TO_HEAL = Duration.ofSeconds(90);
 
-    private static final Duration TIME_TO_HUDDLE = Duration.ofSeconds(12);
+    private static final Duration TIME_TO_GATHER = Duration.ofSeconds(12);
 
     interface Condition {
         boolean holds() throws IOException;
@@ -54,9 +54,9 @@ record Site(
         return nodes.subList(0, Math.min(count, nodes.size()));
     }
 
-    /** If faults are aimed, gives some run time to huddle. Nothing promises that one will. */
+    /** If faults are aimed, gives some run time to gather. Nothing promises that one will. */
     void awaitTarget() throws IOException, InterruptedException {
-        long untilMs = logbook.nowMs() + TIME_TO_HUDDLE.toMillis();
+        long untilMs = logbook.nowMs() + TIME_TO_GATHER.toMillis();
         while (aimed && logbook.nowMs() < untilMs && !holds(() -> target().isPresent())) {
             Thread.sleep(100);
         }
@@ -68,9 +68,7 @@ record Site(
         }
         ClusterStatus status = client.status();
         return status.live().stream()
-                .filter(node -> status.runs().stream()
-                        .anyMatch(run ->
-                                Observation.Huddled.is(run) && run.owners().contains(node.node())))
+                .filter(node -> status.runs().stream().anyMatch(run -> Observation.Gathered.isOn(node.node(), run)))
                 .findFirst()
                 .map(node -> cluster.nodeAt(node.address()));
     }

@@ -10,8 +10,8 @@ import java.util.List;
 import java.util.Set;
 
 /**
- * Two caravans go round a ring of inns that together hold too much for a huddle, so the run stays spread, and is lined up
- * instead. Now and then an inn waits for a child, so that it needs other links than those between neighbours.
+ * Two caravans go round a ring of inns that together hold much, so the run may stay spread, with neighbours
+ * brought together. Now and then an inn waits for a child, so that it needs other links than those between neighbours.
  */
 public final class Caravans implements Program {
     private static final int INNS = 48;

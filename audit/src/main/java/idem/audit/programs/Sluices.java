@@ -7,12 +7,11 @@ import java.util.ArrayList;
 import java.util.List;
 
 /**
- * One boat goes round a ring of sluices for long enough to huddle. Then two sluices flood, each in one request. A heap
+ * One boat goes round a ring of sluices for long enough to gather. Then two sluices flood, each in one request. A heap
  * of 512 MiB has room for one flood, but not for two. There are fewer sluices than nodes, so a run that is spread has
  * them apart, unless most nodes are down or another run floods too.
  *
- * <p>A huddled run waits for a commit after the first flood, and would be spread if the checkpoints showed it. So the
- * sluice before provokes a checkpoint, and the first flood comes just after its own snapshot.
+ * <p>Nothing gives warning of the floods: the sluice before holds up any checkpoint, and they come just after it.
  */
 public final class Sluices implements Program {
     private static final int SLUICES = 12;
@@ -24,10 +23,10 @@ public final class Sluices implements Program {
     /** More than the young generation holds, and more than half of the old one. */
     static final int FLOOD_WORDS = (190 << 20) / Long.BYTES;
 
-    /** Enough for a huddled run's node to ask for a checkpoint, but not to stop the run. */
+    /** Garbage that the floods find in the heap. */
     private static final int SPRAY_WORDS = (31 << 20) / Long.BYTES;
 
-    /** About 0.2 s, in which the call for that checkpoint arrives. */
+    /** About 0.2 s, in which a call for checkpoints may arrive. */
     private static final int STIRS_PER_SPRAY = 80_000_000;
 
     public interface Sluice {

@@ -2,6 +2,7 @@ package idem.audit.record;
 
 import idem.cluster.protocol.RunStatus;
 import idem.engine.run.Phase;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -45,13 +46,20 @@ public sealed interface Observation {
 
     record Fault(long atMs, String kind) implements Observation {}
 
-    /** A run of several shards was seen on one node, where faults of other nodes and of links can hardly touch it. */
-    record Huddled(long atMs, long run) implements Observation {
+    /** A run was seen with one node holding all its shards, or twice its share, which other faults can hardly touch. */
+    record Gathered(long atMs, long run) implements Observation {
         public static boolean is(RunStatus run) {
+            return run.owners().stream().distinct().anyMatch(node -> isOn(node, run));
+        }
+
+        /** Shards that do nothing stay where they were dealt. */
+        public static boolean isOn(int node, RunStatus run) {
+            List<Integer> owners = run.owners();
+            int nodes = Set.copyOf(owners).size();
             return run.phase() == Phase.RUNNING
                     && run.committedEpoch() > 0
-                    && run.owners().size() > 1
-                    && Set.copyOf(run.owners()).size() == 1;
+                    && owners.size() > 1
+                    && Collections.frequency(owners, node) * Math.max(nodes, 2) >= 2 * owners.size();
         }
     }
 
@@ -66,7 +74,7 @@ public sealed interface Observation {
         }
     }
 
-    /** The node of a huddled run was chosen for a fault. */
+    /** The node of a gathered run was chosen for a fault. */
     record Aimed(long atMs, String address) implements Observation {}
 
     /** Between these times every copy of the programs' initial states and checkpoints was destroyed. */

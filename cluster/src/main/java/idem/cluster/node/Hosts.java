@@ -83,6 +83,9 @@ final class Hosts implements AutoCloseable {
             Hosted hosted = byRun.get(label.run());
             if (hosted != null) {
                 hosted.host().receive(label.fromNode(), packet);
+                if (hosted.host().isSpent()) {
+                    renew(label.run(), hosted);
+                }
             } else {
                 receiveEarly(label, packet);
             }
@@ -136,6 +139,15 @@ final class Hosts implements AutoCloseable {
         store.spread(plan);
         RunPorts.Ports ports = ports(run);
         return machine.host(run, node, plan, ports.network(), ports.blobs());
+    }
+
+    private synchronized void renew(long run, Hosted spent) {
+        if (spent.equals(byRun.get(run))) {
+            stop(run);
+            Hosted fresh = start(run, spent.host().plan());
+            fresh.host().succeed(spent.host());
+            byRun.put(run, fresh);
+        }
     }
 
     private void stop(long run) {

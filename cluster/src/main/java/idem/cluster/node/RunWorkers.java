@@ -64,8 +64,8 @@ final class RunWorkers implements Threads {
         return running.isEmpty();
     }
 
-    @Override
-    public long allocatedBytes() {
+    /** Counts the bytes that the run's tasks have allocated so far. */
+    long allocatedBytes() {
         long inProgress = running.entrySet().stream()
                 .mapToLong(task -> THREADS.getThreadAllocatedBytes(task.getKey().threadId()) - task.getValue())
                 .sum();

@@ -1,5 +1,6 @@
 package idem.engine.host;
 
+import idem.engine.placement.ShardLoad;
 import idem.engine.ports.Network;
 import idem.engine.run.Direction;
 import idem.engine.run.Exposure;
@@ -9,6 +10,7 @@ import idem.engine.run.Report;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
 import java.util.function.LongSupplier;
 
@@ -21,6 +23,9 @@ import java.util.function.LongSupplier;
 final class Reporter {
     private static final long LEAST_ROUTINE_NS = 500_000_000;
     private static final int MOST_GAPS_BETWEEN_REPORTS = 5;
+
+    /** The placer must soon hear of a node that has slowed down. */
+    private static final int MOST_GAPS_WHILE_WORKING = 2;
 
     /**
      * A run whose objects wait on the network is not idle, so a node must have been quiet for a while to say so. The more
@@ -37,7 +42,7 @@ final class Reporter {
     private long reportedNs;
     private boolean reportedIdle;
     private boolean reportedCrowded;
-    private String withdrawal = "";
+
     private List<Integer> reportedUnreachable = List.of();
     private volatile boolean doubted;
     private int gaps = 1;
@@ -81,11 +86,6 @@ final class Reporter {
         doubted = true;
     }
 
-    /** Hears that this host will run no more of the run's shards. */
-    void withdraw(String why) {
-        withdrawal = why;
-    }
-
     /** Says whether there is news for the coordinator, or it has heard nothing for too long. */
     boolean isDue(Collection<ShardRunner> runners, boolean crowded, List<Integer> unreachable) {
         long sinceNs = nanoClock.getAsLong() - reportedNs;
@@ -100,11 +100,12 @@ final class Reporter {
             network.toCoordinator(new Report.Stored(List.copyOf(interims.values())).toPacket());
         }
         doubted = false;
-        gaps = Math.min(gaps + 1, MOST_GAPS_BETWEEN_REPORTS);
+
         reportedUnreachable = unreachable;
         reportedNs = nanoClock.getAsLong();
         reportedIdle = isIdle(runners);
         reportedCrowded = crowded;
+        gaps = Math.min(gaps + 1, reportedIdle ? MOST_GAPS_BETWEEN_REPORTS : MOST_GAPS_WHILE_WORKING);
         var progress = new Progress(
                 runners.stream()
                         .mapToLong(runner -> runner.progress().objects())
@@ -112,6 +113,10 @@ final class Reporter {
                 runners.stream()
                         .mapToLong(runner -> runner.progress().requests())
                         .sum());
+        List<ShardLoad> loads = runners.stream()
+                .map(runner -> runner.takeLoad(reportedNs))
+                .filter(Objects::nonNull)
+                .toList();
         List<Report.Checkpoint> stored =
                 checkpoints.size() == runners.size() ? List.copyOf(checkpoints.values()) : List.of();
         network.toCoordinator(new Report.Status(
@@ -120,11 +125,11 @@ final class Reporter {
                         reportedIdle,
                         crowded,
                         network.isSwamped(),
-                        withdrawal,
                         backlogLimitBytes,
                         unreachable,
                         progress,
                         exposureOf(runners),
+                        loads,
                         stored)
                 .toPacket());
     }

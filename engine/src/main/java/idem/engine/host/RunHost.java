@@ -34,6 +34,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Function;
@@ -45,11 +46,14 @@ import org.jspecify.annotations.Nullable;
 public final class RunHost implements AutoCloseable {
     private static final System.Logger LOG = System.getLogger(RunHost.class.getName());
 
+    private final int node;
+    private final BlobRef plan;
     private final Network network;
     private final Blobs blobs;
     private final ShardScheduler scheduler;
     private final Waves waves;
     private final Silences silences;
+    private final Contention contention;
     private final Switchboard switchboard;
     private final CompletableFuture<byte[]> planFetch;
     private final CompletableFuture<Surroundings> world;
@@ -70,10 +74,15 @@ public final class RunHost implements AutoCloseable {
     private volatile BitSet ownerNodes = new BitSet();
     private @Nullable String failure;
 
-    /** The last epoch with shards gathered here by choice. Until a later one commits, they may still take up memory. */
-    private int lastGatheredEpoch = -1;
+    /** Those that were here at any time since the last commit. */
+    private final Set<Integer> recentShards = new TreeSet<>();
 
-    private boolean withdrawn;
+    private @Nullable String lackOfMemory;
+
+    /** The epoch from which a host that has run out of memory may be replaced, or 0. */
+    private volatile int spentIn;
+
+    private int firstEpoch;
     private boolean closed;
     private long shardsStarted;
     private long shardsRestored;
@@ -105,6 +114,8 @@ public final class RunHost implements AutoCloseable {
             LongSupplier traceClock,
             HostSettings settings,
             Function<byte[], LoadedProgram> loader) {
+        this.node = node;
+        this.plan = plan;
         this.network = network;
         this.blobs = blobs;
         runClock = new RunClock(traceClock);
@@ -112,8 +123,9 @@ public final class RunHost implements AutoCloseable {
         scheduler = new ShardScheduler(workers, nanoClock);
         waves = new Waves(settings.cores(), nanoClock);
         silences = new Silences(network, nanoClock);
+        contention = new Contention(settings.cores(), nanoClock);
         switchboard = new Switchboard(node, network, silences, runClock, runners);
-        backlog = new Backlog(settings.backlogBytes(), workers);
+        backlog = new Backlog(settings.backlogBytes());
         relay = new Relay(node, network, new RelaySurroundings());
         reporter = new Reporter(network, nanoClock, settings.backlogBytes());
         inspector = new Inspector(nanoClock);
@@ -132,6 +144,10 @@ public final class RunHost implements AutoCloseable {
                         settings.tuning()),
                 workers);
         launcher = new Launcher(world, blobs, nanoClock);
+    }
+
+    public BlobRef plan() {
+        return plan;
     }
 
     public void receive(int fromNode, byte[] packet) {
@@ -156,6 +172,7 @@ public final class RunHost implements AutoCloseable {
         }
         waves.advance();
         silences.tick();
+        contention.sample(runners.values());
         launcher.tick();
         boolean full = backlog.isFull();
         for (ShardRunner runner : runners.values()) {
@@ -178,21 +195,29 @@ public final class RunHost implements AutoCloseable {
     }
 
     /**
-     * Stops running the program here, and has the run failed. But one that was huddled or lined up may have room once it
-     * is spread, so then this node only withdraws from it. That is for good, since the lack of memory may have left work
-     * half done.
+     * Stops running the program here. The coordinator then fails the run, or gives every shard a new incarnation. The lack
+     * of memory may have left work half done, so this host starts none of those, and {@link #isSpent} instead.
      */
     public synchronized void outOfMemory(String why) {
-        if (!withdrawn && outlook.standing().committed() > lastGatheredEpoch) {
+        if (recentShards.isEmpty()) {
+            // No placement is to blame. The node may have been restarted by this run.
             fail(why);
-        } else if (!closed) {
-            // The flags come first, since all that follows allocates, and may fail.
-            withdrawn = true;
-            reporter.withdraw(why);
+        } else if (lackOfMemory == null && !closed) {
+            // This comes first, since all that follows allocates, and may fail.
+            lackOfMemory = why;
             dismissAll();
             report();
-            LOG.log(Level.WARNING, "a run that was gathered here has outgrown this node, and will go on without it");
         }
+    }
+
+    /** Says whether to close this host, and have a new one {@link #succeed} it. Ask after {@link #receive}. */
+    public boolean isSpent() {
+        return spentIn > 0;
+    }
+
+    /** Takes the place of a host that is spent. A late view must not make it start that one's incarnations again. */
+    public synchronized void succeed(RunHost spent) {
+        firstEpoch = spent.spentIn;
     }
 
     @Override
@@ -235,8 +260,10 @@ public final class RunHost implements AutoCloseable {
         }
         switch (direction) {
             case Direction.View view -> {
-                if (view.since() > outlook.standing().epoch()) {
+                if (view.since() > outlook.standing().epoch() || view.standing().epoch() < firstEpoch) {
                     report();
+                } else if (lackOfMemory != null) {
+                    spendIfRelieved(view);
                 } else if (view.standing().isAfter(outlook.standing())) {
                     adopt(view);
                 } else {
@@ -273,6 +300,16 @@ public final class RunHost implements AutoCloseable {
         }
     }
 
+    private void spendIfRelieved(Direction.View view) {
+        Map<Integer, Owner> changes = view.owners().after(outlook.standing().epoch());
+        boolean relieved = recentShards.stream()
+                .allMatch(shard -> changes.containsKey(shard)
+                        || outlook.owners().get(shard).node() != node);
+        if (relieved && spentIn == 0) {
+            spentIn = Math.max(view.standing().epoch(), outlook.standing().epoch());
+        }
+    }
+
     private void adopt(Direction.View view) {
         int known = outlook.standing().epoch();
         Map<Integer, Owner> changes = view.owners().after(known);
@@ -280,7 +317,7 @@ public final class RunHost implements AutoCloseable {
         BitSet emptied = changes.isEmpty() ? new BitSet() : followOwners(next.owners());
         changes.keySet().forEach(this::dismiss);
         List<Direction.Start> mine = view.starts().stream()
-                .filter(start -> changes.containsKey(start.shard()) && !withdrawn)
+                .filter(start -> changes.containsKey(start.shard()))
                 .toList();
         if (view.standing().epoch() > known) {
             bundler.open(view.standing().epoch(), runners.size() + mine.size());
@@ -297,11 +334,12 @@ public final class RunHost implements AutoCloseable {
             }
             runners.put(start.shard(), runner);
         }
+        if (next.standing().committed() >= known) {
+            recentShards.clear();
+        }
         outlook = next;
         backlog.see(next.standing());
-        if ((next.standing().huddled() || next.standing().linedUp()) && !runners.isEmpty()) {
-            lastGatheredEpoch = next.standing().epoch();
-        }
+        recentShards.addAll(runners.keySet());
         if (!changes.isEmpty()) {
             switchboard.follow(next.owners());
         }
@@ -389,6 +427,10 @@ public final class RunHost implements AutoCloseable {
         launcher.losses().forEach(loss -> network.toCoordinator(loss.toPacket()));
         if (failure != null) {
             network.toCoordinator(new Report.Failed(failure).toPacket());
+        } else if (lackOfMemory != null) {
+            network.toCoordinator(
+                    new Report.OutOfMemory(outlook.standing().epoch(), List.copyOf(recentShards), lackOfMemory)
+                            .toPacket());
         }
     }
 

@@ -2,6 +2,7 @@ package idem.engine.host;
 
 import idem.engine.insight.Occupation;
 import idem.engine.insight.Silence;
+import idem.engine.placement.ShardLoad;
 import idem.engine.run.Interim;
 import idem.engine.run.Progress;
 import idem.engine.run.Report;
@@ -51,6 +52,7 @@ final class ShardRunner implements Driver {
     private long backlogBytes;
     private int slices;
     private int ticks;
+    private long deniedNs;
 
     private volatile boolean dismissed;
     private volatile boolean wantsTick;
@@ -148,6 +150,26 @@ final class ShardRunner implements Driver {
 
     long exposureNs() {
         return exposureNs;
+    }
+
+    boolean isRunning() {
+        return worker != null;
+    }
+
+    boolean isQueued() {
+        return shard != null && scheduled.get() && worker == null;
+    }
+
+    /** Hears of {@link Contention}. The host calls this and {@link #takeLoad} under its lock. */
+    void denied(long ns) {
+        deniedNs += ns;
+    }
+
+    /** As {@link Shard#takeLoad}. */
+    @Nullable
+    ShardLoad takeLoad(long nowNs) {
+        Shard running = shard;
+        return running == null ? null : running.takeLoad(nowNs, deniedNs);
     }
 
     long activity() {

@@ -1,9 +1,9 @@
 package idem.engine.links;
 
 import idem.engine.futures.FutureName;
+import idem.engine.placement.Traffic;
 import idem.engine.ports.Network;
 import idem.engine.run.Owner;
-import idem.engine.run.Report;
 import idem.engine.trace.RunClock;
 import idem.engine.wire.PacketKind;
 import java.util.ArrayList;
@@ -31,6 +31,7 @@ public final class Links {
     private final LongSupplier nanoClock;
     private final Map<Integer, OutLink> outgoing = new HashMap<>();
     private final Map<Integer, InLink> incoming = new HashMap<>();
+    private final TrafficCounter urgentBatches = new TrafficCounter();
     private List<Owner> owners;
     private int checkpointed;
     private long logBytes;
@@ -68,14 +69,9 @@ public final class Links {
         return remoteBatches;
     }
 
-    /** Returns what {@link Report.Usage#mainReceiver} describes. */
-    public int mainReceiver() {
-        long all = outgoing.values().stream().mapToLong(OutLink::end).sum();
-        return outgoing.entrySet().stream()
-                .filter(link -> 2 * link.getValue().end() > all)
-                .mapToInt(Map.Entry::getKey)
-                .findAny()
-                .orElse(Report.Usage.NO_RECEIVER);
+    /** Returns the traffic of the {@code elapsedNs} since the last call. */
+    public Traffic takeTraffic(long elapsedNs) {
+        return urgentBatches.take(elapsedNs, peer -> nodeOf(peer) != nodeOf(shard));
     }
 
     public int nodeOf(int peer) {
@@ -106,6 +102,9 @@ public final class Links {
 
     private void send(int receiver, Batch batch, long lingerNs) {
         remoteBatches += nodeOf(receiver) == nodeOf(shard) ? 0 : 1;
+        if (lingerNs == 0) {
+            urgentBatches.count(receiver);
+        }
         to(receiver).send(batch, lingerNs, nanoClock.getAsLong());
         logBytes += batch.packet().length;
         unacked = true;

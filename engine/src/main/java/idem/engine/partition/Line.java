@@ -10,9 +10,10 @@ import java.util.stream.IntStream;
  * come first. Then come the workers that feed merges, with each merge's shard in the midst of its own.
  *
  * @param weights along the line: the room that each shard should have, in shards of workers
+ * @param firstHub shards from this number on hold hubs, whether or not they are in the line
  */
-public record Line(int[] shards, int[] weights) {
-    public static final Line EMPTY = new Line(new int[0], new int[0]);
+public record Line(int[] shards, int[] weights, int firstHub) {
+    public static final Line EMPTY = new Line(new int[0], new int[0], Integer.MAX_VALUE);
 
     /** A hub can't be split, and the whole run waits for it. So the hubs get a share of the workers' room. */
     private static final double HUB_ROOM = 1.0 / 16;
@@ -45,9 +46,13 @@ public record Line(int[] shards, int[] weights) {
                 .sorted(Comparator.comparingDouble(shard -> placeSums[shard] / feeders[shard]))
                 .mapToInt(shard -> shard)
                 .toArray();
+        int firstHub = IntStream.range(0, shards)
+                .filter(shard -> roleOf[shard] == Role.CENTRAL || roleOf[shard] == Role.HUB)
+                .findFirst()
+                .orElse(shards);
         // Other neighbours are better dealt out, since they tend to be busy together.
         if (allFeeders == 0) {
-            return EMPTY;
+            return new Line(EMPTY.shards, EMPTY.weights, firstHub);
         }
         long workerShards =
                 Arrays.stream(fed).filter(shard -> roleOf[shard] == Role.WORKER).count();
@@ -60,6 +65,6 @@ public record Line(int[] shards, int[] weights) {
                     case HUB, DISPATCHER -> (int) (roomPerFeeder * feeders[shard]);
                 })
                 .toArray();
-        return new Line(line, weights);
+        return new Line(line, weights, firstHub);
     }
 }

@@ -34,10 +34,10 @@ record Roles(Role[] roles, int[] merges, int[] parents) {
     /** Objects of different roles never share a shard, since nothing says how their work compares. */
     enum Role {
         WORKER(1),
-        /** A few calls upstream or downstream of most of the graph, like a source of events or a final total. */
-        CENTRAL(16),
         /** The only sender of objects that have mostly gone to be with their merges. */
         DISPATCHER(8),
+        /** A few calls upstream or downstream of most of the graph, like a source of events or a final total. */
+        CENTRAL(16),
         /** With far more senders than is usual, or with receivers enough to fill several shards. */
         HUB(4);
 

@@ -16,7 +16,4 @@ public interface Threads extends Executor {
     default boolean areUrgentlyWanted() {
         return false;
     }
-
-    /** Counts the bytes that the run's tasks have allocated so far. */
-    long allocatedBytes();
 }

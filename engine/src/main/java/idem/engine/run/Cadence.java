@@ -6,8 +6,8 @@ import java.util.Map;
 import java.util.Set;
 
 /**
- * Decides when a busy run takes its next checkpoints, and may move shards. Checkpoints hold the run up, but without
- * them a lost shard has more to replay, and no shard can move.
+ * Decides when a busy run takes its next checkpoints. Checkpoints hold the run up, but without
+ * them a lost shard has more to replay.
  *
  * <p>A loss costs most just before a commit, when all is replayed since the snapshots of the commit before:
  *
@@ -39,13 +39,10 @@ final class Cadence {
     /** With much to replay, a rest may shrink to this. */
     private static final long LEAST_RESTS_PER_STALL = 3;
 
-    /** Moves stall a run for up to a second, so they must have time to earn that back. */
-    private static final long LEAST_BALANCING_GAP_NS = 7_000_000_000L;
-
     private final long beganNs;
     private final Set<Integer> nodesAhead = new HashSet<>();
     private final Map<Integer, Long> replayDueNsByNode = new HashMap<>();
-    private long balancingDueNs;
+
     private long calledNs;
     private long committedCallNs;
     private long tookNs;
@@ -58,7 +55,7 @@ final class Cadence {
         beganNs = nowNs;
         calledNs = nowNs;
         committedCallNs = nowNs;
-        balancingDueNs = nowNs + 2 * USUAL_LEAST_REST_NS;
+
         earliestNs = nowNs + USUAL_LEAST_REST_NS;
         earliestWhileAheadNs = earliestNs;
         latestNs = earliestNs;
@@ -114,20 +111,6 @@ final class Cadence {
             putOff = true;
             earliestNs = nowNs + RECOVERY_NS;
         }
-    }
-
-    /** Hears that nodes have come which could take work. Shards move just after a commit, so that should be soon. */
-    void reinforced(long nowNs) {
-        balancingDueNs = nowNs;
-        latestNs = nowNs;
-    }
-
-    void balanced(long nowNs) {
-        balancingDueNs = nowNs + LEAST_BALANCING_GAP_NS;
-    }
-
-    boolean allowsBalancing(long nowNs) {
-        return nowNs - balancingDueNs >= 0;
     }
 
     boolean isDue(long nowNs) {

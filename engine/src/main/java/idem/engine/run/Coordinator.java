@@ -1,12 +1,12 @@
 package idem.engine.run;
 
+import idem.engine.placement.Rebalancer;
 import idem.engine.ports.Blobs;
 import idem.engine.ports.Member;
 import idem.engine.ports.Network;
 import idem.engine.wire.RecordCodec;
 import idem.verifier.outcome.Outcome;
 import java.lang.System.Logger.Level;
-import java.util.Collections;
 import java.util.DoubleSummaryStatistics;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -18,7 +18,6 @@ import java.util.function.Function;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -30,9 +29,6 @@ public final class Coordinator {
     private static final long REMINDER_GAP_NS = 400_000_000;
     private static final long SENDING_NS_PER_BYTE = 200;
 
-    /** A few nodes may fill at once. But what fits nowhere would otherwise fill every node in turn. */
-    private static final int MOST_WITHDRAWN = 3;
-
     private static final System.Logger LOG = System.getLogger(Coordinator.class.getName());
 
     private final Network network;
@@ -43,10 +39,10 @@ public final class Coordinator {
     private final Map<Integer, Report.Status> statuses = new HashMap<>();
     private final Map<Integer, Integer> coresByNode = new HashMap<>();
     private final Map<Integer, Long> remindedNs = new HashMap<>();
-    private final Set<Integer> withdrawn = new HashSet<>();
+
     private final Quarantine quarantine = new Quarantine();
     private final Cadence cadence;
-    private final Steward steward;
+
     private final Handovers handovers;
     private final Map<Integer, Interim> interims = new HashMap<>();
     private final Ending ending = new Ending();
@@ -55,16 +51,13 @@ public final class Coordinator {
     private @Nullable Known known;
     private Stillness stillness = Stillness.UNKNOWN;
 
-    /** That of the last epoch, until placement has been reviewed in its light. */
-    private @Nullable Pulse unreviewed;
-
     private boolean checkpointWanted;
     private boolean deciding;
     /** Whether the last epoch suggests that the run is over, which only further ones can confirm. */
     private boolean seemsOver;
 
     /** The latest state, and what is derived from it for as long as its epoch is open. */
-    private record Known(RunState state, OpenEpoch epoch, Views views, Loads loads) {}
+    private record Known(RunState state, OpenEpoch epoch, Views views, int[] nodes, Rebalancer rebalancer) {}
 
     /** Makes a coordinator whose {@code propose} completes once the command is applied here, or is given up on. */
     public Coordinator(
@@ -75,7 +68,6 @@ public final class Coordinator {
         this.nanoClock = nanoClock;
         handovers = new Handovers(network);
         cadence = new Cadence(nanoClock.getAsLong());
-        steward = new Steward(cadence, nanoClock.getAsLong());
     }
 
     /** Takes the latest state and the live nodes. Call it after every change to either, and every 20 ms. */
@@ -84,7 +76,7 @@ public final class Coordinator {
             known = null;
             return;
         }
-        boolean grown = !live.isEmpty() && members.size() > live.size();
+
         if (!members.equals(live)) {
             live = List.copyOf(members);
             coresByNode.clear();
@@ -97,17 +89,12 @@ public final class Coordinator {
         if (known == null || course.epoch() > known.epoch.number()) {
             // A new leader guesses that the hosts are up to date, since the whole view is large.
             int previous = known == null ? course.epoch() : known.epoch.number();
-            Loads loads = known == null ? new Loads(course.shards().size()) : known.loads;
-            var epoch = new OpenEpoch(course);
-            if (known == null) {
-                steward.takeOver(course, epoch.owners().size());
-            }
-            known = new Known(state, epoch, new Views(state, live, steward.mayBeLinedUp(course)), loads);
+            Rebalancer rebalancer = known == null
+                    ? new Rebalancer(state.line(), course.shards().size(), live, nanoClock.getAsLong())
+                    : known.rebalancer;
+            known = new Known(state, new OpenEpoch(course), new Views(state, live), course.nodes(), rebalancer);
             checkpointWanted = false;
             announce(known, previous);
-        }
-        if (grown && Placement.hasManyIdle(course, known.loads, admitted())) {
-            cadence.reinforced(nanoClock.getAsLong());
         }
         decide(known);
     }
@@ -123,6 +110,7 @@ public final class Coordinator {
             case Report.Prefetched prefetched -> handovers.hear(node, prefetched, nanoClock.getAsLong());
             case Report.Ended ended -> ending.hear(ended);
             case Report.CheckpointLost lost -> startAfresh(known, lost);
+            case Report.OutOfMemory full -> dealAgain(known, node, full);
             case Report.Failed failed -> attempt(() -> propose.apply(new RunCommand.Fail(failed.why())));
         }
     }
@@ -140,13 +128,7 @@ public final class Coordinator {
     private void hear(Known now, int node, Report.Status status) {
         statuses.put(node, status);
         now.epoch.hear(node, status);
-        if (!status.withdrawal().isEmpty()) {
-            withdrawn.add(node);
-            steward.keepApart();
-            if (withdrawn.size() > MOST_WITHDRAWN) {
-                attempt(() -> propose.apply(new RunCommand.Fail(status.withdrawal())));
-            }
-        }
+        now.rebalancer.hear(node, status.backlogLimitBytes(), status.loads(), nanoClock.getAsLong());
         int epoch = now.epoch.number();
         if (status.epoch() == epoch && status.checkpointing() && !checkpointWanted) {
             // An earlier leader called for them.
@@ -191,20 +173,18 @@ public final class Coordinator {
             return;
         }
         Course course = now.state.course();
-        List<Integer> lost = shardsOutside(now, live);
-        if (lost.isEmpty()) {
+        boolean lost = hasOwnersOutside(now, live);
+        if (!lost) {
             quarantine.judge(statuses, now.epoch.owners(), nanoClock.getAsLong());
         }
-        List<Integer> strays = shardsOutside(now, admitted());
-        if (!Collections.disjoint(now.epoch.owners(), withdrawn) && steward.mayBeLinedUp(course)) {
-            // The neighbours on other nodes could fill those too.
-            move(course, RunCommand.Cause.PLACEMENT, Placement.deal(course, admitted()));
-        } else if (now.epoch.owners().contains(Owner.NOBODY.node())) {
-            move(course, RunCommand.Cause.PLACEMENT, Placement.first(now.state.line(), course, admitted()));
-        } else if (!lost.isEmpty()) {
-            reassign(now, RunCommand.Cause.LOST_NODE, lost);
-        } else if (!strays.isEmpty()) {
-            reassign(now, RunCommand.Cause.PLACEMENT, strays);
+        if (now.epoch.owners().contains(Owner.NOBODY.node())) {
+            move(course, RunCommand.Cause.PLACEMENT, movesOf(now.rebalancer.deal(admitted())));
+        } else if (lost) {
+            cadence.lost(nanoClock.getAsLong());
+            handovers.abandon();
+            move(course, RunCommand.Cause.LOST_NODE, movesOf(now.rebalancer.house(now.nodes, admitted())));
+        } else if (hasOwnersOutside(now, admitted())) {
+            move(course, RunCommand.Cause.PLACEMENT, movesOf(now.rebalancer.house(now.nodes, admitted())));
         } else if (course.ended()) {
             if (ending.parts() < course.shards().size()) {
                 ending.ask(course.shards(), network, nanoClock.getAsLong());
@@ -228,36 +208,26 @@ public final class Coordinator {
         Course course = now.state.course();
         if (handovers.areUnderWay()) {
             handovers.review(course, admitted().stream().map(Member::node).collect(Collectors.toSet()), nowNs);
+        } else {
+            handovers.begin(movesOf(now.rebalancer.improve(now.nodes, admitted(), nowNs)), course, nowNs);
         }
         List<RunCommand.Move> ready = handovers.due(nowNs);
         if (!ready.isEmpty()) {
             move(course, RunCommand.Cause.PLACEMENT, ready);
-        } else if (unreviewed != null && !handovers.areUnderWay()) {
-            Pulse pulse = unreviewed;
-            unreviewed = null;
-            handovers.begin(steward.review(course, now.loads, pulse, admitted(), nowNs), course, nowNs);
+
         } else if (!handovers.areImminent(nowNs) && (seemsOver || now.epoch.isUrgent() || cadence.isDue(nowNs))) {
             callForCheckpoints(now);
         }
     }
 
     private List<Member> admitted() {
-        List<Member> able = withdrawn.isEmpty()
-                ? live
-                : live.stream()
-                        .filter(member -> !withdrawn.contains(member.node()))
-                        .toList();
-        return quarantine.admitted(able, nanoClock.getAsLong());
+        return quarantine.admitted(live, nanoClock.getAsLong());
     }
 
-    private static List<Integer> shardsOutside(Known now, List<Member> members) {
+    private static boolean hasOwnersOutside(Known now, List<Member> members) {
         Set<Integer> outside = new HashSet<>(now.epoch.owners());
         members.forEach(member -> outside.remove(member.node()));
-        return IntStream.range(
-                        0, outside.isEmpty() ? 0 : now.state.course().shards().size())
-                .filter(shard -> outside.contains(now.state.ownerOf(shard)))
-                .boxed()
-                .toList();
+        return !outside.isEmpty();
     }
 
     private void callForCheckpoints(Known now) {
@@ -273,9 +243,9 @@ public final class Coordinator {
         if (stillness.epoch() != epoch) {
             stillness = stillness.then(epoch, now.epoch.census());
             seemsOver = stillness.streak() > (now.epoch.isIdle() ? 0 : 1);
-            now.loads.measure(checkpoints, now.state.course());
+            now.rebalancer.hearSizes(now.epoch.heapBytesByShard());
             DoubleSummaryStatistics busy = now.epoch.busyShares(coresByNode);
-            unreviewed = now.epoch.pulse(busy.getMax(), stillness.streak() < 2);
+
             LOG.log(Level.DEBUG, () -> now.epoch.describe(busy));
             cadence.completed(nanoClock.getAsLong(), now.epoch.longestSnapshotNs(), busy.getMax());
         }
@@ -294,17 +264,31 @@ public final class Coordinator {
     private void startAfresh(Known now, Report.CheckpointLost lost) {
         List<ShardRecord> shards = now.state.course().shards();
         if (!admitted().isEmpty() && shards.get(lost.shard()).owner().incarnation() == lost.incarnation()) {
-            reassign(now, RunCommand.Cause.LOST_CHECKPOINT, now.state.course().allShards());
+            move(now.state.course(), RunCommand.Cause.LOST_CHECKPOINT, movesOf(now.rebalancer.deal(admitted())));
         }
     }
 
-    private void reassign(Known now, RunCommand.Cause cause, List<Integer> shards) {
+    /** A run that fills a node fails only where it would have, had no shard ever moved. */
+    private void dealAgain(Known now, int node, Report.OutOfMemory full) {
         Course course = now.state.course();
-        if (cause == RunCommand.Cause.LOST_NODE) {
-            cadence.lost(nanoClock.getAsLong());
-            handovers.abandon();
+        boolean current = course.shards().stream()
+                .map(ShardRecord::owner)
+                .anyMatch(owner -> owner.node() == node && owner.incarnation() <= full.epoch());
+        if (!current || admitted().isEmpty()) {
+            return;
         }
-        move(course, cause, Placement.place(shards, course, now.loads, admitted()));
+        if (now.rebalancer.wouldPart(full.shards(), admitted())) {
+            handovers.abandon();
+            move(course, RunCommand.Cause.PLACEMENT, movesOf(now.rebalancer.deal(admitted())));
+        } else {
+            attempt(() -> propose.apply(new RunCommand.Fail(full.why())));
+        }
+    }
+
+    private static List<RunCommand.Move> movesOf(Map<Integer, Integer> nodesByShard) {
+        return nodesByShard.entrySet().stream()
+                .map(move -> new RunCommand.Move(move.getKey(), move.getValue()))
+                .toList();
     }
 
     private void move(Course course, RunCommand.Cause cause, List<RunCommand.Move> moves) {

@@ -6,7 +6,6 @@ import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.stream.IntStream;
 
 /**
  * The part of a run's state that changes from epoch to epoch.
@@ -36,8 +35,9 @@ public record Course(
         return new Course(1, 0, 0, false, 0, 0, Collections.nCopies(shards, new ShardRecord(Owner.NOBODY, List.of())));
     }
 
-    List<Integer> allShards() {
-        return IntStream.range(0, shards.size()).boxed().toList();
+    /** Lists the owners' nodes, by shard. */
+    int[] nodes() {
+        return shards.stream().mapToInt(shard -> shard.owner().node()).toArray();
     }
 
     Course reassign(RunCommand.Reassign command) {

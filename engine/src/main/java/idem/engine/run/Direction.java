@@ -50,20 +50,12 @@ public sealed interface Direction {
      * The state of the run as a whole.
      *
      * @param checkpointWanted whether the open epoch's checkpoints are to be taken now
-     * @param huddled whether one node has all the shards, by choice
-     * @param linedUp whether shards that call each other may share a node by choice
      * @param reportGapNs how often a host may report when it has nothing urgent to say
      */
     record Standing(
-            int epoch,
-            int committed,
-            boolean checkpointWanted,
-            long slackWords,
-            boolean ended,
-            boolean huddled,
-            boolean linedUp,
-            long reportGapNs) {
-        public static final Standing UNKNOWN = new Standing(0, 0, false, 0, false, false, false, 500_000_000);
+            int epoch, int committed, boolean checkpointWanted, long slackWords, boolean ended, long reportGapNs) {
+
+        public static final Standing UNKNOWN = new Standing(0, 0, false, 0, false, 500_000_000);
 
         public boolean isAfter(Standing other) {
             return epoch > other.epoch || (epoch == other.epoch && checkpointWanted && !other.checkpointWanted);

@@ -17,7 +17,6 @@ final class OpenEpoch {
     private final Set<Integer> idle = new HashSet<>();
     private final Map<Integer, Report.Checkpoint> checkpoints = new TreeMap<>();
     private boolean crowded;
-    private long leastBacklogLimitBytes = Long.MAX_VALUE;
 
     OpenEpoch(Course course) {
         this.course = course;
@@ -42,7 +41,7 @@ final class OpenEpoch {
             idle.remove(node);
         }
         crowded |= status.crowded();
-        leastBacklogLimitBytes = Math.min(leastBacklogLimitBytes, status.backlogLimitBytes());
+
         status.checkpoints().forEach(checkpoint -> checkpoints.put(checkpoint.shard(), checkpoint));
     }
 
@@ -77,10 +76,10 @@ final class OpenEpoch {
         return shares.values().stream().mapToDouble(each -> each).summaryStatistics();
     }
 
-    Pulse pulse(double busiestShare, boolean moving) {
-        List<Report.Usage> usages =
-                checkpoints.values().stream().map(Report.Checkpoint::usage).toList();
-        return new Pulse(usages, busiestShare, moving, leastBacklogLimitBytes);
+    long[] heapBytesByShard() {
+        return checkpoints.values().stream()
+                .mapToLong(checkpoint -> checkpoint.usage().heapBytes())
+                .toArray();
     }
 
     long longestSnapshotNs() {

@@ -1,5 +1,6 @@
 package idem.engine.run;
 
+import idem.engine.placement.ShardLoad;
 import idem.engine.trace.ResultTrace;
 import idem.engine.wire.RecordCodec;
 import idem.verifier.outcome.Outcome;
@@ -21,9 +22,9 @@ public sealed interface Report {
      * @param idle whether nothing has moved there lately; a hint that it is worth looking for the end
      * @param crowded whether it needs an epoch to commit soon, to free memory
      * @param swamped whether so much is arriving there that answers may be late
-     * @param withdrawal empty, or how the run filled its memory while gathered there, so that it runs no shard any more
      * @param backlogLimitBytes how much may pile up there before its objects wait for a commit
      * @param unreachable the nodes that its shards are waiting for, and that have long been silent
+     * @param loads of the shards that have run for long enough since the last report
      * @param checkpoints of all its shards once all are stored, and otherwise empty
      */
     record Status(
@@ -32,11 +33,12 @@ public sealed interface Report {
             boolean idle,
             boolean crowded,
             boolean swamped,
-            String withdrawal,
+
             long backlogLimitBytes,
             List<Integer> unreachable,
             Progress progress,
             Exposure exposure,
+            List<ShardLoad> loads,
             List<Checkpoint> checkpoints)
             implements Report {}
 
@@ -55,6 +57,14 @@ public sealed interface Report {
 
     record CheckpointLost(int shard, int incarnation) implements Report {}
 
+    /**
+     * The run has filled a node, whose host has stopped its shards and waits for them to get new owners.
+     *
+     * @param epoch the latest that the host knew of
+     * @param shards all that it has had since the last commit, which may still have taken up memory
+     */
+    record OutOfMemory(int epoch, List<Integer> shards, String why) implements Report {}
+
     record Failed(String why) implements Report {}
 
     /** One shard's stored checkpoint, and what it shows. */
@@ -64,12 +74,8 @@ public sealed interface Report {
      * What a shard spent.
      *
      * @param load the share of one core that it used since its last checkpoint
-     * @param stepsPerSecond how often it started or resumed a request, over the same time
      * @param snapshotNs how long this checkpoint kept it from running
      * @param heapBytes about how much memory its state takes
-     * @param mainReceiver the shard that has had more of its batches than all others together, or {@link #NO_RECEIVER}
      */
-    record Usage(double load, double stepsPerSecond, long snapshotNs, long heapBytes, int mainReceiver) {
-        public static final int NO_RECEIVER = -1;
-    }
+    record Usage(double load, long snapshotNs, long heapBytes) {}
 }

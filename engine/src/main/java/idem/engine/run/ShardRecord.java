@@ -7,9 +7,4 @@ import java.util.List;
  *
  * @param checkpoint its latest committed one, or the {@link Interim} that its owner began with; oldest layer first; empty means the state that the wiring left
  */
-public record ShardRecord(Owner owner, List<Layer> checkpoint) {
-    /** Returns what a new owner must fetch. */
-    long checkpointBytes() {
-        return checkpoint.stream().mapToLong(layer -> layer.blob().size()).sum();
-    }
-}
+public record ShardRecord(Owner owner, List<Layer> checkpoint) {}

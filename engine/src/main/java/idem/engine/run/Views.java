@@ -21,16 +21,14 @@ final class Views {
     private final Map<Integer, Retention> retentionsByNode = new HashMap<>();
 
     private final long reportGapNs;
-    private final boolean huddled;
-    private final boolean linedUp;
+
     private final Map<Integer, Changes> changesBySince = new HashMap<>();
 
     private record Changes(NewOwners owners, Map<Integer, List<Direction.Start>> startsByNode) {}
 
-    Views(RunState state, List<Member> hosts, boolean linedUp) {
+    Views(RunState state, List<Member> hosts) {
         this.state = state;
-        this.linedUp = linedUp;
-        huddled = Huddle.holds(state.course(), hosts);
+
         this.hosts = hosts;
         reportGapNs = Math.max(LEAST_REPORT_GAP_NS, hosts.size() * 1_000_000_000L / REPORTS_PER_SECOND);
     }
@@ -41,14 +39,8 @@ final class Views {
         List<Direction.Start> starts = changes.startsByNode.getOrDefault(node, List.of());
         List<BlobRef> packs = since == 0 ? state.packs() : List.of();
         var standing = new Direction.Standing(
-                course.epoch(),
-                course.committed(),
-                checkpointWanted,
-                course.slackWords(),
-                course.ended(),
-                huddled,
-                linedUp,
-                reportGapNs);
+                course.epoch(), course.committed(), checkpointWanted, course.slackWords(), course.ended(), reportGapNs);
+
         Retention retention = since <= course.committed() ? retentionOf(node) : Retention.EVERYTHING;
         return new Direction.View(since, standing, changes.owners, starts, packs, retention);
     }

@@ -2,7 +2,7 @@ package idem.engine.shard;
 
 import idem.engine.run.Report;
 
-/** Measures what a shard costs its node, for the coordinator to place it and to time its checkpoints by. */
+/** Measures what a shard costs its node, for the coordinator to time its checkpoints by. */
 final class Meter {
     /** About what other threads and the kernel spend on a packet. A collector with many senders costs mostly this. */
     private static final long PACKET_NS = 20_000;
@@ -13,39 +13,36 @@ final class Meter {
     /** Work that was done ahead can mostly be done again in spare time, but some of it may have fallen due. */
     private static final int AHEAD_PER_URGENT = 4;
 
-    private Reading older = new Reading(0, 0, 0);
+    private Reading older = new Reading(0, 0);
     private Reading newer = older;
     private long busyNs;
     private long aheadNs;
     private long checkpointedUrgentNs;
     private long committedUrgentNs;
 
-    private record Reading(long atNs, long costNs, long steps) {}
+    private record Reading(long atNs, long costNs) {}
 
     void start(long nowNs) {
-        older = new Reading(nowNs, 0, 0);
+        older = new Reading(nowNs, 0);
         newer = older;
     }
 
-    void spent(long ns) {
+    /** Returns the total. */
+    long spent(long ns) {
         busyNs += ns;
+        return busyNs;
     }
 
-    /** Returns the usage up to a checkpoint, given the shard's totals of {@code steps} and {@code packets}. */
-    Report.Usage checkpoint(long nowNs, long snapshotNs, long heapBytes, int mainReceiver, long steps, long packets) {
+    /** Returns the usage up to a checkpoint, given the shard's total of {@code packets}. */
+    Report.Usage checkpoint(long nowNs, long snapshotNs, long heapBytes, long packets) {
         checkpointedUrgentNs = urgentNs(packets);
-        var now = new Reading(nowNs, costNs(packets), steps);
+        var now = new Reading(nowNs, costNs(packets));
         if (nowNs - newer.atNs >= LEAST_WINDOW_NS) {
             older = newer;
             newer = now;
         }
         double elapsedNs = (double) Math.max(1, nowNs - older.atNs);
-        return new Report.Usage(
-                (double) (now.costNs - older.costNs) / elapsedNs,
-                (double) (now.steps - older.steps) * 1e9 / elapsedNs,
-                snapshotNs,
-                heapBytes,
-                mainReceiver);
+        return new Report.Usage((double) (now.costNs - older.costNs) / elapsedNs, snapshotNs, heapBytes);
     }
 
     /** Hears that some of the time spent went on tasks that nobody awaits yet. */

@@ -17,6 +17,7 @@ import idem.engine.futures.Subscriptions;
 import idem.engine.insight.Glance;
 import idem.engine.insight.Occupation;
 import idem.engine.links.Links;
+import idem.engine.placement.ShardLoad;
 import idem.engine.plan.LoadedProgram;
 import idem.engine.run.Census;
 import idem.engine.run.Direction;
@@ -78,6 +79,7 @@ public final class Shard {
     private final Checkpoints checkpoints;
     private final Interims interims;
     private final Meter meter = new Meter();
+    private final LoadGauge gauge;
 
     private volatile Occupation.Stage stage = Occupation.Stage.MESSAGES;
     private Direction.Standing standing;
@@ -86,6 +88,7 @@ public final class Shard {
     private long sliceEndNs;
     private long packetsReceived;
     private long computingSlices;
+    private long taskNs;
 
     private record Snapshot(Image image, Set<FutureName> largeInUse) {}
 
@@ -108,6 +111,7 @@ public final class Shard {
         subscriptions = new Subscriptions(index, world.relay(), tracer, world.nanoClock());
         futures = new FutureTable(program.values(), id -> program.shardOf(id) == index, subscriptions, this::await);
         dispatch = new Dispatch(index, links, tracer);
+        gauge = new LoadGauge(index, links::takeTraffic, world.nanoClock().getAsLong());
         post = new Post(
                 index, program::shardOf, futures, dispatch, world.tuning().queueBytes());
         arrivals = new Arrivals(post, dispatch, subscriptions, links, tracer);
@@ -242,8 +246,10 @@ public final class Shard {
             beginSlice(work);
             int tasksBefore = tasks.size();
             taskRunner.runSlice();
+            long ranNs = world.nanoClock().getAsLong() - enteredNs;
+            taskNs += ranNs;
             if (!tasks.hasAwaited()) {
-                meter.ranAhead(world.nanoClock().getAsLong() - enteredNs);
+                meter.ranAhead(ranNs);
             }
             computingSlices = tasks.size() == tasksBefore && !hasAwakeObjects() ? computingSlices + 1 : 0;
         } else if (work == Work.OBJECTS && hasAwakeObjects()) {
@@ -267,7 +273,10 @@ public final class Shard {
         results.advance();
         checkpoints.sealIfReady();
         long leftNs = world.nanoClock().getAsLong();
-        meter.spent(leftNs - enteredNs);
+        gauge.update(
+                leftNs,
+                new LoadGauge.Totals(
+                        meter.spent(leftNs - enteredNs), server.steps(), taskNs, tasks.started(), tasks.finished()));
         tracer.begin(nextWait(), leftNs);
     }
 
@@ -314,6 +323,11 @@ public final class Shard {
     /** Estimates how long a replay from the latest stored checkpoint would take. */
     public long exposureNs() {
         return meter.exposureNs(remotePackets()) - interims.savedReplayNs();
+    }
+
+    /** Returns what the shard has done since the last call, or null if that is too recent. The host may call it at any time. */
+    public @Nullable ShardLoad takeLoad(long nowNs, long deniedNs) {
+        return gauge.take(nowNs, deniedNs);
     }
 
     public Progress progress() {
@@ -394,8 +408,7 @@ public final class Shard {
         var census = new Census(
                 activity(), population.awake() + tasks.size() + results.unsaved(), population.held(), post.imbalance());
         long endNs = world.nanoClock().getAsLong();
-        Report.Usage usage = meter.checkpoint(
-                endNs, endNs - startNs, image.heapBytes(), links.mainReceiver(), server.steps(), remotePackets());
+        Report.Usage usage = meter.checkpoint(endNs, endNs - startNs, image.heapBytes(), remotePackets());
         enteredNs = endNs;
         interims.observe(endNs - startNs, image.newBytes());
         interims.checkpointed(endNs);

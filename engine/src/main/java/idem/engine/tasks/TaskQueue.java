@@ -14,6 +14,8 @@ public final class TaskQueue {
     private final FutureTable futures;
     private final ArrayDeque<Task> awaited = new ArrayDeque<>();
     private final TreeSet<Task> background = new TreeSet<>();
+    private long started;
+    private long finished;
 
     public TaskQueue(FutureTable futures) {
         this.futures = futures;
@@ -21,11 +23,21 @@ public final class TaskQueue {
 
     /** Adds a task, given the class of a function that captures nothing, and returns its future. */
     public Cell start(FutureName name, Class<?> function, int[] argument) {
+        started++;
         return add(name, function, argument).future;
     }
 
     public int size() {
         return awaited.size() + background.size();
+    }
+
+    /** Counts those that objects have started, which leaves out any from a checkpoint. */
+    public long started() {
+        return started;
+    }
+
+    public long finished() {
+        return finished;
     }
 
     public boolean hasAwaited() {
@@ -64,6 +76,7 @@ public final class TaskQueue {
     void finish(Task task, int[] reply) {
         var _ = task.awaited ? awaited.remove(task) : background.remove(task);
         task.finished = true;
+        finished++;
         task.statics = null;
         futures.reply(task.future.name(), reply, Cell.NONE);
     }

@@ -73,6 +73,16 @@ class QuarantineTest {
 
     private static Report.Status status(boolean swamped, List<Integer> unreachable) {
         return new Report.Status(
-                2, false, false, false, swamped, "", 0, unreachable, new Progress(0, 0), Exposure.NONE, List.of());
+                2,
+                false,
+                false,
+                false,
+                swamped,
+                0,
+                unreachable,
+                new Progress(0, 0),
+                Exposure.NONE,
+                List.of(),
+                List.of());
     }
 }

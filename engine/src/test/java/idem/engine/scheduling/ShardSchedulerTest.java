@@ -32,11 +32,6 @@ class ShardSchedulerTest {
                 public boolean areWanted() {
                     return !tasks.isEmpty();
                 }
-
-                @Override
-                public long allocatedBytes() {
-                    return 0;
-                }
             },
             () -> nowNs);
 

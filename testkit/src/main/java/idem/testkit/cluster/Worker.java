@@ -6,14 +6,11 @@ import java.util.Queue;
 
 /** The thread that runs a node's shards. It gets what the node's packets leave of the core. */
 final class Worker implements Threads {
-    /** The true figure would differ from run to run. */
-    private static final long BYTES_PER_TASK = 4 << 10;
 
     private final Core core;
     private final long clockStepNs;
     private final Queue<Runnable> tasks = new ArrayDeque<>();
     private long clockNs;
-    private long tasksGiven;
     private long workedNs;
     private boolean awake;
     private boolean working;
@@ -43,7 +40,6 @@ final class Worker implements Threads {
 
     @Override
     public void execute(Runnable task) {
-        tasksGiven++;
         tasks.add(task);
         if (!awake) {
             awake = true;
@@ -54,11 +50,6 @@ final class Worker implements Threads {
     @Override
     public boolean areWanted() {
         return !tasks.isEmpty();
-    }
-
-    @Override
-    public long allocatedBytes() {
-        return tasksGiven * BYTES_PER_TASK;
     }
 
     private void work() {

@@ -1,5 +1,6 @@
 package idem.testkit.simulation;
 
+import idem.engine.host.HostSettings;
 import idem.engine.host.RunHost;
 import idem.engine.ports.Network;
 import idem.engine.ports.Threads;
@@ -14,17 +15,13 @@ import org.jspecify.annotations.Nullable;
 final class Node implements Network, Threads {
     static final long TICK_NS = 20 * Timeline.MS;
 
-    /** The true figure would differ from run to run. */
-    private static final long BYTES_PER_TASK = 4 << 10;
-
     final int number;
     final Machine machine;
     final int cores;
-    final RunHost host;
+    RunHost host;
     final NodeBlobs blobs;
     boolean draining;
     long bytesFromOthers;
-    private long tasksGiven;
 
     private final Cluster cluster;
     private final Timeline timeline;
@@ -50,7 +47,13 @@ final class Node implements Network, Threads {
         cores = dice.between(1, 3);
         originNs = dice.anyLong();
         blobs = new NodeBlobs(this, cluster);
-        host = new RunHost(
+        host = newHost();
+        post(dice.upTo(TICK_NS), this::tick);
+    }
+
+    private RunHost newHost() {
+        HostSettings settings = cluster.conditions.settings();
+        return new RunHost(
                 number,
                 cluster.log.state().plan(),
                 this,
@@ -58,9 +61,8 @@ final class Node implements Network, Threads {
                 this,
                 this::nanoTime,
                 () -> originNs + Math.max(clockNs, timeline.nowNs()),
-                cluster.conditions.settings(),
+                new HostSettings(cores, settings.backlogBytes(), settings.tuning()),
                 _ -> cluster.layout.loadedOn(number));
-        post(dice.upTo(TICK_NS), this::tick);
     }
 
     /** Does something in this process later: not while it is paused, and never once it is dead. */
@@ -85,8 +87,18 @@ final class Node implements Network, Threads {
         Node receiver = cluster.nodes.get(node);
         cluster.wires.send(machine, receiver, () -> {
             receiver.bytesFromOthers += node == number ? 0 : packet.length;
-            receiver.host.receive(number, packet);
+            receiver.receive(number, packet);
         });
+    }
+
+    private void receive(int from, byte[] packet) {
+        RunHost receiver = host;
+        receiver.receive(from, packet);
+        if (receiver.isSpent()) {
+            receiver.close();
+            host = newHost();
+            host.succeed(receiver);
+        }
     }
 
     @Override
@@ -146,13 +158,8 @@ final class Node implements Network, Threads {
     }
 
     @Override
-    public long allocatedBytes() {
-        return tasksGiven * BYTES_PER_TASK;
-    }
-
-    @Override
     public void execute(Runnable task) {
-        tasksGiven++;
+
         if (cluster.eager && !working) {
             run(task);
             return;

@@ -21,29 +21,32 @@ class RareSchedulesTest {
     private static final int SCHEDULES = Integer.getInteger("idem.schedules", 12);
     private static final int SKIPPED = Integer.getInteger("idem.skip", 0);
 
-    /** The shorter ring often ends before a fault finds it on one node. */
+    /** The shorter rings often end before a fault finds them on one node. */
     @Test
-    void aRunThatHuddlesKeepsEveryPromise() {
-        long moves = IntStream.of(1500, 6000)
+    void aRunThatGathersKeepsEveryPromise() {
+        long moves = IntStream.of(1500, 6000, 12_000)
                 .mapToLong(
                         laps -> countMoves(smallRing(laps), RareSchedulesTest::large, RareSchedulesTest::isOnOneNode))
                 .sum();
-        assertThat(moves).as("times that a huddle was broken up").isGreaterThan(SCHEDULES);
+        assertThat(moves).as("times that shards left the one node").isGreaterThan(SCHEDULES);
     }
 
     @Test
-    void aRunThatHuddlesOnASmallClusterKeepsEveryPromise() {
-        assertThat(countMoves(smallRing(1500), RareSchedulesTest::middling, RareSchedulesTest::isOnOneNode))
-                .as("times that a huddle was broken up")
+    void aRunThatGathersOnASmallClusterKeepsEveryPromise() {
+        assertThat(IntStream.of(1500, 6000)
+                        .mapToLong(laps -> countMoves(
+                                smallRing(laps), RareSchedulesTest::middling, RareSchedulesTest::isOnOneNode))
+                        .sum())
+                .as("times that shards left the one node")
                 .isGreaterThan(SCHEDULES / 2);
     }
 
     @Test
-    void aRingThatIsLinedUpKeepsEveryPromise() {
+    void aLargeRingWhoseNeighboursAreBroughtTogetherKeepsEveryPromise() {
         Subject ring = Workload.sized(Ring.class, "stops=40", "tokens=1", "laps=60", "table_words=60000", "filled=0")
                 .subject();
-        assertThat(countMoves(ring, RareSchedulesTest::middling, ProcessionTest::isLinedUp))
-                .as("times that shards moved out of line")
+        assertThat(countMoves(ring, RareSchedulesTest::middling, OutOfMemoryTest::hasNeighboursTogether))
+                .as("times that such shards moved")
                 .isGreaterThan(SCHEDULES / 2);
     }
 
@@ -88,7 +91,7 @@ class RareSchedulesTest {
     }
 
     private static boolean isOnOneNode(Course course) {
-        return course.committed() > 0 && HuddleTest.owners(course) == 1;
+        return course.committed() > 0 && GatheringTest.owners(course) == 1;
     }
 
     /** Survivors are large, and come before the image of their epoch. Only batches come after it. */

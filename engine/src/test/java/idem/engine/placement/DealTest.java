@@ -1,4 +1,4 @@
-package idem.engine.run;
+package idem.engine.placement;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -11,7 +11,7 @@ import java.util.Set;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-class FirstPlacementTest {
+class DealTest {
     private static final int DISPATCHERS = 600;
     private static final int WORKERS = 39_000;
     private static final int MERGES = 400;
@@ -21,18 +21,15 @@ class FirstPlacementTest {
     void aNodeFeedsFewMergesAndHasItsShareOfWorkers(int nodes) {
         List<int[]> graph = Graphs.scatterAndMerge(DISPATCHERS, WORKERS, MERGES);
         Partition partition = Partition.of(graph, 6 * nodes, Math.max(nodes, 64));
-        Course unplaced = Course.unplaced(partition.shards());
 
-        List<RunCommand.Move> moves = Placement.first(partition.line(), unplaced, Courses.members(nodes));
+        int[] owners = new ModelRun(nodes, partition.shards(), 1, partition.line()).owners;
 
-        assertThat(moves).hasSize(partition.shards());
-        List<ShardRecord> shards = Courses.moved(unplaced, moves).shards();
         int[] workers = new int[nodes];
         Set<List<Integer>> crossings = new HashSet<>();
         for (int merge = graph.size() - 1 - MERGES; merge < graph.size() - 1; merge++) {
-            int to = shards.get(partition.shardOf()[merge]).owner().node();
+            int to = owners[partition.shardOf()[merge]];
             for (int worker : graph.get(merge)) {
-                int from = shards.get(partition.shardOf()[worker]).owner().node();
+                int from = owners[partition.shardOf()[worker]];
                 workers[from]++;
                 if (from != to) {
                     crossings.add(List.of(from, to));
@@ -43,8 +40,7 @@ class FirstPlacementTest {
         assertThat(Arrays.stream(workers).max().orElseThrow())
                 .isLessThan(WORKERS / nodes * (nodes < 64 ? 21 : 25) / 20);
         if (nodes >= 600) {
-            assertThat(workers[shards.get(partition.shardOf()[0]).owner().node()])
-                    .isZero();
+            assertThat(workers[owners[partition.shardOf()[0]]]).isZero();
         }
     }
 }

@@ -1,0 +1,265 @@
+package idem.engine.placement;
+
+import static idem.engine.placement.Forecast.NOWHERE;
+
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/**
+ * Shards on nodes, and the seconds that the run would then need for what takes it one second now:
+ *
+ * <pre>
+ * cost     = the peak of all nodes' pressures + batches that cross between nodes * the wait for each
+ * pressure = (its shards' work + its packets + the price of its newcomers) * slowness / cores
+ * </pre>
+ *
+ * No number of cores helps a single shard, so a pressure is never less than the heaviest of them needs. The peak is a norm of the eighth power. The true maximum would see no gain in relieving one of two busy nodes.
+ */
+final class Assignment {
+    /** About what other threads and the kernel spend on a batch, at each end. */
+    private static final double PACKET_SECONDS = 20e-6;
+
+    /** A move must earn its price back within this time, after which speeds and loads may have changed. */
+    private static final double HORIZON_SECONDS = 10;
+
+    private static final double MOVE_SECONDS = 0.01;
+    private static final double MOVE_SECONDS_PER_BYTE = 30e-9;
+
+    /** A shard may need this much more than was forecast for it on another node. Without it, noise would move shards. */
+    private static final double MARGIN = 0.25;
+
+    /** A node with less pressure than this is not what the run waits for, so the norm never falls below it. */
+    private static final double CALM = 0.1;
+
+    private final Forecast forecast;
+    private final List<List<Edge>> edges = new ArrayList<>();
+    private final List<Set<Integer>> shardsByNode = new ArrayList<>();
+    private final int[] nodeOf;
+    private final double[] work;
+    private final double[] heaviest;
+    private final long[] bytes;
+    private double crossing;
+    private double powers;
+
+    /** Batches a second, either way. */
+    private record Edge(int peer, double rate) {}
+
+    /** Starts with each shard where it is. */
+    Assignment(Forecast forecast) {
+        this.forecast = forecast;
+        nodeOf = forecast.shards().stream().mapToInt(Forecast.Shard::node).toArray();
+        work = new double[forecast.nodes().size()];
+        heaviest = new double[work.length];
+        bytes = new long[work.length];
+        forecast.nodes().forEach(_ -> shardsByNode.add(new LinkedHashSet<>()));
+        forecast.shards().forEach(_ -> edges.add(new ArrayList<>()));
+        for (int shard = 0; shard < nodeOf.length; shard++) {
+            if (nodeOf[shard] != NOWHERE) {
+                put(shard, nodeOf[shard]);
+                connect(shard, forecast.shards().get(shard).traffic());
+            }
+        }
+        sumPowers();
+    }
+
+    int[] nodes() {
+        return nodeOf.clone();
+    }
+
+    Set<Integer> shardsOn(int node) {
+        return shardsByNode.get(node);
+    }
+
+    /** Returns the batches a second that cross between nodes. */
+    double crossing() {
+        return crossing;
+    }
+
+    /** Returns the share of its cores that a node would need, with {@code moreWork} than it has. */
+    double share(int node, double moreWork) {
+        Forecast.Node means = forecast.nodes().get(node);
+        return (work[node] + moreWork) * means.slowness() / means.cores();
+    }
+
+    /** Returns the true maximum of the pressures. */
+    double peak() {
+        return IntStream.range(0, work.length)
+                .mapToDouble(node -> pressure(node, 0, heaviest[node]))
+                .max()
+                .orElseThrow();
+    }
+
+    double waiting() {
+        return crossing * forecast.waitSeconds();
+    }
+
+    double cost() {
+        return root(powers) + waiting();
+    }
+
+    boolean hasRoom(int node, long moreBytes) {
+        return bytes[node] + moreBytes <= forecast.nodes().get(node).roomBytes();
+    }
+
+    /** Gives a node a shard that was nowhere. Its packets are not weighed. */
+    void put(int shard, int node) {
+        nodeOf[shard] = node;
+        shardsByNode.get(node).add(shard);
+        work[node] += forecast.shards().get(shard).work();
+        heaviest[node] = Math.max(heaviest[node], forecast.shards().get(shard).cores());
+        bytes[node] += forecast.shards().get(shard).bytes();
+    }
+
+    /** Divides a node's shards into the groups that exchange batches, each listed outwards from one of its shards. */
+    List<List<Integer>> groupsOn(int node) {
+        List<List<Integer>> groups = new ArrayList<>();
+        Set<Integer> left = new LinkedHashSet<>(shardsOn(node));
+        for (int first : shardsOn(node)) {
+            if (left.remove(first)) {
+                List<Integer> group = new ArrayList<>(List.of(first));
+                for (int i = 0; i < group.size(); i++) {
+                    edges.get(group.get(i)).stream()
+                            .map(Edge::peer)
+                            .filter(left::remove)
+                            .forEach(group::add);
+                }
+                groups.add(group);
+            }
+        }
+        return groups;
+    }
+
+    private void connect(int shard, Traffic traffic) {
+        crossing += (double) traffic.otherRemoteBatches() / Traffic.SECONDS;
+        for (int i = 0; i < traffic.receivers().length; i++) {
+            int peer = traffic.receivers()[i];
+            double rate = (double) traffic.batches()[i] / Traffic.SECONDS;
+            edges.get(shard).add(new Edge(peer, rate));
+            edges.get(peer).add(new Edge(shard, rate));
+            if (nodeOf[peer] != nodeOf[shard] && nodeOf[peer] != NOWHERE) {
+                crossing += rate;
+                work[nodeOf[shard]] += rate * PACKET_SECONDS;
+                work[nodeOf[peer]] += rate * PACKET_SECONDS;
+            }
+        }
+    }
+
+    /** It is summed afresh, since taking the largest power away would leave only its rounding error. */
+    private void sumPowers() {
+        powers = Math.pow(CALM, 8)
+                + IntStream.range(0, work.length)
+                        .mapToDouble(node -> power(node, 0, heaviest[node]))
+                        .sum();
+    }
+
+    private double pressure(int node, double moreWork, double heaviestCores) {
+        return Math.max(
+                share(node, moreWork),
+                heaviestCores * forecast.nodes().get(node).slowness());
+    }
+
+    private double power(int node, double moreWork, double heaviestCores) {
+        double pressure = pressure(node, moreWork, heaviestCores);
+        double fourth = (pressure * pressure) * (pressure * pressure);
+        return fourth * fourth;
+    }
+
+    private double heaviestOf(Stream<Integer> shards) {
+        return shards.mapToDouble(shard -> forecast.shards().get(shard).cores())
+                .max()
+                .orElse(0);
+    }
+
+    private static double root(double powers) {
+        return Math.sqrt(Math.sqrt(Math.sqrt(Math.max(powers, 0))));
+    }
+
+    /** Some shards of one node, weighed once, so that each node they might go to can be judged in constant time. */
+    final class Departure {
+        private final List<Integer> shards;
+        private final int from;
+        private final Map<Integer, Double> ratesByNode = new HashMap<>();
+
+        /** A shard that goes back to where it is in truth costs nothing. */
+        private final Map<Integer, Double> pricesByOrigin = new HashMap<>();
+
+        private final double heaviestLeaving;
+        private final double heaviestStaying;
+        private double pricedWork;
+        private double rate;
+        private long stateBytes;
+
+        Departure(List<Integer> shards) {
+            this.shards = shards;
+            from = nodeOf[shards.getFirst()];
+            Set<Integer> leaving = Set.copyOf(shards);
+            heaviestLeaving = heaviestOf(shards.stream());
+            heaviestStaying = heaviestLeaving < heaviest[from]
+                    ? heaviest[from]
+                    : heaviestOf(shardsOn(from).stream().filter(shard -> !leaving.contains(shard)));
+            for (int shard : shards) {
+                Forecast.Shard needs = forecast.shards().get(shard);
+                double price = MARGIN * needs.work()
+                        + (MOVE_SECONDS + MOVE_SECONDS_PER_BYTE * (double) needs.bytes()) / HORIZON_SECONDS;
+                pricesByOrigin.merge(needs.node(), price, Double::sum);
+                pricedWork += needs.work() + price;
+                stateBytes += needs.bytes();
+                for (Edge edge : edges.get(shard)) {
+                    if (!leaving.contains(edge.peer)) {
+                        ratesByNode.merge(nodeOf[edge.peer], edge.rate, Double::sum);
+                        rate += edge.rate;
+                    }
+                }
+            }
+        }
+
+        /** Lists the nodes of the shards that these exchange batches with. */
+        Set<Integer> neighbours() {
+            return ratesByNode.keySet();
+        }
+
+        double costAfter(int to) {
+            if (to == from || !hasRoom(to, stateBytes)) {
+                return Double.POSITIVE_INFINITY;
+            }
+            double others = powers - power(from, 0, heaviest[from]) - power(to, 0, heaviest[to]);
+            return root(others + power(from, -workOn(from), heaviestStaying) + power(to, workOn(to), heaviestOn(to)))
+                    + (crossing + rateWith(from) - rateWith(to)) * forecast.waitSeconds();
+        }
+
+        void moveTo(int to) {
+            work[from] -= workOn(from);
+            work[to] += workOn(to);
+            heaviest[from] = heaviestStaying;
+            heaviest[to] = heaviestOn(to);
+            bytes[from] -= stateBytes;
+            bytes[to] += stateBytes;
+            crossing += rateWith(from) - rateWith(to);
+            for (int shard : shards) {
+                nodeOf[shard] = to;
+                shardsOn(from).remove(shard);
+                shardsOn(to).add(shard);
+            }
+            sumPowers();
+        }
+
+        /** What a node has to do for their being there. It is spared the packets between them and its other shards. */
+        private double workOn(int node) {
+            return pricedWork - pricesByOrigin.getOrDefault(node, 0.0) + (rate - 2 * rateWith(node)) * PACKET_SECONDS;
+        }
+
+        private double heaviestOn(int node) {
+            return Math.max(heaviest[node], (1 + MARGIN) * heaviestLeaving);
+        }
+
+        private double rateWith(int node) {
+            return ratesByNode.getOrDefault(node, 0.0);
+        }
+    }
+}

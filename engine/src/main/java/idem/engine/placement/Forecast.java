@@ -1,0 +1,38 @@
+package idem.engine.placement;
+
+import java.util.List;
+
+/**
+ * All that {@link Placer} goes by. Rates are those of the run's present pace.
+ *
+ * @param nodes those that may run shards
+ * @param waitSeconds how long the run as a whole waits for each batch that crosses between nodes
+ */
+record Forecast(List<Node> nodes, List<Shard> shards, double waitSeconds) {
+    static final int NOWHERE = -1;
+
+    /**
+     * A node's means.
+     *
+     * @param slowness how many times as long as usual work takes there
+     * @param roomBytes how much state it may be given
+     */
+    record Node(int cores, double slowness, long roomBytes) {}
+
+    /**
+     * A shard's needs.
+     *
+     * @param node the position in {@link #nodes} of the one that has it, or {@link #NOWHERE}
+     * @param cores how much it needs of a core of the usual speed
+     */
+    record Shard(int node, double cores, boolean hub, long bytes, Traffic traffic) {
+        /** A hub's work comes on top of the others' in every round of the program, so it is given room for twice as much. */
+        double work() {
+            return hub ? 2 * cores : cores;
+        }
+    }
+
+    Forecast withWait(double seconds) {
+        return new Forecast(nodes, shards, seconds);
+    }
+}

@@ -1,0 +1,138 @@
+package idem.engine.placement;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * Splits the time that shards take into three factors, which change at different rates:
+ *
+ * <pre>
+ * a shard's need of a core = its weight * the run's pace * its node's slowness
+ * </pre>
+ *
+ * Work comes in bursts, so weights have a long memory. But what one of a shard's steps costs is steady, so a node whose
+ * steps cost more than they did has slowed down, and that shows at once. Only the product of weight and slowness can be
+ * seen, so the two could drift apart without limit. To anchor them, a slowness that lasts passes into the weights.
+ */
+final class LoadEstimator {
+    private static final double WEIGHT_MEMORY_NS = 20e9;
+    private static final double SLOWNESS_MEMORY_NS = 1.5e9;
+
+    /** A run that stalls is not light, so its pace is believed to fall only this far from one sample to the next. */
+    private static final double PACE_KEPT = 0.7;
+
+    /** A node that did less than this, in cores, has shown nothing but its overheads. */
+    private static final double LEAST_EVIDENCE = 0.1;
+
+    private static final double MOST_SLOWNESS = 3;
+
+    /** A node that has just come has compiled nothing, so it gets little work until it shows what it can do. */
+    private static final double COLD_SLOWNESS = 2;
+
+    /** Makes shards that do nothing spread by number. */
+    private static final double LEAST_WEIGHT = 0.02;
+
+    private final History[] histories;
+    private final Map<Integer, Double> slownessByNode = new HashMap<>();
+    private double pace;
+
+    /** What one node reported at one time. */
+    record Sample(int node, List<ShardLoad> loads) {}
+
+    /** Sums that fade. {@code progress} is the run's pace over the same times. */
+    private static final class History {
+        double neededNs;
+        double busyNs;
+        double steps;
+        double progress;
+
+        double weight() {
+            return progress == 0 ? 1 : Math.max(LEAST_WEIGHT, neededNs / progress);
+        }
+
+        /** Returns what the steps would usually have cost, or what they did cost if the past is too short to tell. */
+        double usualNs(ShardLoad load) {
+            return steps > load.steps() && load.steps() > 0 ? (double) load.steps() * busyNs / steps : load.busyNs();
+        }
+    }
+
+    LoadEstimator(int shards) {
+        histories = new History[shards];
+        Arrays.setAll(histories, _ -> new History());
+    }
+
+    /** Returns how much of a core of the usual speed a shard needs to keep up. It is never nothing. */
+    double coresOf(int shard) {
+        return histories[shard].weight() * Math.max(pace, Float.MIN_NORMAL);
+    }
+
+    double slownessOf(int node) {
+        return slownessByNode.getOrDefault(node, COLD_SLOWNESS);
+    }
+
+    /** Takes a node to be of the usual speed, unless it has shown otherwise. */
+    void assumeWarm(int node) {
+        slownessByNode.putIfAbsent(node, 1.0);
+    }
+
+    /** Takes the samples of {@code elapsedNs}, from enough nodes to compare them. */
+    void measure(List<Sample> samples, long elapsedNs) {
+        Map<Integer, Double> seen = slownessIn(samples);
+        for (Sample sample : samples) {
+            // A node without work shows nothing, and would never get any again if it stayed slow.
+            double memoryNs = SLOWNESS_MEMORY_NS * (seen.containsKey(sample.node) ? 1 : MOST_SLOWNESS);
+            double target = seen.getOrDefault(sample.node, 1.0);
+            double spanNs =
+                    sample.loads.isEmpty() ? elapsedNs : sample.loads.getFirst().elapsedNs();
+            slownessByNode.put(sample.node, target + (slownessOf(sample.node) - target) * Math.exp(-spanNs / memoryNs));
+        }
+        double neededNs = 0;
+        double busyNs = 0;
+        double expectedNs = Double.MIN_NORMAL;
+        for (Sample sample : samples) {
+            for (ShardLoad load : sample.loads) {
+                neededNs += (double) load.neededNs() / seen.getOrDefault(sample.node, 1.0);
+                busyNs += (double) load.busyNs() / seen.getOrDefault(sample.node, 1.0);
+                expectedNs += histories[load.shard()].weight() * (double) load.elapsedNs();
+            }
+        }
+        double latestPace = neededNs / expectedNs;
+        // A run that is catching up with its tasks needs nothing new, but is not light either.
+        pace = Math.max(Math.max(neededNs, busyNs) / expectedNs, PACE_KEPT * pace);
+        for (Sample sample : samples) {
+            double blamed = Math.sqrt(seen.getOrDefault(sample.node, 1.0));
+            for (ShardLoad load : sample.loads) {
+                History history = histories[load.shard()];
+                double kept = Math.exp((double) -load.elapsedNs() / WEIGHT_MEMORY_NS);
+                history.neededNs = kept * history.neededNs + (double) load.neededNs() / blamed;
+                history.busyNs = kept * history.busyNs + (double) load.busyNs() / blamed;
+                history.steps = kept * history.steps + (double) load.steps();
+                history.progress = kept * history.progress + latestPace * (double) load.elapsedNs();
+            }
+        }
+    }
+
+    private Map<Integer, Double> slownessIn(List<Sample> samples) {
+        Map<Integer, Double> seen = new HashMap<>();
+        for (Sample sample : samples) {
+            double used = 0;
+            double usual = 0;
+            for (ShardLoad load : sample.loads) {
+                used += (double) load.busyNs() / (double) load.elapsedNs();
+                usual += histories[load.shard()].usualNs(load) / (double) load.elapsedNs();
+            }
+            if (used >= LEAST_EVIDENCE && usual > 0) {
+                seen.put(sample.node, used / usual);
+            }
+        }
+        // Whatever changed everywhere, such as code being compiled, is no node's doing.
+        List<Double> sorted = new ArrayList<>(seen.values());
+        sorted.sort(null);
+        seen.replaceAll((_, slowness) ->
+                Math.clamp(slowness / sorted.get(sorted.size() / 2), 1 / MOST_SLOWNESS, MOST_SLOWNESS));
+        return seen;
+    }
+}

@@ -1,0 +1,178 @@
+package idem.engine.placement;
+
+import static idem.engine.placement.Forecast.NOWHERE;
+
+import idem.engine.partition.Line;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
+import java.util.NavigableSet;
+import java.util.TreeSet;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/** Chooses a node for each shard. Each answer is by shard, and names a position among the forecast's nodes. */
+final class Placer {
+    /** Every node must hear of a round of moves, and those that move pause, so a round must gain this much. */
+    private static final double WORTHWHILE = 0.05;
+
+    private static final int IDLEST_TRIED = 4;
+
+    /** Bounds a search to a small part of a second. The next one goes on from where it ended. */
+    private static final int MOST_SHARDS_WEIGHED = 100_000;
+
+    private final Assignment assignment;
+    private final double leastGain;
+    private final NavigableSet<Integer> idlestFirst;
+    private final NavigableSet<Integer> untried;
+    private final boolean waits;
+    private int weighed;
+
+    private record Choice(Assignment.Departure departure, int to) {}
+
+    private Placer(Forecast forecast) {
+        assignment = new Assignment(forecast);
+        waits = forecast.waitSeconds() > 0;
+        leastGain = WORTHWHILE / 2 * assignment.cost() / forecast.shards().size();
+        double usualWork = forecast.shards().stream()
+                .mapToDouble(Forecast.Shard::work)
+                .average()
+                .orElse(0);
+        idlestFirst = new TreeSet<>(byShare(assignment, usualWork));
+        untried = new TreeSet<>(byShare(assignment, 0));
+        IntStream.range(0, forecast.nodes().size()).forEach(idlestFirst::add);
+    }
+
+    /** Places a run of which nothing has been measured: each node gets a stretch of the line, and the rest are dealt. */
+    static int[] deal(Line line, int shards, List<Forecast.Node> nodes) {
+        List<Forecast.Shard> placed =
+                new ArrayList<>(Collections.nCopies(shards, new Forecast.Shard(NOWHERE, 1, false, 0, Traffic.NONE)));
+        int cores = coresOf(nodes);
+        // No shard can use more than a core, so it needs no more room than that.
+        int most = Math.max(1, IntStream.of(line.weights()).sum() / cores);
+        int[] weights = IntStream.of(line.weights())
+                .map(weight -> Math.min(weight, most))
+                .toArray();
+        double left = IntStream.of(weights).sum();
+        for (int node = 0, next = 0; node < nodes.size(); node++) {
+            double leftForOthers = left * (cores - nodes.get(node).cores()) / cores;
+            for (; next < weights.length && left - weights[next] / 2.0 >= leftForOthers; next++) {
+                left -= weights[next];
+                placed.set(line.shards()[next], new Forecast.Shard(node, weights[next], false, 0, Traffic.NONE));
+            }
+            cores -= nodes.get(node).cores();
+        }
+        return house(new Forecast(nodes, placed, 0));
+    }
+
+    /**
+     * Places the shards that are nowhere, the heaviest first, each on the node that has least to do. The run waits for
+     * their replays, so no node gets more than its share of them, unless the others lack the memory.
+     */
+    static int[] house(Forecast forecast) {
+        var assignment = new Assignment(forecast);
+        List<Integer> homeless = IntStream.range(0, forecast.shards().size())
+                .filter(shard -> forecast.shards().get(shard).node() == NOWHERE)
+                .boxed()
+                .sorted(Comparator.comparingDouble(
+                        shard -> -forecast.shards().get(shard).work()))
+                .toList();
+        int cores = coresOf(forecast.nodes());
+        long[] quotas = forecast.nodes().stream()
+                .mapToLong(node -> Math.ceilDiv((long) homeless.size() * node.cores(), cores))
+                .toArray();
+        for (int shard : homeless) {
+            Forecast.Shard needs = forecast.shards().get(shard);
+            int best = 0;
+            int bestFlaws = Integer.MAX_VALUE;
+            for (int node = 0; node < quotas.length; node++) {
+                int flaws = (assignment.hasRoom(node, needs.bytes()) ? 0 : 2) + (quotas[node] > 0 ? 0 : 1);
+                if (flaws < bestFlaws
+                        || (flaws == bestFlaws && assignment.share(node, 0) < assignment.share(best, 0))) {
+                    best = node;
+                    bestFlaws = flaws;
+                }
+            }
+            assignment.put(shard, best);
+            quotas[best]--;
+        }
+        return assignment.nodes();
+    }
+
+    /** Lowers the {@link Assignment#cost} by local search, or leaves every shard where it is if that would gain little. */
+    static int[] improve(Forecast forecast) {
+        var placer = new Placer(forecast);
+        Assignment assignment = placer.assignment;
+        int[] before = assignment.nodes();
+        double costBefore = assignment.cost();
+        double timeBefore = assignment.peak() + assignment.waiting();
+        placer.search();
+        // Among hundreds of nodes, relieving the one that the run waits for hardly shows in the norm.
+        double gain = Math.max(
+                (costBefore - assignment.cost()) / Math.max(1, costBefore),
+                (timeBefore - assignment.peak() - assignment.waiting()) / Math.max(1, timeBefore));
+        return gain > WORTHWHILE ? assignment.nodes() : before;
+    }
+
+    /** Always makes the best move away from the busiest node that may still have one. */
+    private void search() {
+        for (boolean moved = true; moved; ) {
+            moved = false;
+            untried.addAll(idlestFirst);
+            while (!untried.isEmpty() && weighed < MOST_SHARDS_WEIGHED) {
+                int from = untried.removeLast();
+                Choice choice = bestMoveFrom(from);
+                if (choice != null) {
+                    List<Integer> changed = List.of(from, choice.to);
+                    changed.forEach(idlestFirst::remove);
+                    untried.remove(choice.to);
+                    choice.departure.moveTo(choice.to);
+                    idlestFirst.addAll(changed);
+                    untried.addAll(changed);
+                    moved = true;
+                }
+            }
+        }
+    }
+
+    /** Shards that wait for each other may gain nothing one by one, so a group may also go whole, or be halved. */
+    private @Nullable Choice bestMoveFrom(int node) {
+        List<List<Integer>> candidates = new ArrayList<>();
+        assignment.shardsOn(node).forEach(shard -> candidates.add(List.of(shard)));
+        if (waits) {
+            for (List<Integer> group : assignment.groupsOn(node)) {
+                if (group.size() > 1) {
+                    candidates.add(group);
+                    candidates.add(group.subList(0, group.size() / 2));
+                }
+            }
+        }
+        List<Integer> idlest = idlestFirst.stream().limit(IDLEST_TRIED).toList();
+        Choice best = null;
+        double bar = assignment.cost() - leastGain;
+        for (List<Integer> shards : candidates) {
+            weighed += shards.size();
+            var departure = assignment.new Departure(shards);
+            for (var targets : List.of(departure.neighbours(), idlest)) {
+                for (int to : targets) {
+                    double cost = departure.costAfter(to);
+                    if (cost < bar) {
+                        best = new Choice(departure, to);
+                        bar = cost;
+                    }
+                }
+            }
+        }
+        return best;
+    }
+
+    private static Comparator<Integer> byShare(Assignment assignment, double moreWork) {
+        return Comparator.<Integer>comparingDouble(node -> assignment.share(node, moreWork))
+                .thenComparingInt(node -> node);
+    }
+
+    private static int coresOf(List<Forecast.Node> nodes) {
+        return nodes.stream().mapToInt(Forecast.Node::cores).sum();
+    }
+}

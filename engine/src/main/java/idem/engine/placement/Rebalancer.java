@@ -1,0 +1,197 @@
+package idem.engine.placement;
+
+import static idem.engine.placement.Forecast.NOWHERE;
+
+import idem.engine.partition.Line;
+import idem.engine.ports.Member;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+
+/**
+ * Turns what one run's hosts report into forecasts for the {@link Placer}. It takes {@code owners} as a node's number for
+ * each shard, and answers with the new node of each shard that should move. A new leader learns it all again in seconds.
+ */
+public final class Rebalancer {
+    /** From this size on, the control group's nodes run no shards: they cost little, and the leader needs its core. */
+    private static final int SPARE_VOTERS_FROM = 100;
+
+    /** The time between two measurements, and between two searches. After moves, a search waits for twice as long. */
+    private static final long ROUND_NS = 1_000_000_000;
+
+    /** The share of its time for which a run waits is known no better than this. */
+    private static final double WAITING_DOUBT = 0.1;
+
+    /** What no batch accounts for is not the network's doing. */
+    private static final double MOST_WAIT_SECONDS = 0.05;
+
+    /** A run on one node can't show what crossing would cost it. So that fades, until it tries again. */
+    private static final double WAIT_KEPT_PER_ROUND = 0.98;
+
+    private final Line line;
+    private final LoadEstimator loads;
+    private final Traffic[] traffic;
+    private final long[] stateBytes;
+    private final Map<Integer, Long> roomBytesByNode = new HashMap<>();
+    private final List<LoadEstimator.Sample> unmeasured = new ArrayList<>();
+    private int[] lastOwners = {};
+    private long measuredNs;
+    private long searchDueNs;
+    private double waitSeconds;
+    private boolean sized;
+    private boolean outgrewNode;
+
+    public Rebalancer(Line line, int shards, List<Member> members, long nowNs) {
+        this.line = line;
+        loads = new LoadEstimator(shards);
+        members.forEach(member -> loads.assumeWarm(member.node()));
+        traffic = new Traffic[shards];
+        Arrays.fill(traffic, Traffic.NONE);
+        stateBytes = new long[shards];
+        measuredNs = nowNs;
+    }
+
+    /** Hears how much state a node may be given, and what its shards have done. */
+    public void hear(int node, long roomBytes, List<ShardLoad> shards, long nowNs) {
+        roomBytesByNode.put(node, roomBytes);
+
+        unmeasured.add(new LoadEstimator.Sample(node, shards));
+        if (nowNs - measuredNs >= ROUND_NS) {
+            measure(nowNs);
+        }
+    }
+
+    /** Hears how much memory each shard's state took at its checkpoint. */
+    public void hearSizes(long[] bytesByShard) {
+        System.arraycopy(bytesByShard, 0, stateBytes, 0, stateBytes.length);
+        sized = true;
+    }
+
+    /** Places every shard by the shape of the graph alone. The same members always get the same shards. */
+    public Map<Integer, Integer> deal(List<Member> members) {
+        List<Member> willing = willing(members);
+        List<Forecast.Node> nodes = willing.stream()
+                .map(member -> new Forecast.Node(member.cores(), 1, 0))
+                .toList();
+        int[] nobody = IntStream.generate(() -> NOWHERE).limit(traffic.length).toArray();
+        return moves(nobody, Placer.deal(line, traffic.length, nodes), willing);
+    }
+
+    /** Finds nodes for the shards whose owners are not among {@code members}. */
+    public Map<Integer, Integer> house(int[] owners, List<Member> members) {
+        List<Member> willing = willing(members);
+        Map<Integer, Integer> moves = moves(owners, Placer.house(forecast(owners, willing)), willing);
+        // Those of a node that should run nothing are in no hurry, and are left to improve.
+        Set<Integer> present = members.stream().map(Member::node).collect(Collectors.toSet());
+        moves.keySet().removeIf(shard -> present.contains(owners[shard]));
+        return moves;
+    }
+
+    /** Returns the moves that are worth making now, which are mostly none. Ask as often as they could be made. */
+    public Map<Integer, Integer> improve(int[] owners, List<Member> members, long nowNs) {
+        if (!Arrays.equals(owners, lastOwners)) {
+            lastOwners = owners;
+            searchDueNs = nowNs + 2 * ROUND_NS;
+        }
+        if (nowNs - searchDueNs < 0) {
+            return Map.of();
+        }
+        searchDueNs = nowNs + ROUND_NS;
+        if (nowNs - measuredNs >= ROUND_NS / 2) {
+            measure(nowNs);
+        }
+        List<Member> willing = willing(members);
+        Forecast forecast = forecast(owners, willing);
+        if (forecast.shards().stream().anyMatch(shard -> shard.node() == NOWHERE)) {
+            return moves(owners, Placer.house(forecast), willing);
+        }
+        // Shards are not brought together before their sizes are known, nor once that has misled.
+        waitSeconds = sized && !outgrewNode ? nextWait(new Assignment(forecast)) : 0;
+        return moves(owners, Placer.improve(forecast.withWait(waitSeconds)), willing);
+    }
+
+    /**
+     * Hears that some shards have filled a node, and says whether {@link #deal} would part any of them. If not, the
+     * placer is not to blame. From now on it moves shards only to nodes that have none.
+     */
+    public boolean wouldPart(List<Integer> shards, List<Member> members) {
+        outgrewNode = true;
+        Map<Integer, Integer> dealt = deal(members);
+        return shards.stream().map(dealt::get).distinct().count() > 1;
+    }
+
+    /** Traffic that was known before the loads would make a busy run look as if it only waited. */
+    private void measure(long nowNs) {
+        unmeasured.forEach(sample -> sample.loads().forEach(load -> traffic[load.shard()] = load.traffic()));
+        loads.measure(unmeasured, nowNs - measuredNs);
+        unmeasured.clear();
+        measuredNs = nowNs;
+    }
+
+    /** For as long as even the busiest node is idle, the run is taken to be waiting for the batches that cross. */
+    private double nextWait(Assignment now) {
+        double wait = WAIT_KEPT_PER_ROUND * waitSeconds;
+        if (now.crossing() > 0) {
+            double idle = Math.max(0, 1 - now.peak());
+            wait = Math.clamp(wait, (idle - WAITING_DOUBT) / now.crossing(), (idle + WAITING_DOUBT) / now.crossing());
+        }
+        return Math.min(wait, MOST_WAIT_SECONDS);
+    }
+
+    private Forecast forecast(int[] owners, List<Member> members) {
+        Map<Integer, Integer> positions = new HashMap<>();
+        members.forEach(member -> positions.put(member.node(), positions.size()));
+        List<Forecast.Shard> shards = new ArrayList<>();
+        Map<Integer, Long> heldBytes = new HashMap<>();
+        for (int shard = 0; shard < owners.length; shard++) {
+
+            int position = positions.getOrDefault(owners[shard], NOWHERE);
+            shards.add(new Forecast.Shard(
+                    position, loads.coresOf(shard), shard >= line.firstHub(), stateBytes[shard], traffic[shard]));
+            heldBytes.merge(owners[shard], stateBytes[shard], Long::sum);
+        }
+        // A run that is larger than the nodes would like must still be balanced, though no node may become the fullest.
+        double fullest = 1;
+        for (Member member : members) {
+            fullest = Math.max(fullest, (double) heldBytes.getOrDefault(member.node(), 0L) / roomOf(member));
+        }
+        List<Forecast.Node> nodes = new ArrayList<>();
+        for (Member member : members) {
+            boolean closed = outgrewNode && heldBytes.containsKey(member.node());
+            long roomBytes = closed ? -1 : (long) (fullest * roomOf(member));
+            nodes.add(new Forecast.Node(member.cores(), loads.slownessOf(member.node()), roomBytes));
+        }
+        return new Forecast(nodes, shards, 0);
+    }
+
+    /** A node that has yet to report is taken to have room. */
+    private double roomOf(Member member) {
+        return (double) roomBytesByNode.getOrDefault(member.node(), Long.MAX_VALUE);
+    }
+
+    private static List<Member> willing(List<Member> live) {
+        List<Member> willing = live.stream()
+                .filter(member -> !member.draining() && !(member.voter() && live.size() >= SPARE_VOTERS_FROM))
+                .toList();
+        return (willing.isEmpty() ? live : willing)
+                .stream().sorted(Comparator.comparingInt(Member::node)).toList();
+    }
+
+    private static Map<Integer, Integer> moves(int[] owners, int[] positions, List<Member> members) {
+        Map<Integer, Integer> moves = new TreeMap<>();
+        for (int shard = 0; shard < owners.length; shard++) {
+            int node = members.get(positions[shard]).node();
+            if (node != owners[shard]) {
+                moves.put(shard, node);
+            }
+        }
+        return moves;
+    }
+}

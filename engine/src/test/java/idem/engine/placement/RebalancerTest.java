@@ -1,0 +1,149 @@
+package idem.engine.placement;
+
+import static idem.engine.placement.ModelRun.members;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import idem.engine.partition.Line;
+import idem.engine.ports.Member;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Random;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+/** Runs that keep their nodes busy. */
+class RebalancerTest {
+    private static final int NODES = 20;
+
+    private final ModelRun run = new ModelRun(NODES, 6 * NODES, 0.02);
+
+    /** Nodes of which the slowest take 2.3 times as long as the fastest, with shards that differ by a fifth. */
+    private static ModelRun large() {
+        var large = new ModelRun(600, 3600, 0);
+        Random random = new Random(2);
+        Arrays.setAll(large.work, _ -> random.nextDouble(0.016, 0.024));
+        double[] slowness = random.doubles(600, 0.6, 1.4).toArray();
+        large.slowness = node -> slowness[node];
+        return large;
+    }
+
+    @Test
+    void anEvenRunIsLeftAlone() {
+        run.run(60);
+        assertThat(run.moves).isZero();
+    }
+
+    @Test
+    void aNodeThatSlowsDownIsRelievedWithinSecondsAndGetsItsShareBackAfterwards() {
+        run.run(10);
+        run.slowness = node -> node == 7 ? 2 : 1;
+        run.run(3);
+        assertThat(run.shardsOn(7)).isLessThanOrEqualTo(4);
+        run.run(5);
+        run.slowness = _ -> 1;
+        run.run(20);
+        assertThat(run.shardsOn(7)).isGreaterThanOrEqualTo(5);
+    }
+
+    @Test
+    void aNodeThatWasAlwaysSlowIsRelieved() {
+        run.slowness = node -> node == 7 ? 2 : 1;
+        run.run(4);
+        assertThat(run.shardsOn(7)).isLessThanOrEqualTo(4);
+    }
+
+    @Test
+    void aLostNodesShardsScatterAndAreNotHeapedOnAnEmptyNode() {
+        run.run(3);
+        assertThat(run.shrinkTo(members(NODES + 1).subList(1, NODES + 1)).values())
+                .hasSize(6)
+                .doesNotHaveDuplicates();
+    }
+
+    @Test
+    void aLostNodesShardsGoWhereThereIsMemoryForThem() {
+        long[] bytes = Arrays.stream(run.owners)
+                .mapToLong(node -> node == 0 ? run.roomBytes / 7 : node == 1 ? 0 : run.roomBytes / 6)
+                .toArray();
+        run.rebalancer.hearSizes(bytes);
+        run.run(1);
+        assertThat(run.shrinkTo(run.members.subList(1, NODES)).values()).containsOnly(1);
+    }
+
+    @Test
+    void nodesThatComeTakeTheirShareGradually() {
+        run.run(5);
+        run.members = members(NODES + 4);
+        run.run(1);
+        assertThat(run.shardsOn(NODES)).isBetween(1L, 3L);
+        run.run(10);
+        assertThat(run.shardsOn(NODES)).isGreaterThanOrEqualTo(4);
+    }
+
+    @Test
+    void aShardThatHasACoreToItselfGainsNothingFromMoreCores() {
+        var lone = new ModelRun(3, 3, 0.02);
+        lone.members = List.of(
+                lone.members.get(0), lone.members.get(1), lone.members.get(2), new Member(3, 3, 8, false, false));
+        lone.run(30);
+        assertThat(lone.moves).isZero();
+    }
+
+    @Test
+    void aDrainingNodeIsEmptied() {
+        List<Member> members = new ArrayList<>(run.members);
+        members.set(7, new Member(7, 7, 1, false, true));
+        run.members = members;
+        run.run(3);
+        assertThat(run.shardsOn(7)).isZero();
+    }
+
+    @Test
+    void aHubsNodeIsLeftRoom() {
+        var withHub = new ModelRun(NODES, 6 * NODES + 1, 0.02, new Line(new int[0], new int[0], 6 * NODES));
+        withHub.work[6 * NODES] = 0.06;
+        withHub.run(10);
+        assertThat(withHub.shardsOn(withHub.owners[6 * NODES])).isLessThanOrEqualTo(3);
+    }
+
+    @Test
+    void theVotersOfALargeClusterAreSpared() {
+        var large = new ModelRun(100, 600, 0.02);
+        large.run(5);
+        assertThat(IntStream.range(0, 5).mapToLong(large::shardsOn)).containsOnly(0L);
+    }
+
+    @Test
+    void sixHundredUnequalNodesAreBalancedWithinSecondsAndThenFewShardsMove() {
+        ModelRun large = large();
+        assertThat(large.run(2)).isLessThan(0.62);
+        large.run(8);
+        large.moves = 0;
+        assertThat(large.run(20)).isGreaterThan(0.8);
+        assertThat(large.moves).isLessThan(360);
+    }
+
+    @Test
+    void aRunIsSoonBalancedAgainAfterATenthOfItsNodesWereCutOff() {
+        ModelRun large = large();
+        large.run(20);
+        List<Member> all = large.members;
+
+        List<Member> rest =
+                all.stream().filter(member -> member.node() % 10 != 7).toList();
+        assertThat(large.shrinkTo(rest).values()).doesNotHaveDuplicates();
+        assertThat(large.run(8)).isGreaterThan(0.75);
+
+        large.members = all;
+        large.run(4);
+        assertThat(large.run(4)).isGreaterThan(0.8);
+    }
+
+    @Test
+    void aSearchAmongSixHundredNodesTakesLittleOfALeadersCore() {
+        ModelRun large = large();
+        large.run(20);
+        assertThat(large.searchCpuNs / 20).isLessThan(100_000_000);
+    }
+}

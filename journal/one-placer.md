@@ -1,0 +1,49 @@
+# One placer
+
+**Problem.** Three mechanisms placed shards: a [balancer](balancing-by-measurement.md), [huddles](huddles.md) and [processions](processions.md). Each had thresholds to keep
+it from fighting the others, and the last two needed withdrawals to keep them from failing runs. They left rings on fewer than seven nodes spread, and acted only
+after a commit, at least 7 s apart. On 64 one-core VMs the busiest node was 0.8 to 0.95 busy in every epoch, and the mean one 0.4 to 0.5.
+
+**Chosen.** One estimate of the time that the run needs, and a local search that lowers it (`Assignment`, `Placer`).
+
+| term | how it is known |
+| --- | --- |
+| The peak of the nodes' loads | Hosts report each shard's time about once a second. Tasks count when they are started, not when they are run, since a node that runs them ahead is always busy. A hub counts twice. |
+| Packets | 20 µs at each end of a batch that crosses. Batches that may linger don't count. |
+| Waiting | The time for which even the busiest node is idle, shared among the batches that cross. So it needs no clock on the network, and corrects itself: if gathering gained less than was forecast, the next estimate says so. |
+| A move | 10 ms and 30 ns a byte, to be earned back in 10 s, and a quarter of the shard's load as a margin against noise. |
+
+The peak is a norm of the eighth power, so that relieving one of several busy nodes counts. Single shards move, and so do groups that exchange batches, since a ring that
+is already in line gains nothing from any one shard's move. There are no swaps: with that margin, two shards of about one size gain nothing by them (reasoning only).
+
+## In a model
+
+`ModelRun` is a formula with a real `Rebalancer`, and noise of 15% on each shard and 5% on each node. It has 600 nodes, of which the slowest take 2.3 times as long as the
+fastest. Each figure is the pace as a share of what perfect sharing would give.
+
+| shards a node | as dealt | the next 8 s | after 26 s | a tenth cut off | 4 to 8 s after their return |
+| --- | --- | --- | --- | --- | --- |
+| 4 | 0.54 | 0.74 | 0.85 | 0.79 | 0.83 |
+| 6 | 0.58 | 0.77 | 0.86 | 0.83 | 0.83 |
+| 10 | 0.59 | 0.77 | 0.89 | 0.87 | 0.88 |
+
+So we kept six. A search took 12 ms of CPU on average, and the slowest, on a cold JVM, 130 ms.
+
+**What it can't do.** When some node of the 600 begins a slow spell twice a second, the pace stays at 0.53, since there is always one that has not been relieved yet. Only
+work that runs ahead can bridge that.
+
+**Wrong guesses.**
+- A ring of 3,600 shards never gathered. All its nodes were so idle that the price of one move was the peak, and outweighed the hop that it saved. The norm now has a floor.
+- We counted only the time for which a shard held a worker. A simulated run gathered on a node where every turn waited long for one, seemed idle there, and was stuck. A node
+  that other runs keep busy would look the same. Hosts now sample that wait, and add it (`Contention`).
+- We expected it to matter how fast a lasting slowness passes into the shards' weights. From half of it at each sample to none, the results differed by a few hundredths either way, so it stayed.
+
+## Running out of memory
+
+A huddled run counted its allocations, and a node that it filled all the same withdrew for good. The fourth withdrawal failed the run. We weighed three replacements.
+
+- *Keep withdrawals.* On three nodes, which may now gather too, the run would lose a third of its memory, so placement could still fail it.
+- *Go on with the same host.* An allocation may have failed halfway through a change to its queues.
+- **Replace the host, and deal again.** The deal is a function of the graph and the members, so any leader can tell whether the placer was to blame, and nothing is counted or remembered.
+
+The price is that an object which fits nowhere may fill two or three nodes before its run fails, and that a gathered run now fills its node without warning.

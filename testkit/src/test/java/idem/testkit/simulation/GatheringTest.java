@@ -1,0 +1,93 @@
+package idem.testkit.simulation;
+
+import static idem.testkit.simulation.Timeline.MS;
+import static idem.testkit.simulation.Timeline.SECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import idem.engine.host.HostSettings;
+import idem.engine.run.Course;
+import idem.engine.run.Phase;
+import idem.examples.stencil.Stencil;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A small program on many nodes with slow links, which is much faster on one. */
+class GatheringTest {
+    static Script script(int steps, int machines, long backlogBytes, int faults) {
+        var settings = new HostSettings(1, backlogBytes, Script.TUNING);
+        return new Script(
+                Workload.sized(Stencil.class, "width=5", "height=4", "steps=" + steps, "report_every=" + steps / 20),
+                new Conditions(machines, 20, settings, MS / 500, MS / 50, 20 * MS, MS, SECOND, faults, 6 * SECOND));
+    }
+
+    static long owners(Script script) {
+        return owners(script.state().course());
+    }
+
+    static long owners(Course course) {
+        return course.shards().stream()
+                .map(shard -> shard.owner().node())
+                .distinct()
+                .count();
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {3, 6, 20})
+    void itTakesOnlySecondsLongerThanOnOneMachine(int machines) {
+        Script script = script(6000, machines, 1 << 30, 0);
+        Script alone = script(6000, 1, 1 << 30, 0);
+
+        assertThat(script.finish().violations()).isEmpty();
+        assertThat(alone.finish().violations()).isEmpty();
+        assertThat(script.cluster.timeline.nowNs()).isLessThan(alone.cluster.timeline.nowNs() + 5 * SECOND);
+    }
+
+    @Test
+    void itSurvivesTheLossOfThatNodeAndGathersOnAnother() {
+        Script script = script(20_000, 20, 1 << 30, 0);
+        runUntilGathered(script);
+        script.cluster.crash(script.machineOf("cell-0-0"));
+        script.runUntil(() -> script.state().recoveries() == 1);
+        assertThat(owners(script)).isGreaterThan(10);
+        runUntilGathered(script);
+        assertThat(script.finish().violations()).isEmpty();
+        assertThat(script.state().phase()).isEqualTo(Phase.FINISHED);
+    }
+
+    @Test
+    void aRunDoesNotGatherIfOnlyItsCheckpointsAreSmall() {
+        Workload emptyTables =
+                Workload.sized(Ring.class, "stops=40", "tokens=2", "laps=60", "table_words=262144", "filled=0");
+        var settings = new HostSettings(1, 32 << 20, Script.TUNING);
+        var script =
+                new Script(emptyTables, new Conditions(20, 20, settings, MS / 500, MS / 50, 20 * MS, MS, SECOND, 0, 0));
+        script.runUntil(() -> script.state().committedEpoch() > 0);
+        script.runUntil(() -> owners(script) < 3 || script.state().results().size() == 6);
+        assertThat(owners(script)).as("nodes that hold 80 MiB of tables").isGreaterThanOrEqualTo(3);
+    }
+
+    static void runUntilGathered(Script script) {
+        script.runUntil(() -> script.state().committedEpoch() > 0 && owners(script) == 1);
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "3000, 7",
+        "3000, 9",
+        "3000, 12",
+        "3000, 17",
+        "3000, 20",
+        "3000, 24",
+        "6000, 17",
+        "6000, 18",
+        "6000, 19",
+        "6000, 20",
+        "6000, 22",
+        "6000, 24"
+    })
+    void itKeepsEveryPromiseUnderFaults(int steps, int machines) {
+        assertThat(script(steps, machines, 1 << 22, 12).finish().violations()).isEmpty();
+    }
+}
