@@ -42,7 +42,7 @@ public final class NodeJvm {
             "-XX:CompileCommand=dontinline,idem.engine.links.Links::*",
             "-XX:CompileCommand=dontinline,idem.engine.shard.Shard::*",
             "-XX:CompileCommand=dontinline,idem.engine.channels.Dispatch::send",
-            "-XX:CompileCommand=dontinline,idem.engine.channels.Dispatch::end",
+            "-XX:CompileCommand=dontinline,idem.engine.channels.BatchWriter::end",
             "-XX:CompileCommand=dontinline,idem.engine.snapshot.StreamWriter::makeRoom",
             "-XX:CompileCommand=dontinline,idem.engine.snapshot.ChunkName::of",
             // Twice the usual. A program's loops are inlined among its sends, and reload what no longer fits in

@@ -5,6 +5,7 @@
  * <em>segment</em>, to the receiver's {@link idem.engine.channels.Inbox}, where they are the queue. A segment says where
  * in the stream it starts, so a repeat is dropped however it is cut, and carries the stream's running hash, so a replay
  * that differs is caught before any word beyond the overlap is accepted. Requests cost no allocation and no lookup; all
- * bookkeeping is by the segment.
+ * bookkeeping is by the segment. Small requests of one method share a header, as a <em>run</em>, and a {@link
+ * idem.engine.channels.Merge} sorts many senders' runs at once.
  */
 package idem.engine.channels;
