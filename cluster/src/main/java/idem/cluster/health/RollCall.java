@@ -23,6 +23,8 @@ final class RollCall {
 
     private final Set<Integer> awaited = new HashSet<>();
     private int answers;
+    private int accused;
+    private long lastAnswerMs;
     private int next;
     private long begunMs;
     /** How long the latest rounds took. The longest counts, since one round may have been lucky. */
@@ -45,6 +47,7 @@ final class RollCall {
         }
         called.forEach(node -> awaited.add(node.node()));
         answers = 0;
+        accused = 0;
         begunMs = nowMs;
         return called;
     }
@@ -52,9 +55,17 @@ final class RollCall {
     /** Stops waiting for a node, which has answered or has been accused. */
     void strikeOff(int node, boolean answered, long nowMs) {
         if (awaited.remove(node)) {
-            answers += answered ? 1 : 0;
+            if (answered) {
+                answers++;
+                lastAnswerMs = nowMs;
+            } else {
+                accused++;
+            }
             if (answers >= 3 * awaited.size()) {
-                end(nowMs);
+                // A round may be called just after a few of its nodes have failed. How long it took to accuse those
+                // says
+                // nothing of the rest, unless they are no minority.
+                end(answers > accused + awaited.size() ? lastAnswerMs : nowMs);
             }
         }
     }
