@@ -42,9 +42,13 @@ Single runs. Seconds lost to each fault, in the order of the standard six, on si
 | `Periods`, 200 | before | 1.68 | 1.26 | 0.09 | 3.95 | 0.25 | 0.67 | 1.15 |
 | `Periods`, 200 | after | 1.75 | 1.33 | 0.17 | 3.17 | -0.17 | -0.33 | 0.76 |
 | `Pipeline`, 100 | after | 1.70 | 0.36 | 1.70 | 3.75 | 0.99 | -0.80 | 1.10 |
+| `Pipeline`, 600 | after, with the new placer | 3.21 | 1.90 | 0.00 | 5.18 | 1.90 | | 2.44 |
 
 `Periods` has no futures and next to no state, so it shows little of all this, and its two rows differ by less than two seeds might.
-Simulated nodes are never cold. On 64 VMs, with the new failure detector too, a ninth of `night` saved 397 of its 402 results in
+The last row is measured against the best pace without faults, not the mean. Its first fault struck at the start, it ended before
+the sixth, and its longest stall was 1.7 s. Simulated nodes are never cold.
+
+On 64 VMs, with the new failure detector too, a ninth of `night` saved 397 of its 402 results in
 140 s under the faults, and all in 133 s without; the longest wait was 2.3 s.
 
 ## Wrong guesses

@@ -85,7 +85,7 @@ final class ShardRunner implements Driver {
     ShardRunner(int incarnation, Birth birth, ShardScheduler scheduler, Overseer overseer) {
         this.incarnation = incarnation;
         this.birth = birth;
-        workers = scheduler.newSeat(() -> dismissed || !events.isEmpty());
+        workers = scheduler.newSeat(() -> dismissed || hasMail());
         this.overseer = overseer;
     }
 
@@ -142,6 +142,10 @@ final class ShardRunner implements Driver {
     /** Says whether the shard has tasks, none of which is awaited yet. */
     boolean isAhead() {
         return ahead;
+    }
+
+    boolean hasMail() {
+        return !events.isEmpty();
     }
 
     boolean isIdle() {

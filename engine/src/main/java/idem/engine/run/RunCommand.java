@@ -27,7 +27,10 @@ public sealed interface RunCommand {
     /** One or two layers that go on top of some of the previous checkpoint: those with a bit in {@code kept}, from the oldest. */
     record NewLayer(List<Layer> layers, int kept) {
         public long bytes() {
-            return layers.stream().mapToLong(Layer::lengthBytes).sum();
+            return layers.stream()
+                    .filter(layer -> !layer.isInitial())
+                    .mapToLong(Layer::lengthBytes)
+                    .sum();
         }
     }
 

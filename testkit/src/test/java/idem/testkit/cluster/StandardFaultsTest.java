@@ -10,6 +10,17 @@ class StandardFaultsTest {
     private static final int PERIODS = Integer.getInteger("idem.periods", 800);
     private static final long SEED = Long.getLong("idem.seed", 1);
 
+    /** It takes a quarter of the nodes, since each has far more to simulate. */
+    @Test
+    void aPipelinedJobLosesLittleToEachFault() {
+        FaultReport report = StandardFaults.run(Pipeline.on(NODES / 4, PERIODS), NODES / 4, SEED);
+        System.out.print(report.describe());
+
+        assertThat(report.verdict().violations()).isEmpty();
+        assertThat(report.costs()).hasSizeGreaterThanOrEqualTo(6);
+        assertThat(report.meanLostS()).isLessThan(2.5);
+    }
+
     @Test
     void eachFaultGetsOneQuickVerdictAndHealthCostsLittle() {
         FaultReport report = StandardFaults.run(Periods.on(NODES, PERIODS), NODES, SEED);
