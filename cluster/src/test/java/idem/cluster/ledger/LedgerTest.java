@@ -3,8 +3,9 @@ package idem.cluster.ledger;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import idem.cluster.transport.Address;
+import idem.engine.checkpoint.Layer;
+import idem.engine.checkpoint.NewLayers;
 import idem.engine.ports.BlobRef;
-import idem.engine.run.Layer;
 import idem.engine.run.RunCommand;
 import idem.engine.run.RunState;
 import idem.engine.run.SavedResult;
@@ -115,8 +116,7 @@ class LedgerTest {
         List<BlobRef> packs = IntStream.range(0, shards)
                 .mapToObj(shard -> blob("pack-" + shard))
                 .toList();
-        var layers =
-                Collections.nCopies(shards, new RunCommand.NewLayer(List.of(new Layer(1, blob("layer"), 0, 1)), 0));
+        var layers = Collections.nCopies(shards, new NewLayers(List.of(new Layer(1, blob("layer"), 0, 1)), 0));
         Ledger ledger = submit(Ledger.EMPTY, "t", RunState.submitted(blob("plan"), packs, shards))
                 .apply(new Entry.Advance(1, new RunCommand.Commit(1, layers, RunCommand.Verdict.ENDED)))
                 .apply(new Entry.Advance(1, new RunCommand.Save(0, 0, List.of(result), List.of())))

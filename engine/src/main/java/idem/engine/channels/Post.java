@@ -119,7 +119,7 @@ public final class Post {
         }
     }
 
-    /** Returns this shard's part of {@link idem.engine.run.Census#imbalance}. */
+    /** Returns this shard's part of {@link idem.engine.protocol.Census#imbalance}. */
     public long imbalance() {
         long sum = forgottenImbalance;
         for (Outbox outbox : outboxes.values()) {

@@ -1,6 +1,6 @@
 package idem.engine.host;
 
-import idem.engine.run.Direction;
+import idem.engine.protocol.Direction;
 import java.util.concurrent.atomic.AtomicLong;
 
 /** The memory that a run holds on one node until an epoch commits. It is thread-safe. */

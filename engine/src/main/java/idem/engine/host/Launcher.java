@@ -1,11 +1,11 @@
 package idem.engine.host;
 
+import idem.engine.checkpoint.Layer;
 import idem.engine.plan.Pack;
 import idem.engine.ports.BlobGoneException;
 import idem.engine.ports.BlobRef;
 import idem.engine.ports.Blobs;
-import idem.engine.run.Layer;
-import idem.engine.run.Report;
+import idem.engine.protocol.Report;
 import idem.engine.shard.Outlook;
 import idem.engine.shard.Shard;
 import idem.engine.shard.Surroundings;

@@ -1,7 +1,7 @@
 package idem.engine.host;
 
+import idem.engine.checkpoint.Layer;
 import idem.engine.ports.BlobRef;
-import idem.engine.run.Layer;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;

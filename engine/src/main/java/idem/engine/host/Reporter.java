@@ -1,12 +1,12 @@
 package idem.engine.host;
 
+import idem.engine.checkpoint.Interim;
 import idem.engine.placement.ShardLoad;
 import idem.engine.ports.Network;
-import idem.engine.run.Direction;
-import idem.engine.run.Exposure;
-import idem.engine.run.Interim;
+import idem.engine.protocol.Direction;
+import idem.engine.protocol.Exposure;
+import idem.engine.protocol.Report;
 import idem.engine.run.Progress;
-import idem.engine.run.Report;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;

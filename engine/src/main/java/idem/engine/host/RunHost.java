@@ -1,5 +1,8 @@
 package idem.engine.host;
 
+import idem.engine.checkpoint.Bundler;
+import idem.engine.checkpoint.Interim;
+import idem.engine.checkpoint.Layer;
 import idem.engine.futures.FutureName;
 import idem.engine.futures.Parcel;
 import idem.engine.futures.Relay;
@@ -10,15 +13,12 @@ import idem.engine.ports.BlobRef;
 import idem.engine.ports.Blobs;
 import idem.engine.ports.Network;
 import idem.engine.ports.Threads;
+import idem.engine.protocol.Direction;
+import idem.engine.protocol.Report;
 import idem.engine.run.Course;
-import idem.engine.run.Direction;
-import idem.engine.run.Interim;
-import idem.engine.run.Layer;
 import idem.engine.run.Owner;
-import idem.engine.run.Report;
 import idem.engine.run.RunCommand;
 import idem.engine.scheduling.ShardScheduler;
-import idem.engine.shard.Bundler;
 import idem.engine.shard.Outlook;
 import idem.engine.shard.Surroundings;
 import idem.engine.trace.Birth;

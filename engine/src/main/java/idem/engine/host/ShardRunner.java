@@ -1,11 +1,11 @@
 package idem.engine.host;
 
+import idem.engine.checkpoint.Interim;
 import idem.engine.insight.Occupation;
 import idem.engine.insight.Silence;
 import idem.engine.placement.ShardLoad;
-import idem.engine.run.Interim;
+import idem.engine.protocol.Report;
 import idem.engine.run.Progress;
-import idem.engine.run.Report;
 import idem.engine.scheduling.Demand;
 import idem.engine.scheduling.ShardScheduler;
 import idem.engine.scheduling.Work;

@@ -1,6 +1,7 @@
 package idem.engine.run;
 
-import idem.engine.snapshot.Image;
+import idem.engine.checkpoint.Interim;
+import idem.engine.checkpoint.Layer;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
@@ -36,7 +37,7 @@ public record Course(
     }
 
     /** Lists the owners' nodes, by shard. */
-    int[] nodes() {
+    public int[] nodes() {
         return shards.stream().mapToInt(shard -> shard.owner().node()).toArray();
     }
 
@@ -48,8 +49,10 @@ public record Course(
         List<ShardRecord> next = new ArrayList<>(shards);
         Map<Integer, List<Layer>> newer = new HashMap<>();
         for (Interim interim : command.interims()) {
-            if (interim.isCurrentIn(this)) {
-                newer.put(interim.shard(), stack(shards.get(interim.shard()).checkpoint(), interim.layer()));
+            if (isCurrent(interim)) {
+                newer.put(
+                        interim.shard(),
+                        interim.layer().on(shards.get(interim.shard()).checkpoint()));
             }
         }
         for (RunCommand.Move move : command.moves()) {
@@ -76,8 +79,7 @@ public record Course(
         List<ShardRecord> next = new ArrayList<>(shards.size());
         for (int shard = 0; shard < shards.size(); shard++) {
             ShardRecord before = shards.get(shard);
-            next.add(new ShardRecord(
-                    before.owner(), stack(before.checkpoint(), command.layers().get(shard))));
+            next.add(new ShardRecord(before.owner(), command.layers().get(shard).on(before.checkpoint())));
         }
         long slack = command.verdict() == RunCommand.Verdict.STALLED
                 ? Math.clamp(2 * slackWords, FIRST_SLACK_WORDS, MAX_SLACK_WORDS)
@@ -86,11 +88,10 @@ public record Course(
         return new Course(epoch + 1, epoch, slack, last, recoveries, rollbacks, next);
     }
 
-    /** Returns the checkpoint that results from putting {@code layer} on another. */
-    public static List<Layer> stack(List<Layer> checkpoint, RunCommand.NewLayer layer) {
-        List<Layer> layers = new ArrayList<>(Image.select(checkpoint, layer.kept()));
-        layers.addAll(layer.layers());
-        return layers;
+    /** Says whether an interim checkpoint can still stand in for its shard's. */
+    public boolean isCurrent(Interim interim) {
+        return interim.committed() == committed
+                && interim.incarnation() == shards.get(interim.shard()).owner().incarnation();
     }
 
     Course withoutShards() {

@@ -1,5 +1,7 @@
 package idem.engine.run;
 
+import idem.engine.checkpoint.Interim;
+import idem.engine.checkpoint.NewLayers;
 import idem.engine.ports.BlobRef;
 import idem.engine.trace.ResultTrace;
 import java.util.List;
@@ -10,7 +12,7 @@ public sealed interface RunCommand {
     record Reassign(int epoch, Cause cause, List<Move> moves, List<Interim> interims) implements RunCommand {}
 
     /** Commits a checkpoint of every shard, in shard order. */
-    record Commit(int epoch, List<NewLayer> layers, Verdict verdict) implements RunCommand {}
+    record Commit(int epoch, List<NewLayers> layers, Verdict verdict) implements RunCommand {}
 
     /** Saves results, unless the shard has since been taken from the copy that published them. */
     record Save(int shard, int incarnation, List<SavedResult> results, List<ResultTrace> traces)
@@ -23,16 +25,6 @@ public sealed interface RunCommand {
     record Cancel() implements RunCommand {}
 
     record Move(int shard, int node) {}
-
-    /** One or two layers that go on top of some of the previous checkpoint: those with a bit in {@code kept}, from the oldest. */
-    record NewLayer(List<Layer> layers, int kept) {
-        public long bytes() {
-            return layers.stream()
-                    .filter(layer -> !layer.isInitial())
-                    .mapToLong(Layer::lengthBytes)
-                    .sum();
-        }
-    }
 
     /** Why shards get new owners. */
     enum Cause {

@@ -1,5 +1,6 @@
 package idem.engine.run;
 
+import idem.engine.checkpoint.Layer;
 import java.util.List;
 
 /**

@@ -2,7 +2,7 @@ package idem.engine.serving;
 
 import idem.engine.channels.Inbox;
 import idem.engine.plan.LoadedProgram;
-import idem.engine.run.Report;
+import idem.engine.protocol.Report;
 import idem.verifier.outcome.Children;
 import idem.verifier.outcome.Failure;
 import idem.verifier.outcome.History;

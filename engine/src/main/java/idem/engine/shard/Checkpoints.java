@@ -1,12 +1,12 @@
 package idem.engine.shard;
 
+import idem.engine.checkpoint.Layer;
+import idem.engine.checkpoint.LayerBlob;
+import idem.engine.checkpoint.NewLayers;
 import idem.engine.links.Links;
-import idem.engine.run.Census;
-import idem.engine.run.Course;
-import idem.engine.run.Direction;
-import idem.engine.run.Layer;
-import idem.engine.run.Report;
-import idem.engine.run.RunCommand;
+import idem.engine.protocol.Census;
+import idem.engine.protocol.Direction;
+import idem.engine.protocol.Report;
 import idem.engine.snapshot.Image;
 import idem.engine.snapshot.ImageChain;
 import java.util.ArrayList;
@@ -35,7 +35,7 @@ final class Checkpoints {
 
     record Taken(int epoch, Image image, Census census, Report.Usage usage) {}
 
-    private record Stored(int epoch, RunCommand.NewLayer layer, ImageChain chain) {}
+    private record Stored(int epoch, NewLayers layer, ImageChain chain) {}
 
     Checkpoints(int shard, Surroundings world, Driver driver, Links links) {
         this.shard = shard;
@@ -127,10 +127,10 @@ final class Checkpoints {
     }
 
     /** Describes layers that build on those of {@link #committed} that are {@code kept}, as the control group knows them. */
-    RunCommand.NewLayer onTop(List<Layer> layers, int kept) {
-        var added = new RunCommand.NewLayer(layers, kept);
+    NewLayers onTop(List<Layer> layers, int kept) {
+        var added = new NewLayers(layers, kept);
         boolean unrecorded = !committed.isEmpty() && committed.getLast().isInitial();
-        return unrecorded ? new RunCommand.NewLayer(Course.stack(committed, added), 0) : added;
+        return unrecorded ? new NewLayers(added.on(committed), 0) : added;
     }
 
     /** Ends the open epoch, and says whether it did so by committing this shard's checkpoint. */
@@ -143,7 +143,7 @@ final class Checkpoints {
         if (last == null || last.epoch() != committedEpoch) {
             return false;
         }
-        committed = Course.stack(committed, last.layer());
+        committed = last.layer().on(committed);
         chain = last.chain();
         return true;
     }

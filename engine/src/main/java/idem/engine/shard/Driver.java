@@ -1,7 +1,7 @@
 package idem.engine.shard;
 
-import idem.engine.run.Interim;
-import idem.engine.run.Report;
+import idem.engine.checkpoint.Interim;
+import idem.engine.protocol.Report;
 import idem.engine.trace.Birth;
 
 /** Whoever runs a shard. */

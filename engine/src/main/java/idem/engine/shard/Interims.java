@@ -1,11 +1,10 @@
 package idem.engine.shard;
 
-import idem.engine.run.Course;
-import idem.engine.run.Direction;
-import idem.engine.run.Interim;
-import idem.engine.run.Layer;
+import idem.engine.checkpoint.Interim;
+import idem.engine.checkpoint.Layer;
+import idem.engine.checkpoint.NewLayers;
+import idem.engine.protocol.Direction;
 import idem.engine.run.Owner;
-import idem.engine.run.RunCommand;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -39,7 +38,7 @@ final class Interims {
     private long imageCostNs = Long.MAX_VALUE / REPLAYS_PER_COST_FOR_A_LOSS / 2;
 
     private List<CompletableFuture<Layer>> storing = List.of();
-    private RunCommand.@Nullable NewLayer stored;
+    private @Nullable NewLayers stored;
     private long savedReplayNs;
     private long imagedSteps;
     private long checkpointedNs;
@@ -123,7 +122,7 @@ final class Interims {
         if (offerOwed && storing.isEmpty()) {
             offerOwed = false;
             List<Layer> committed = checkpoints.committed();
-            List<Layer> layers = stored == null ? committed : Course.stack(committed, stored);
+            List<Layer> layers = stored == null ? committed : stored.on(committed);
             world.network().toHost(successor, new Direction.Prefetch(shard, layers).toPacket());
         }
     }

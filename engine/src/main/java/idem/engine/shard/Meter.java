@@ -1,6 +1,6 @@
 package idem.engine.shard;
 
-import idem.engine.run.Report;
+import idem.engine.protocol.Report;
 
 /** Measures what a shard costs its node, for the coordinator to time its checkpoints by. */
 final class Meter {

@@ -1,6 +1,6 @@
 package idem.engine.shard;
 
-import idem.engine.run.Direction;
+import idem.engine.protocol.Direction;
 import idem.engine.run.Owner;
 import java.util.List;
 

@@ -1,5 +1,6 @@
 package idem.engine.shard;
 
+import idem.engine.checkpoint.Bundler;
 import idem.engine.futures.Relay;
 import idem.engine.links.Slabs;
 import idem.engine.plan.LoadedProgram;

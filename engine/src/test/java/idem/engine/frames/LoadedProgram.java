@@ -30,8 +30,7 @@ final class LoadedProgram extends ClassLoader {
             "Dispatcher",
             """
             package programs;
-            import idem.engine.frames.Probe;
-            public class Dispatcher
+                        public class Dispatcher
                     implements java.util.function.BiFunction<Object, Probe, Object>, idem.engine.frames.Dispatcher {
                 public Object apply(Object target, Probe p) {
                     try { return ((Case) target).run(p); } catch (Exception e) { return e; }

@@ -219,8 +219,7 @@ class SuspensionTest {
     private static LoadedProgram withLocals(int count, String statements) {
         String source = """
                 package programs;
-                import idem.engine.frames.Probe;
-                class Big implements Case {
+                                class Big implements Case {
                     public Object run(Probe p) { long h = 1; %s %s %s return h; }
                     static void spin(Probe p) { for (int i = 0; i < 2; i++) p.note(i); }
                 }

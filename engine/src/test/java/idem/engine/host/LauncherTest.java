@@ -2,11 +2,11 @@ package idem.engine.host;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import idem.engine.checkpoint.Layer;
 import idem.engine.ports.BlobRef;
 import idem.engine.ports.Blobs;
 import idem.engine.ports.Retention;
-import idem.engine.run.Layer;
-import idem.engine.run.Report;
+import idem.engine.protocol.Report;
 import idem.engine.scheduling.ShardScheduler;
 import idem.engine.shard.Outlook;
 import java.util.List;

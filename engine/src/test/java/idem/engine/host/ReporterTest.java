@@ -3,7 +3,7 @@ package idem.engine.host;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import idem.engine.ports.Network;
-import idem.engine.run.Direction;
+import idem.engine.protocol.Direction;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 

@@ -1,6 +1,6 @@
 package idem.testkit.simulation;
 
-import idem.engine.run.Coordinator;
+import idem.engine.coordinator.Coordinator;
 import idem.engine.run.RunCommand;
 import java.util.Arrays;
 import java.util.HashMap;

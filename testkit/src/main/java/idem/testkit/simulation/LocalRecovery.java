@@ -1,6 +1,6 @@
 package idem.testkit.simulation;
 
-import idem.engine.run.Layer;
+import idem.engine.checkpoint.Layer;
 import idem.engine.run.RunCommand;
 import idem.engine.run.RunState;
 import idem.engine.run.ShardRecord;

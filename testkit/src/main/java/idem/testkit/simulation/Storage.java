@@ -1,8 +1,8 @@
 package idem.testkit.simulation;
 
+import idem.engine.checkpoint.Layer;
 import idem.engine.ports.BlobRef;
 import idem.engine.ports.Retention;
-import idem.engine.run.Layer;
 import idem.engine.run.RunState;
 import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;

@@ -69,7 +69,7 @@ class PlantedBugsTest {
 
     @Test
     void checkpointsDroppedTooSoon() throws Exception {
-        Patch dropsAll = Patch.result("idem/engine/run/Views", "layersByDisk", hook("noLayers"));
+        Patch dropsAll = Patch.result("idem/engine/coordinator/Views", "layersByDisk", hook("noLayers"));
         assertCaught("stencil", "LOCAL_RECOVERY", "that is in use", dropsAll);
     }
 
@@ -128,7 +128,7 @@ class PlantedBugsTest {
                 probe("idem/engine/channels/Post", "forget", "channels forgotten"),
                 probe("idem/engine/channels/Dispatch", "give", "values given in answer to a pin"),
                 probe(OUT_LINK, "goBack", "links rewound"),
-                Patch.call("idem/engine/shard/LayerBlob", "resend", "send", "resend"));
+                Patch.call("idem/engine/checkpoint/LayerBlob", "resend", "send", "resend"));
         Map<String, Long> reached = PatchedIdem.run(probes, "reach");
         System.out.println(reached);
         assertThat(reached.values()).hasSize(probes.size()).allMatch(count -> count >= 10);

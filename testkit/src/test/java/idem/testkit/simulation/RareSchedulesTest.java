@@ -4,9 +4,9 @@ import static idem.testkit.simulation.Timeline.MS;
 import static idem.testkit.simulation.Timeline.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import idem.engine.checkpoint.Layer;
 import idem.engine.host.HostSettings;
 import idem.engine.run.Course;
-import idem.engine.run.Layer;
 import java.util.List;
 import java.util.function.Function;
 import java.util.function.Predicate;

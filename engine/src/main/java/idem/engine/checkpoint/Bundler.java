@@ -1,8 +1,7 @@
-package idem.engine.shard;
+package idem.engine.checkpoint;
 
 import idem.engine.ports.BlobRef;
 import idem.engine.ports.Blobs;
-import idem.engine.run.Layer;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
@@ -49,7 +48,7 @@ public final class Bundler {
      * Stores all of one shard's layers for an epoch. A blob is given up only once all its layers are cancelled: a shard
      * that has yet to hear of the epoch's end would take that for a failure.
      */
-    synchronized List<CompletableFuture<Layer>> store(int epoch, List<byte[]> contents) {
+    public synchronized List<CompletableFuture<Layer>> store(int epoch, List<byte[]> contents) {
         List<Part> parts = Part.of(contents);
         if (epoch == openEpoch) {
             parts.forEach(this::add);
@@ -61,7 +60,7 @@ public final class Bundler {
     }
 
     /** Stores the layers of an interim checkpoint, for which no other shard's will come. */
-    List<CompletableFuture<Layer>> storeApart(int epoch, List<byte[]> contents) {
+    public List<CompletableFuture<Layer>> storeApart(int epoch, List<byte[]> contents) {
         List<Part> parts = Part.of(contents);
         parts.forEach(part -> put(epoch, part.content, List.of(part)));
         return parts.stream().map(Part::stored).toList();

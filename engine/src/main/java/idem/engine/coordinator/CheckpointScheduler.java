@@ -1,4 +1,4 @@
-package idem.engine.run;
+package idem.engine.coordinator;
 
 import java.util.HashMap;
 import java.util.HashSet;
@@ -21,7 +21,7 @@ import java.util.Set;
  * checkpoints that are too dear for it come later. They are dearer, and a replay is cheaper, while most nodes have tasks
  * to get on with.
  */
-final class Cadence {
+final class CheckpointScheduler {
     /** With about a second to find a loss and restore a shard, this keeps a recovery under three. */
     private static final long MOST_REPLAY_NS = 1_700_000_000;
 
@@ -51,7 +51,7 @@ final class Cadence {
     private long latestNs;
     private boolean putOff;
 
-    Cadence(long nowNs) {
+    CheckpointScheduler(long nowNs) {
         beganNs = nowNs;
         calledNs = nowNs;
         committedCallNs = nowNs;

@@ -1,4 +1,4 @@
-package idem.engine.run;
+package idem.engine.protocol;
 
 /**
  * What a checkpoint shows about whether a shard, or the sum of all shards, can still move.
@@ -10,9 +10,9 @@ package idem.engine.run;
  *     every pair agrees on its count and hash.
  */
 public record Census(long activity, long busy, long held, long imbalance) {
-    static final Census NOTHING = new Census(0, 0, 0, 0);
+    public static final Census NOTHING = new Census(0, 0, 0, 0);
 
-    Census plus(Census other) {
+    public Census plus(Census other) {
         return new Census(activity + other.activity, busy + other.busy, held + other.held, imbalance + other.imbalance);
     }
 }

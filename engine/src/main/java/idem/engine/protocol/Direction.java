@@ -1,7 +1,9 @@
-package idem.engine.run;
+package idem.engine.protocol;
 
+import idem.engine.checkpoint.Layer;
 import idem.engine.ports.BlobRef;
 import idem.engine.ports.Retention;
+import idem.engine.run.RunCommand;
 import idem.engine.wire.PacketKind;
 import idem.engine.wire.RecordCodec;
 import java.util.List;

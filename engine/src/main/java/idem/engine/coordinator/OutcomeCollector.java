@@ -1,6 +1,9 @@
-package idem.engine.run;
+package idem.engine.coordinator;
 
 import idem.engine.ports.Network;
+import idem.engine.protocol.Direction;
+import idem.engine.protocol.Report;
+import idem.engine.run.ShardRecord;
 import idem.verifier.outcome.Children;
 import idem.verifier.outcome.Failure;
 import idem.verifier.outcome.History;
@@ -15,7 +18,7 @@ import java.util.TreeMap;
 import java.util.function.ToLongFunction;
 
 /** Gathers the shards' parts of the outcome. Every copy of a shard ends the same, so any copy's part will do. */
-final class Ending {
+final class OutcomeCollector {
     /** All the parts together are megabytes, which a small leader can't take at once. */
     private static final int HOSTS_ASKED_AT_ONCE = 48;
 

@@ -1,4 +1,7 @@
-package idem.engine.run;
+package idem.engine.coordinator;
+
+import idem.engine.protocol.Census;
+import idem.engine.run.RunCommand;
 
 /**
  * Decides from consecutive epochs whether a run has stopped moving.
@@ -9,16 +12,16 @@ package idem.engine.run;
  *
  * @param streak how many epochs in a row, up to {@code epoch}, had this census and nobody busy
  */
-record Stillness(int epoch, Census census, int streak) {
-    static final Stillness UNKNOWN = new Stillness(-1, Census.NOTHING, 0);
+record TerminationDetector(int epoch, Census census, int streak) {
+    static final TerminationDetector UNKNOWN = new TerminationDetector(-1, Census.NOTHING, 0);
 
     /** Adds the next epoch's census. Counts can repeat after a rollback, but that always skips an epoch. */
-    Stillness then(int nextEpoch, Census next) {
+    TerminationDetector then(int nextEpoch, Census next) {
         if (next.busy() > 0) {
-            return new Stillness(nextEpoch, next, 0);
+            return new TerminationDetector(nextEpoch, next, 0);
         }
         boolean unchanged = nextEpoch == epoch + 1 && next.equals(census);
-        return new Stillness(nextEpoch, next, unchanged ? streak + 1 : 1);
+        return new TerminationDetector(nextEpoch, next, unchanged ? streak + 1 : 1);
     }
 
     RunCommand.Verdict verdict() {

@@ -1,4 +1,4 @@
-package idem.engine.run;
+package idem.engine.checkpoint;
 
 /**
  * A checkpoint that one shard took by itself, between two commits. It holds every batch that the shard's logs did, so it
@@ -7,9 +7,4 @@ package idem.engine.run;
  * @param committed the latest epoch that had been committed
  * @param layer goes on top of the checkpoint that the shard had then
  */
-public record Interim(int shard, int incarnation, int committed, RunCommand.NewLayer layer) {
-    boolean isCurrentIn(Course course) {
-        return committed == course.committed()
-                && incarnation == course.shards().get(shard).owner().incarnation();
-    }
-}
+public record Interim(int shard, int incarnation, int committed, NewLayers layer) {}

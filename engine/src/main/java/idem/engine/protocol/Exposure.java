@@ -1,4 +1,4 @@
-package idem.engine.run;
+package idem.engine.protocol;
 
 /**
  * The work that some shards have done since their committed checkpoints, and would do again if they were lost.
@@ -18,7 +18,7 @@ public record Exposure(long longestNs, long totalNs, boolean ahead) {
     }
 
     /** Estimates how long so many {@code cores} would need for it. A shard can use only one. */
-    long replayNs(int cores) {
+    public long replayNs(int cores) {
         return Math.max(longestNs, totalNs / cores);
     }
 }

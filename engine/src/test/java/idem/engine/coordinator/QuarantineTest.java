@@ -1,8 +1,11 @@
-package idem.engine.run;
+package idem.engine.coordinator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
 import idem.engine.ports.Member;
+import idem.engine.protocol.Exposure;
+import idem.engine.protocol.Report;
+import idem.engine.run.Progress;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;

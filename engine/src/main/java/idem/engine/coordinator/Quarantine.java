@@ -1,6 +1,7 @@
-package idem.engine.run;
+package idem.engine.coordinator;
 
 import idem.engine.ports.Member;
+import idem.engine.protocol.Report;
 import java.lang.System.Logger.Level;
 import java.util.ArrayList;
 import java.util.Collections;

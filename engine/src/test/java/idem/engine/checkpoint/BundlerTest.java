@@ -1,11 +1,10 @@
-package idem.engine.shard;
+package idem.engine.checkpoint;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
 import idem.engine.ports.BlobRef;
 import idem.engine.ports.Blobs;
 import idem.engine.ports.Retention;
-import idem.engine.run.Layer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;

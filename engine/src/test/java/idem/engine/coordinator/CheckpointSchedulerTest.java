@@ -1,15 +1,16 @@
-package idem.engine.run;
+package idem.engine.coordinator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import idem.engine.protocol.Exposure;
 import java.util.function.LongUnaryOperator;
 import org.junit.jupiter.api.Test;
 
-class CadenceTest {
+class CheckpointSchedulerTest {
     private static final long MS = 1_000_000;
     private static final long REPORT_GAP_MS = 500;
 
-    private final Cadence cadence = new Cadence(0);
+    private final CheckpointScheduler scheduler = new CheckpointScheduler(0);
     private long nowMs = 60_000;
     private long calledMs;
 
@@ -65,7 +66,7 @@ class CadenceTest {
     @Test
     void restsThreeTimesAsLongAsTheStallWhileNodesCouldWorkThroughAReplay() {
         checkpoint(2_000, 10, 1);
-        cadence.heardAhead(1);
+        scheduler.heardAhead(1);
         assertThat(restMs(sinceMs -> sinceMs)).isEqualTo(6_000);
     }
 
@@ -80,9 +81,9 @@ class CadenceTest {
     void letsAReplayFinishButOnlyOnceBetweenCommits() {
         for (int commit = 0; commit < 2; commit++) {
             checkpoint(500, 100, 0.17);
-            cadence.lost(nowMs * MS);
+            scheduler.lost(nowMs * MS);
             nowMs += 2_000;
-            cadence.lost(nowMs * MS);
+            scheduler.lost(nowMs * MS);
             assertThat(restMs(sinceMs -> sinceMs)).isEqualTo(500);
         }
     }
@@ -96,18 +97,18 @@ class CadenceTest {
 
     private void checkpoint(long tookMs, long snapshotMs, double busiestNode) {
         calledMs = nowMs;
-        cadence.called(calledMs * MS);
+        scheduler.called(calledMs * MS);
         nowMs += tookMs;
-        cadence.completed(nowMs * MS, snapshotMs * MS, busiestNode);
+        scheduler.completed(nowMs * MS, snapshotMs * MS, busiestNode);
     }
 
     /** Waits for the next call, while a host reports its replay as a function of the time since the last. */
     private long restMs(LongUnaryOperator replayMs) {
         for (long restMs = 0; ; restMs++, nowMs++) {
             if (restMs % REPORT_GAP_MS == 0) {
-                cadence.heard(nowMs * MS, 1, replayMs.applyAsLong(nowMs - calledMs) * MS);
+                scheduler.heard(nowMs * MS, 1, replayMs.applyAsLong(nowMs - calledMs) * MS);
             }
-            if (cadence.isDue(nowMs * MS)) {
+            if (scheduler.isDue(nowMs * MS)) {
                 return restMs;
             }
         }

@@ -1,4 +1,4 @@
-package idem.engine.run;
+package idem.engine.checkpoint;
 
 import idem.engine.ports.BlobRef;
 import java.util.Arrays;

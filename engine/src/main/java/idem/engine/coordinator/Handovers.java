@@ -1,6 +1,11 @@
-package idem.engine.run;
+package idem.engine.coordinator;
 
 import idem.engine.ports.Network;
+import idem.engine.protocol.Direction;
+import idem.engine.protocol.Report;
+import idem.engine.run.Course;
+import idem.engine.run.Owner;
+import idem.engine.run.RunCommand;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -37,11 +42,9 @@ final class Handovers {
         boolean ready;
         long readyNs;
 
-        Handover(RunCommand.Move move, Owner from, long nowNs) {
-            readyNs = nowNs + PATIENCE_NS;
+        Handover(RunCommand.Move move, Owner from) {
             this.move = move;
             this.from = from;
-            ready = move.node() == from.node();
         }
     }
 
@@ -53,7 +56,7 @@ final class Handovers {
         for (RunCommand.Move move : moves) {
             byShard.put(
                     move.shard(),
-                    new Handover(move, course.shards().get(move.shard()).owner(), nowNs));
+                    new Handover(move, course.shards().get(move.shard()).owner()));
         }
         beganNs = nowNs;
         ask(nowNs);

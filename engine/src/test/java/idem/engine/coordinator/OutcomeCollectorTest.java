@@ -1,8 +1,12 @@
-package idem.engine.run;
+package idem.engine.coordinator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
 import idem.engine.ports.Network;
+import idem.engine.protocol.Direction;
+import idem.engine.protocol.Report;
+import idem.engine.run.Owner;
+import idem.engine.run.ShardRecord;
 import idem.engine.wire.PacketKind;
 import idem.verifier.outcome.Children;
 import idem.verifier.outcome.Outcome;
@@ -12,11 +16,11 @@ import java.util.Map;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
-class EndingTest {
+class OutcomeCollectorTest {
     private static final long MS = 1_000_000;
     private static final Outcome NOTHING = new Outcome(List.of(), Children.NONE, Map.of(), List.of(), List.of());
 
-    private final Ending ending = new Ending();
+    private final OutcomeCollector outcomes = new OutcomeCollector();
     private final List<ShardRecord> shards = IntStream.range(0, 1200)
             .mapToObj(shard -> new ShardRecord(new Owner(shard % 600, 2), List.of()))
             .toList();
@@ -39,12 +43,12 @@ class EndingTest {
         for (long nowMs = 0; nowMs < 10_000; nowMs += 60) {
             ask(nowMs).stream().filter(shard -> shard >= 100).forEach(this::answer);
         }
-        assertThat(ending.parts()).isEqualTo(1100);
+        assertThat(outcomes.parts()).isEqualTo(1100);
         assertThat(ask(11_000)).isNotEmpty().allMatch(shard -> shard < 100);
     }
 
     private void answer(int shard) {
-        ending.hear(new Report.Ended(shard, new int[0], NOTHING));
+        outcomes.hear(new Report.Ended(shard, new int[0], NOTHING));
     }
 
     private List<Integer> ask(long nowMs) {
@@ -62,7 +66,7 @@ class EndingTest {
                 throw new AssertionError("a coordinator sends itself nothing");
             }
         };
-        ending.ask(shards, network, nowMs * MS);
+        outcomes.ask(shards, network, nowMs * MS);
         return asked;
     }
 }

@@ -1,5 +1,6 @@
-package idem.engine.run;
+package idem.engine.protocol;
 
+import idem.engine.run.Owner;
 import idem.engine.wire.Deflation;
 import idem.engine.wire.RecordCodec;
 import java.util.LinkedHashMap;
@@ -22,7 +23,7 @@ public record NewOwners(byte[] packed) {
 
     record Steps(int[] shards, int[] nodes, int[] incarnations) {}
 
-    static NewOwners since(int epoch, List<Owner> byShard) {
+    public static NewOwners since(int epoch, List<Owner> byShard) {
         int[] shards = IntStream.range(0, byShard.size())
                 .filter(shard -> byShard.get(shard).incarnation() > epoch)
                 .toArray();

@@ -1,7 +1,8 @@
-package idem.engine.run;
+package idem.engine.protocol;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import idem.engine.run.Owner;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;

@@ -1,9 +1,19 @@
-package idem.engine.run;
+package idem.engine.coordinator;
 
+import idem.engine.checkpoint.Interim;
 import idem.engine.placement.Rebalancer;
 import idem.engine.ports.Blobs;
 import idem.engine.ports.Member;
 import idem.engine.ports.Network;
+import idem.engine.protocol.Direction;
+import idem.engine.protocol.Report;
+import idem.engine.run.Course;
+import idem.engine.run.Owner;
+import idem.engine.run.Phase;
+import idem.engine.run.Progress;
+import idem.engine.run.RunCommand;
+import idem.engine.run.RunState;
+import idem.engine.run.ShardRecord;
 import idem.engine.wire.RecordCodec;
 import idem.verifier.outcome.Outcome;
 import java.lang.System.Logger.Level;
@@ -41,15 +51,15 @@ public final class Coordinator {
     private final Map<Integer, Long> remindedNs = new HashMap<>();
 
     private final Quarantine quarantine = new Quarantine();
-    private final Cadence cadence;
+    private final CheckpointScheduler scheduler;
 
     private final Handovers handovers;
     private final Map<Integer, Interim> interims = new HashMap<>();
-    private final Ending ending = new Ending();
+    private final OutcomeCollector outcomes = new OutcomeCollector();
     private List<Member> live = List.of();
     private int liveCores;
     private @Nullable Known known;
-    private Stillness stillness = Stillness.UNKNOWN;
+    private TerminationDetector termination = TerminationDetector.UNKNOWN;
 
     private boolean checkpointWanted;
     private boolean deciding;
@@ -67,7 +77,7 @@ public final class Coordinator {
         this.propose = propose;
         this.nanoClock = nanoClock;
         handovers = new Handovers(network);
-        cadence = new Cadence(nanoClock.getAsLong());
+        scheduler = new CheckpointScheduler(nanoClock.getAsLong());
     }
 
     /** Takes the latest state and the live nodes. Call it after every change to either, and every 20 ms. */
@@ -108,7 +118,7 @@ public final class Coordinator {
             case Report.Published published -> save(node, published);
             case Report.Stored stored -> hear(known, stored);
             case Report.Prefetched prefetched -> handovers.hear(node, prefetched, nanoClock.getAsLong());
-            case Report.Ended ended -> ending.hear(ended);
+            case Report.Ended ended -> outcomes.hear(ended);
             case Report.CheckpointLost lost -> startAfresh(known, lost);
             case Report.OutOfMemory full -> dealAgain(known, node, full);
             case Report.Failed failed -> attempt(() -> propose.apply(new RunCommand.Fail(failed.why())));
@@ -136,9 +146,9 @@ public final class Coordinator {
         } else if (status.epoch() < epoch || (status.epoch() == epoch && checkpointWanted && !status.checkpointing())) {
             remind(now, node, status.epoch());
         } else if (status.epoch() == epoch && !checkpointWanted) {
-            cadence.heard(nanoClock.getAsLong(), node, status.exposure().replayNs(coresAfterLosing(node)));
+            scheduler.heard(nanoClock.getAsLong(), node, status.exposure().replayNs(coresAfterLosing(node)));
             if (status.exposure().ahead()) {
-                cadence.heardAhead(node);
+                scheduler.heardAhead(node);
             }
         }
         if (now.epoch.isComplete()) {
@@ -148,7 +158,7 @@ public final class Coordinator {
 
     private void hear(Known now, Report.Stored stored) {
         stored.interims().stream()
-                .filter(interim -> interim.isCurrentIn(now.state.course()))
+                .filter(now.state.course()::isCurrent)
                 .forEach(interim -> interims.put(interim.shard(), interim));
     }
 
@@ -180,16 +190,16 @@ public final class Coordinator {
         if (now.epoch.owners().contains(Owner.NOBODY.node())) {
             move(course, RunCommand.Cause.PLACEMENT, movesOf(now.rebalancer.deal(admitted())));
         } else if (lost) {
-            cadence.lost(nanoClock.getAsLong());
+            scheduler.lost(nanoClock.getAsLong());
             handovers.abandon();
             move(course, RunCommand.Cause.LOST_NODE, movesOf(now.rebalancer.house(now.nodes, admitted())));
         } else if (hasOwnersOutside(now, admitted())) {
             move(course, RunCommand.Cause.PLACEMENT, movesOf(now.rebalancer.house(now.nodes, admitted())));
         } else if (course.ended()) {
-            if (ending.parts() < course.shards().size()) {
-                ending.ask(course.shards(), network, nanoClock.getAsLong());
+            if (outcomes.parts() < course.shards().size()) {
+                outcomes.ask(course.shards(), network, nanoClock.getAsLong());
             } else {
-                attempt(() -> blobs.putLasting(RecordCodec.of(Outcome.class).encode(ending.outcome()))
+                attempt(() -> blobs.putLasting(RecordCodec.of(Outcome.class).encode(outcomes.outcome()))
                         .handle((blob, failure) -> blob != null
                                 ? new RunCommand.Finish(blob)
                                 : new RunCommand.Fail("the outcome could not be stored: " + failure.getMessage()))
@@ -215,7 +225,7 @@ public final class Coordinator {
         if (!ready.isEmpty()) {
             move(course, RunCommand.Cause.PLACEMENT, ready);
 
-        } else if (!handovers.areImminent(nowNs) && (seemsOver || now.epoch.isUrgent() || cadence.isDue(nowNs))) {
+        } else if (!handovers.areImminent(nowNs) && (seemsOver || now.epoch.isUrgent() || scheduler.isDue(nowNs))) {
             callForCheckpoints(now);
         }
     }
@@ -233,25 +243,25 @@ public final class Coordinator {
     private void callForCheckpoints(Known now) {
         LOG.log(Level.DEBUG, () -> "epoch " + now.epoch.number() + " calls for checkpoints");
         checkpointWanted = true;
-        cadence.called(nanoClock.getAsLong());
+        scheduler.called(nanoClock.getAsLong());
         announce(now, now.epoch.number());
     }
 
     private void commit(Known now) {
         int epoch = now.epoch.number();
         List<Report.Checkpoint> checkpoints = now.epoch.checkpoints();
-        if (stillness.epoch() != epoch) {
-            stillness = stillness.then(epoch, now.epoch.census());
-            seemsOver = stillness.streak() > (now.epoch.isIdle() ? 0 : 1);
+        if (termination.epoch() != epoch) {
+            termination = termination.then(epoch, now.epoch.census());
+            seemsOver = termination.streak() > (now.epoch.isIdle() ? 0 : 1);
             now.rebalancer.hearSizes(now.epoch.heapBytesByShard());
             DoubleSummaryStatistics busy = now.epoch.busyShares(coresByNode);
 
             LOG.log(Level.DEBUG, () -> now.epoch.describe(busy));
-            cadence.completed(nanoClock.getAsLong(), now.epoch.longestSnapshotNs(), busy.getMax());
+            scheduler.completed(nanoClock.getAsLong(), now.epoch.longestSnapshotNs(), busy.getMax());
         }
-        RunCommand.Verdict verdict = stillness.verdict();
+        RunCommand.Verdict verdict = termination.verdict();
         RunCommand command = verdict == RunCommand.Verdict.ENDED
-                        && stillness.census().imbalance() != 0
+                        && termination.census().imbalance() != 0
                 ? new RunCommand.Fail("at the end, what objects had sent differed from what was received: a"
                         + " replay went another way, so the program or a machine is not deterministic")
                 : new RunCommand.Commit(
@@ -295,7 +305,7 @@ public final class Coordinator {
         LOG.log(Level.DEBUG, () -> "epoch " + course.epoch() + " moves " + moves.size() + " shards: " + cause);
         List<Interim> newer = moves.stream()
                 .map(move -> interims.get(move.shard()))
-                .filter(interim -> interim != null && interim.isCurrentIn(course))
+                .filter(interim -> interim != null && course.isCurrent(interim))
                 .toList();
         attempt(() -> propose.apply(new RunCommand.Reassign(course.epoch(), cause, moves, newer)));
     }

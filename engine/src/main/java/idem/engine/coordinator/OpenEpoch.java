@@ -1,5 +1,8 @@
-package idem.engine.run;
+package idem.engine.coordinator;
 
+import idem.engine.protocol.Census;
+import idem.engine.protocol.Report;
+import idem.engine.run.Course;
 import java.util.ArrayList;
 import java.util.DoubleSummaryStatistics;
 import java.util.HashMap;

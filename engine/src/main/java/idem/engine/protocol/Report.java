@@ -1,6 +1,10 @@
-package idem.engine.run;
+package idem.engine.protocol;
 
+import idem.engine.checkpoint.Interim;
+import idem.engine.checkpoint.NewLayers;
 import idem.engine.placement.ShardLoad;
+import idem.engine.run.Progress;
+import idem.engine.run.SavedResult;
 import idem.engine.trace.ResultTrace;
 import idem.engine.wire.RecordCodec;
 import idem.verifier.outcome.Outcome;
@@ -68,7 +72,7 @@ public sealed interface Report {
     record Failed(String why) implements Report {}
 
     /** One shard's stored checkpoint, and what it shows. */
-    record Checkpoint(int shard, RunCommand.NewLayer layer, Census census, Usage usage) {}
+    record Checkpoint(int shard, NewLayers layer, Census census, Usage usage) {}
 
     /**
      * What a shard spent.

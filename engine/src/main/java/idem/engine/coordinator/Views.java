@@ -1,8 +1,15 @@
-package idem.engine.run;
+package idem.engine.coordinator;
 
+import idem.engine.checkpoint.Layer;
 import idem.engine.ports.BlobRef;
 import idem.engine.ports.Member;
 import idem.engine.ports.Retention;
+import idem.engine.protocol.Direction;
+import idem.engine.protocol.NewOwners;
+import idem.engine.run.Course;
+import idem.engine.run.Owner;
+import idem.engine.run.RunState;
+import idem.engine.run.ShardRecord;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;

@@ -1,4 +1,4 @@
-package idem.engine.shard;
+package idem.engine.checkpoint;
 
 import idem.engine.futures.FutureName;
 import idem.engine.links.Batch;
@@ -18,7 +18,7 @@ import java.util.List;
  * batch = receiver, count, unsettled futures, length, packet
  * </pre>
  */
-final class LayerBlob {
+public final class LayerBlob {
     private static final int MAGIC = 0x42415431;
     private static final int TRAILER_BYTES = 8;
     private static final int MOST_COPIED_BYTES = 1 << 20;
@@ -26,7 +26,7 @@ final class LayerBlob {
     private LayerBlob() {}
 
     /** Returns one layer, or two if the image is too large to be worth copying. */
-    static List<byte[]> of(byte[] image, List<Links.InFlight> inFlight) {
+    public static List<byte[]> of(byte[] image, List<Links.InFlight> inFlight) {
         if (inFlight.isEmpty()) {
             return List.of(image);
         }
@@ -36,7 +36,7 @@ final class LayerBlob {
     }
 
     /** Returns the images in a checkpoint's layers. */
-    static List<byte[]> images(List<byte[]> layers) {
+    public static List<byte[]> images(List<byte[]> layers) {
         return layers.stream()
                 .map(LayerBlob::image)
                 .filter(image -> image.length > 0)
@@ -67,7 +67,7 @@ final class LayerBlob {
     }
 
     /** Sends the batches that were in flight again. */
-    static void resend(byte[] blob, Links links) {
+    public static void resend(byte[] blob, Links links) {
         ByteBuffer in = ByteBuffer.wrap(blob);
         in.position(imageBytes(blob));
         while (in.remaining() > TRAILER_BYTES) {
