@@ -71,6 +71,63 @@ final class EqualTwins {
         }
     }
 
+    @Ends("= [0, 0, 0, 0]")
+    public static final class TreeThatHoldsAKeyTwice extends Scenario {
+        private int calls;
+
+        @Override
+        @SuppressWarnings("unchecked")
+        public Object compute() {
+            Comparator<Integer> fickle = (_, _) -> calls++ % 3 == 0 ? -1 : 1;
+            TreeSet<Integer> set = new TreeSet<>(fickle);
+            TreeMap<Integer, Integer> map = new TreeMap<>(fickle);
+            for (int i = 0; i < 19; i++) {
+                set.add(1000 + i % 2);
+                map.put(1000 + i % 2, i);
+            }
+            pause(0);
+            return List.of(
+                    set.headSet(5).size(),
+                    ((TreeSet<Integer>) set.clone()).headSet(5).stream().toList(),
+                    map.headMap(5).values(),
+                    map.navigableKeySet().tailSet(5, true).descendingSet(),
+                    map.descendingMap().headMap(5));
+        }
+    }
+
+    @Ends("= [1000] [1000]")
+    public static final class TreeCopiedFromOneThatIsNotSorted extends Scenario {
+        @Override
+        public Object compute() {
+            List<Integer> keys = List.of(1000, 1002, 1001, 1001, 1002, 1003, 1004);
+            TreeSet<Integer> tree = new TreeSet<>(new TreeSet<Integer>() {
+                @Override
+                public int size() {
+                    return keys.size();
+                }
+
+                @Override
+                public Iterator<Integer> iterator() {
+                    return keys.iterator();
+                }
+            });
+            return tree.headSet(1002) + " " + tree.headSet(1001, true);
+        }
+    }
+
+    @Ends("= false")
+    public static final class RangeOfATreeThatWasCleared extends Scenario {
+        @Override
+        public Object compute() {
+            TreeSet<Long> tree = new TreeSet<>(List.of(1000L, 1001L, 1002L));
+            Iterator<Long> keys = tree.headSet(1001L).iterator();
+            keys.next();
+            tree.clear();
+            pause(0);
+            return keys.hasNext();
+        }
+    }
+
     @Ends("result.txt = class java.util.PriorityQueue")
     public static final class RemovalsFromAQueue extends Scenario {
         @Override

@@ -13,7 +13,6 @@ import java.time.ZoneId;
 import java.util.ArrayList;
 import java.util.Currency;
 import java.util.HashMap;
-import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -32,9 +31,6 @@ final class GraphReader {
 
     /** For each object met, its shape if a body is to follow. */
     private final List<@Nullable Shape> bodies = new ArrayList<>();
-
-    /** For each iterator over a range of a tree, the entry at which it stops. */
-    private final IdentityHashMap<Object, Object> fences = new IdentityHashMap<>(0);
 
     /** The number of the object whose body is being read. */
     private int current;
@@ -61,10 +57,6 @@ final class GraphReader {
                 }
             }
         }
-        if (!fences.isEmpty()) {
-            fences.forEach(Fences::join);
-            fences.clear();
-        }
         if (root != null && !hashTables.isEmpty()) {
             root = HashTables.repair(hashTables, met, root);
         }
@@ -85,10 +77,6 @@ final class GraphReader {
             while (readReference(externals) != null) {
                 // The nodes are only met here; their fields link them.
             }
-        }
-        Object fence = shape.hasFence ? readReference(externals) : null;
-        if (fence != null) {
-            fences.put(object, fence);
         }
         shape.readPrimitives(object, in);
         for (long offset : shape.referenceOffsets) {

@@ -71,9 +71,6 @@ final class GraphWriter {
                 StableMap.forEachNode((StableMap<?, ?>) object, node -> writeReference(node, externals));
                 writeReference(null, externals);
             }
-            if (shape.hasFence) {
-                writeReference(Fences.entryOf(object), externals);
-            }
             shape.writePrimitives(object, out);
             for (long offset : shape.referenceOffsets) {
                 writeReference(RawFields.getReference(object, offset), externals);

@@ -29,7 +29,6 @@ final class Shape {
     final boolean isThrowable;
     final boolean isHashTable;
     final boolean isLinkedTable;
-    final boolean hasFence;
 
     /** A hash of the fields' names and types, by which a reader notices that it has another class of the same name. */
     final int fingerprint;
@@ -43,7 +42,6 @@ final class Shape {
         kind = Kind.of(type);
         isThrowable = Throwable.class.isAssignableFrom(type);
         isLinkedTable = StableMap.class.isAssignableFrom(type);
-        hasFence = Fences.hasOne(type);
         isHashTable = HashTables.includes(type);
         boolean hasFields = kind == Kind.FIELDS || kind == Kind.BOX;
         Layout layout = Layout.of(hasFields ? type : Object.class);

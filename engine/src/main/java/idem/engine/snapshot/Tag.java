@@ -17,8 +17,7 @@ package idem.engine.snapshot;
  *
  * An object met before goes by the shorter distance, which an insertion elsewhere is less likely to change. A {@code
  * StableMap}'s body starts with references to its nodes and a null. That numbers them in linked order, which is
- * roughly their order in memory; in the order of their buckets, every step would miss the cache. The body of an
- * iterator over a range of a tree starts with one more reference: see {@link Fences}.
+ * roughly their order in memory; in the order of their buckets, every step would miss the cache.
  */
 final class Tag {
     static final int BITS = 2;

@@ -2,6 +2,8 @@ package idem.verifier.heap;
 
 import idem.verifier.runtime.StableMap;
 import idem.verifier.runtime.StableSet;
+import idem.verifier.runtime.StableTreeMap;
+import idem.verifier.runtime.StableTreeSet;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -13,8 +15,6 @@ import java.util.Map;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.SortedSet;
-import java.util.TreeMap;
-import java.util.TreeSet;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
@@ -26,8 +26,8 @@ final class FrozenInJdk {
             LinkedList.class,
             StableMap.class,
             StableSet.class,
-            TreeMap.class,
-            TreeSet.class,
+            StableTreeMap.class,
+            StableTreeSet.class,
             EnumMap.class);
     private static final long ACCESS_ORDER = Layout.of(StableMap.class).offsetOf("inAccessOrder");
 

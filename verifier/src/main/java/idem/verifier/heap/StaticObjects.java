@@ -1,6 +1,7 @@
 package idem.verifier.heap;
 
 import idem.verifier.runtime.Constants;
+import idem.verifier.runtime.StableTreeMap;
 import java.lang.reflect.Field;
 import java.lang.reflect.Modifier;
 import java.math.BigDecimal;
@@ -131,7 +132,7 @@ public final class StaticObjects {
             while (!pending.isEmpty()) {
                 Object object = pending.remove();
                 visitor.accept(field, object);
-                if (object instanceof Map<?, ?> map && map.getClass().getClassLoader() == null) {
+                if (object instanceof Map<?, ?> map && (map.getClass().getClassLoader() == null || map.getClass() == StableTreeMap.class)) {
                     // A map makes its views when first asked, and keeps them. They are constants too.
                     var _ = List.of(map.keySet(), map.values(), map.entrySet());
                 }

@@ -13,6 +13,8 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.PriorityQueue;
 import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -68,6 +70,10 @@ public final class Identities {
             return LinkedHashMap.class;
         } else if (object instanceof StableSet) {
             return LinkedHashSet.class;
+        } else if (object instanceof StableTreeMap) {
+            return TreeMap.class;
+        } else if (object instanceof StableTreeSet) {
+            return TreeSet.class;
         } else if (object instanceof StableQueue) {
             return PriorityQueue.class;
         }
