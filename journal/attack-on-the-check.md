@@ -81,7 +81,7 @@ is not rewritten, and `JdkHazardsTest` does not look for it. Only the first row 
 
 | what differed | how it was closed |
 | --- | --- |
-| **A loop over a tree's `headSet` or `subMap` ran past its end after a restore**, if the keys were boxes or a constant's strings: the iterator knows its last key by identity | an image also names the entry at which it stops (`Fences`) |
+| **A loop over a tree's `headSet` or `subMap` ran past its end after a restore**, if the keys were boxes or a constant's strings: the iterator knows its last key by identity | an image also named the entry at which it stops; `RangeIterator` has since replaced that |
 | A priority queue's iterator removed another of two equal boxes, or none | `StableQueue` searches by value |
 | `Objects.compare`, `Arrays.compare` and `mismatch` skip the comparator for one object; `AtomicReference` retries unless it finds the same one; a zoned time prints a zone that is not its very offset | `ByValue` |
 | `Collectors.toList()`, `Predicate.isEqual(null)` and a cached `DecimalStyle` were no longer equal to themselves after a restore | the first two are numbered as constants, and the last is a value |
@@ -94,7 +94,30 @@ is not rewritten, and `JdkHazardsTest` does not look for it. Only the first row 
 Keeping every box's identity in an image was the other way to mend the first row. By reasoning only: it costs a lookup for
 each box, and would still miss the keys of a constant tree, which no image holds.
 
-Two are left. A tree into which a broken comparator has let the same box or string twice ends a range at the first that is
+Two were left, until [the next review](#a-second-independent-review). A tree into which a broken comparator has let the same box or string twice ends a range at the first that is
 the same object, which depends on the cache of boxes; only a tree of Idem's own would close that. And a method that waits
 2,500 times passes the check and runs on the reference, but is too large to suspend, so a cluster refuses it with that reason.
 Nothing differed in stack traces, identity hashes, NaNs, polluted arguments, large futures or merges.
+
+## A second independent review
+
+A third reader wrote 140 programs, and ran them in the same four ways. They aimed at tasks, runs of flat requests, the
+sorting merge, large futures, and what a search of the JDK's bytecode for `==` and shared lambdas turned up. Seven were
+refused. Of the other 133, 15 had two outcomes. None of those needs a run, a merge or a large future, and the one task among
+them fails as a request does. The corpus has them in `EqualTwins` and `UndeclaredExceptions`, and `SizeLimitsTest` has the long ones.
+
+| what differed | how it was closed |
+| --- | --- |
+| A tree that holds a box or a reference twice ended a range at another key | `StableTreeMap` and `StableTreeSet` hand out ranges that find their end by value. Images no longer know of fences |
+| With a comparator such as `a <= b ? -1 : 1`, a queue's removals depended on the cache of boxes | `StableQueue` follows the element that fills a gap by its place |
+| A checked exception that nothing declares, from a default method or an argument, was wrapped only on the reference, whose references were `Proxy`s | they are generated classes (`Forwarder`) |
+| One from `getMessage` left the reference hanging, and failed a cluster's run | whatever `getMessage` or `getStackTrace` throws is dropped, unless it is the machine's failure |
+| `Base64.getEncoder()` and `Gatherer.of(f)` were no longer equal to themselves after a restore | both are numbered. A verdict had said that a program must name the class of what it is given, and the search did not look into enums' fields |
+| A method or class that waits too often, and an interface of 2,000 requests, passed the check but could not be submitted | the check makes the code suspendable itself, and limits interfaces |
+
+`JdkHazardsTest` now lists the JDK's `==` on values. It finds the queue's `removeAt`, which the first review's cure had missed.
+
+These other ways were weighed by reasoning only. A whole tree of Idem's own would be several times the code of the views. The
+check could have estimated a suspendable method's size, but a safe estimate needs the same call graph and liveness, or
+refuses methods that fit. Declaring `throws Throwable` on a program's interfaces would have kept `Proxy`, but not for methods
+that they inherit from the JDK.

@@ -1,5 +1,6 @@
 package idem.corpus;
 
+import idem.api.Idem;
 import java.time.LocalDateTime;
 import java.time.ZoneOffset;
 import java.time.ZonedDateTime;
@@ -7,6 +8,7 @@ import java.time.format.DateTimeFormatter;
 import java.time.format.DecimalStyle;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Base64;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.Iterator;
@@ -21,6 +23,7 @@ import java.util.TreeSet;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
+import java.util.stream.Gatherer;
 
 /** Programs in which the JDK's own code asks whether two equal values are one object, which caches and restores change. */
 final class EqualTwins {
@@ -75,56 +78,39 @@ final class EqualTwins {
     public static final class TreeThatHoldsAKeyTwice extends Scenario {
         private int calls;
 
+        private TreeSet<Integer> twins() {
+            calls = 0;
+            TreeSet<Integer> tree = new TreeSet<>((_, _) -> calls++ % 3 == 0 ? -1 : 1);
+            for (int i = 0; i < 9; i++) {
+                tree.add(1000);
+            }
+            pause(0);
+            return tree;
+        }
+
+        @Override
+        public Object compute() {
+            SortedSet<Integer> copy = new TreeSet<>(twins());
+            return List.of(
+                    twins().headSet(5).size(),
+                    twins().headSet(5).stream().count(),
+                    twins().descendingSet().headSet(5).size(),
+                    copy.headSet(5).toArray().length);
+        }
+    }
+
+    @Ends("= 0 0")
+    public static final class CloneOfATreeThatHoldsABoxTwice extends Scenario {
+        private int calls;
+
         @Override
         @SuppressWarnings("unchecked")
         public Object compute() {
-            Comparator<Integer> fickle = (_, _) -> calls++ % 3 == 0 ? -1 : 1;
-            TreeSet<Integer> set = new TreeSet<>(fickle);
-            TreeMap<Integer, Integer> map = new TreeMap<>(fickle);
-            for (int i = 0; i < 19; i++) {
-                set.add(1000 + i % 2);
-                map.put(1000 + i % 2, i);
-            }
+            TreeSet<Double> tree = new TreeSet<>((_, _) -> calls++ % 3 == 0 ? -1 : 1);
+            tree.addAll(Collections.nCopies(9, 1.5));
             pause(0);
-            return List.of(
-                    set.headSet(5).size(),
-                    ((TreeSet<Integer>) set.clone()).headSet(5).stream().toList(),
-                    map.headMap(5).values(),
-                    map.navigableKeySet().tailSet(5, true).descendingSet(),
-                    map.descendingMap().headMap(5));
-        }
-    }
-
-    @Ends("= [1000] [1000]")
-    public static final class TreeCopiedFromOneThatIsNotSorted extends Scenario {
-        @Override
-        public Object compute() {
-            List<Integer> keys = List.of(1000, 1002, 1001, 1001, 1002, 1003, 1004);
-            TreeSet<Integer> tree = new TreeSet<>(new TreeSet<Integer>() {
-                @Override
-                public int size() {
-                    return keys.size();
-                }
-
-                @Override
-                public Iterator<Integer> iterator() {
-                    return keys.iterator();
-                }
-            });
-            return tree.headSet(1002) + " " + tree.headSet(1001, true);
-        }
-    }
-
-    @Ends("= false")
-    public static final class RangeOfATreeThatWasCleared extends Scenario {
-        @Override
-        public Object compute() {
-            TreeSet<Long> tree = new TreeSet<>(List.of(1000L, 1001L, 1002L));
-            Iterator<Long> keys = tree.headSet(1001L).iterator();
-            keys.next();
-            tree.clear();
-            pause(0);
-            return keys.hasNext();
+            return ((TreeSet<Double>) tree.clone()).headSet(5.0).stream().count() + " "
+                    + tree.headSet(5.0).stream().count();
         }
     }
 
@@ -144,6 +130,41 @@ final class EqualTwins {
                 pause(round);
             }
             return queue.getClass() + " " + queue;
+        }
+    }
+
+    @Ends("= 90 met, 43 left")
+    public static final class QueueWhoseComparatorNeverTies extends Scenario {
+        private int calls;
+
+        @Override
+        public Object compute() {
+            Random random = new Random(1);
+            PriorityQueue<Integer> queue = new PriorityQueue<>((left, right) -> ++calls > 0 && left <= right ? -1 : 1);
+            random.ints(90, 1000, 1003).forEach(queue::add);
+            List<Integer> met = new ArrayList<>();
+            for (Iterator<Integer> elements = queue.iterator(); elements.hasNext(); ) {
+                met.add(elements.next());
+                if (random.nextInt(3) == 0) {
+                    elements.remove();
+                }
+            }
+            random.ints(20, 1000, 1003).forEach(queue::remove);
+            return met.size() + " met, " + queue.size() + " left, " + calls + " calls, " + met.hashCode();
+        }
+    }
+
+    @Ends("= 0")
+    public static final class TreeThatHoldsAReferenceTwice extends Scenario {
+        private int calls;
+
+        @Override
+        public Object compute() {
+            TreeSet<Starter> tree = new TreeSet<>((_, _) -> calls++ % 3 == 0 ? -1 : 1);
+            for (int i = 0; i < 9; i++) {
+                tree.add(Idem.self(Starter.class));
+            }
+            return tree.headSet(Idem.self(Starter.class)).size();
         }
     }
 
@@ -218,6 +239,22 @@ final class EqualTwins {
             pause(0);
             return before.equals(functions()) + " " + sets.equals(Collectors.toSet()) + " "
                     + frozenSets.equals(Collectors.toUnmodifiableSet());
+        }
+    }
+
+    @Ends("= true")
+    public static final class SharedByAClassThatIsNeverNamed extends Scenario {
+        private final Gatherer.Integrator<Void, Object, Object> relay = (_, element, next) -> next.push(element);
+
+        private List<Object> shared() {
+            return List.of(Base64.getEncoder(), Base64.getMimeDecoder(), Gatherer.of(relay));
+        }
+
+        @Override
+        public Object compute() {
+            List<Object> before = shared();
+            pause(0);
+            return before.equals(shared());
         }
     }
 

@@ -1,10 +1,8 @@
 package idem.reference;
 
 import idem.verifier.ProgramLoader;
-import idem.verifier.program.WiredReference;
 import java.lang.StackWalker.Option;
 import java.lang.StackWalker.StackFrame;
-import java.lang.reflect.Proxy;
 import java.util.Set;
 
 /** Decides where a program may wait. A thread could wait anywhere, but the rule is the language's, not an executor's. */
@@ -13,7 +11,7 @@ final class CallStack {
     private static final StackWalker WALKER =
             StackWalker.getInstance(Set.of(Option.RETAIN_CLASS_REFERENCE, Option.SHOW_HIDDEN_FRAMES));
 
-    /** Through these, a request is served, and a reference runs a default method. */
+    /** Through these, a request is served. */
     private static final Set<String> REFLECTION =
             Set.of("java.lang.invoke", "java.lang.reflect", "jdk.internal.reflect");
 
@@ -38,6 +36,6 @@ final class CallStack {
     }
 
     private static boolean isReflection(Class<?> type) {
-        return REFLECTION.contains(type.getPackageName()) || type == WiredReference.class || Proxy.isProxyClass(type);
+        return REFLECTION.contains(type.getPackageName());
     }
 }

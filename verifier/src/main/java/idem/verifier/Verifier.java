@@ -15,6 +15,7 @@ import idem.verifier.program.CheckedProgram;
 import idem.verifier.program.WiredObject;
 import idem.verifier.refusal.Refusal;
 import idem.verifier.refusal.RefusedException;
+import idem.verifier.suspension.Suspendable;
 import idem.verifier.wiring.WiringRun;
 import java.lang.reflect.Constructor;
 import java.lang.reflect.InvocationTargetException;
@@ -111,7 +112,9 @@ public final class Verifier {
             objects.add(new WiredObject(
                     node.name(), node.type(), node.state(), node.statics(), senders.of(objects.size())));
         }
-        return new CheckedProgram(code.classes(), loader, statics, objects, run.requests());
+        confinement.enter("making the code suspendable");
+        return new CheckedProgram(
+                code.classes(), Suspendable.transform(code.classes()), loader, statics, objects, run.requests());
     }
 
     /** Has the JVM verify a class now, so that no code runs in a program of which any part is malformed. */

@@ -1,6 +1,7 @@
 package idem.engine.calls;
 
 import idem.api.Future;
+import idem.verifier.graph.Interfaces;
 import java.lang.invoke.MethodType;
 import java.lang.reflect.Method;
 import java.lang.reflect.Modifier;
@@ -54,7 +55,7 @@ public final class Requests {
 
     /** {@return whether an active object could stand behind {@code type}} */
     static boolean canBeActive(Class<?> type) {
-        if (!type.isInterface() || type.isSealed() || type.isAnnotation()) {
+        if (!type.isInterface() || type.isSealed() || type.isAnnotation() || Interfaces.isTooLarge(type)) {
             return false;
         }
         for (Method request : of(type)) {

@@ -61,7 +61,7 @@ final class StubWriter {
     static byte[] write(Class<?> type) {
         Generated stub = Generated.stubOf(type);
         Type self = Type.getObjectType(stub.internalName());
-        // A program can test for this marker, and the proxy that is a reference in the wiring has it.
+        // A program can test for this marker, and a reference in the wiring has it.
         String[] interfaces = Stream.of(type, Serializable.class)
                 .distinct()
                 .map(Type::getInternalName)

@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
  * <pre>
  * Two stacks, with the innermost frame on top of both. One frame, from the top down:
  *   words       line &lt;&lt; 32 | site, then each primitive as raw bits
- *   references  the method's {@link ResumePoints#name name}, then each reference
+ *   references  the method's name, then each reference
  * </pre>
  */
 public final class Continuation {

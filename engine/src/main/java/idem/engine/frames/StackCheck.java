@@ -1,5 +1,6 @@
 package idem.engine.frames;
 
+import idem.verifier.suspension.ResumeCopy;
 import java.lang.StackWalker.Option;
 import java.lang.StackWalker.StackFrame;
 import java.util.Set;
@@ -29,7 +30,7 @@ final class StackCheck {
     }
 
     private static boolean isOutermost(StackFrame frame) {
-        return frame.getMethodName().endsWith(ResumePoints.SUFFIX)
+        return frame.getMethodName().endsWith(ResumeCopy.SUFFIX)
                 || Dispatcher.class.isAssignableFrom(frame.getDeclaringClass());
     }
 

@@ -1,7 +1,7 @@
 /**
  * Turns the stack of a blocked or pre-empted object into plain data, and back.
  *
- * <p>{@link idem.engine.frames.Suspendable} rewrites a program once. In a method that can wait or run for long,
+ * <p>{@link idem.verifier.suspension.Suspendable} rewrites a program once. In a method that can wait or run for long,
  *
  * <pre>{@code
  * total += price.get();

@@ -14,7 +14,7 @@ import idem.verifier.program.WiredPublisher;
 import idem.verifier.program.WiredReference;
 import idem.verifier.program.WiringFuture;
 import idem.verifier.program.WiringRequest;
-import java.lang.reflect.Proxy;
+import idem.verifier.runtime.Forwarder;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -102,7 +102,7 @@ final class InitialImages {
     private record WiredExternals(Set<Long> futures) implements Externals {
         @Override
         public boolean isExternal(Class<?> type) {
-            return Proxy.class.isAssignableFrom(type) || type == WiringFuture.class || type == WiredPublisher.class;
+            return Forwarder.class.isAssignableFrom(type) || type == WiringFuture.class || type == WiredPublisher.class;
         }
 
         @Override

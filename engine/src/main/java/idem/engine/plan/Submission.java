@@ -1,7 +1,6 @@
 package idem.engine.plan;
 
 import idem.engine.calls.Stubs;
-import idem.engine.frames.Suspendable;
 import idem.engine.partition.Grain;
 import idem.engine.partition.Line;
 import idem.engine.partition.Partition;
@@ -62,7 +61,7 @@ public record Submission(byte[] plan, List<byte[]> packs, int shards, Line line)
     }
 
     private static SortedMap<String, byte[]> runnableClasses(CheckedProgram program) {
-        SortedMap<String, byte[]> classes = new TreeMap<>(Suspendable.transform(program.classes()));
+        SortedMap<String, byte[]> classes = new TreeMap<>(program.suspendable());
         classes.putAll(Stubs.generate(program.loader(), program.classes().keySet()));
         return classes;
     }

@@ -13,6 +13,8 @@ import idem.examples.tree.Tree;
 import idem.verifier.ProgramLoader;
 import idem.verifier.ProgramSource;
 import idem.verifier.code.CodeCheck;
+import idem.verifier.suspension.ResumeCopy;
+import idem.verifier.suspension.Suspendable;
 import java.lang.reflect.Method;
 import java.util.ArrayList;
 import java.util.List;
@@ -44,6 +46,6 @@ class CheckedProgramsTest {
                 methods.add(method.getName());
             }
         }
-        assertThat(methods).anyMatch(name -> name.endsWith(ResumePoints.SUFFIX));
+        assertThat(methods).anyMatch(name -> name.endsWith(ResumeCopy.SUFFIX));
     }
 }

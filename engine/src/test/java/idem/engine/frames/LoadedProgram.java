@@ -1,5 +1,6 @@
 package idem.engine.frames;
 
+import idem.verifier.suspension.Suspendable;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;

@@ -16,6 +16,8 @@ import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
+import org.objectweb.asm.ClassTooLargeException;
+import org.objectweb.asm.MethodTooLargeException;
 import org.objectweb.asm.tree.ClassNode;
 
 /** Checks and rewrites the bytecode that a program can reach. The rules are in {@code docs/determinism.md}. */
@@ -40,6 +42,10 @@ public final class CodeCheck {
             check.run(entryClass.replace('.', '/'));
         } catch (MalformedClassException e) {
             check.refuseMalformed(e.className(), String.valueOf(e.getMessage()));
+        } catch (MethodTooLargeException e) {
+            check.refuseTooLarge(e.getClassName() + "." + e.getMethodName());
+        } catch (ClassTooLargeException e) {
+            check.refuseTooLarge(e.getClassName());
         } catch (RuntimeException | AssertionError | StackOverflowError e) {
             // ASM does not validate what it parses, so a corrupt descriptor or attribute fails wherever it is used.
             check.refuseMalformed(entryClass, "it, or a class that it uses, is corrupt (" + e + ")");
@@ -73,6 +79,16 @@ public final class CodeCheck {
         for (ClassNode type : outline.classes()) {
             rewritten.put(type.name.replace('/', '.'), Rewriter.rewrite(type, hierarchy));
         }
+    }
+
+    private void refuseTooLarge(String name) {
+        rewritten.clear();
+        findings.add(new Refusal(
+                RefusalCode.TOO_LARGE,
+                name.replace('/', '.'),
+                "it would pass the JVM's limits once it is rewritten",
+                List.of(),
+                "split it into smaller ones."));
     }
 
     private void refuseMalformed(String className, String problem) {

@@ -27,8 +27,20 @@ public final class Interfaces {
     private static final Set<String> OF_OBJECT = Set.of("equals[class java.lang.Object]", "hashCode[]", "toString[]");
     private static final Set<String> OF_MERGED = Set.of("mark[long]", "close[]");
 
+    /** The engine serves an interface from one method, which takes up to 34 bytes for each request or parameter. */
+    private static final int MOST_REQUESTS_AND_PARAMETERS = 1_500;
+
     private final Set<List<Class<?>>> judged = new HashSet<>();
     private final List<Refusal> refusals = new ArrayList<>();
+
+    /** {@return whether the interface has more requests than the engine can generate code for} */
+    public static boolean isTooLarge(Class<?> type) {
+        return Arrays.stream(type.getMethods())
+                        .filter(method -> Modifier.isAbstract(method.getModifiers()))
+                        .mapToInt(method -> 1 + method.getParameterCount())
+                        .sum()
+                > MOST_REQUESTS_AND_PARAMETERS;
+    }
 
     public List<Refusal> refusals() {
         return refusals;
@@ -52,6 +64,14 @@ public final class Interfaces {
     void judge(Class<?> type, Class<?> behind, String location) {
         if (!judged.add(List.of(type, behind))) {
             return;
+        }
+        if (isTooLarge(type)) {
+            refuse(
+                    RefusalCode.TOO_LARGE,
+                    location,
+                    type.getSimpleName() + " has more than " + MOST_REQUESTS_AND_PARAMETERS
+                            + " requests and parameters in all",
+                    "group parameters in records, or split the object");
         }
         Map<TypeVariable<?>, Type> bindings = new HashMap<>();
         bind(behind, bindings);

@@ -1,7 +1,7 @@
 package idem.verifier.heap;
 
+import idem.verifier.runtime.Forwarder;
 import java.lang.ref.Reference;
-import java.lang.reflect.Proxy;
 import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.nio.Buffer;
@@ -60,7 +60,7 @@ public enum Nature {
                             && type.getSimpleName().startsWith("Direct"))
                     || type.getPackageName().equals("java.lang.invoke")
                     || type.getPackageName().equals("java.lang.reflect")
-                    || Proxy.class.isAssignableFrom(type);
+                    || Forwarder.class.isAssignableFrom(type);
             return opaque ? OPAQUE : PLAIN;
         }
     };

@@ -24,6 +24,7 @@ import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 import java.util.stream.Collector;
 import java.util.stream.Collectors;
+import java.util.stream.Gatherer;
 import org.objectweb.asm.ClassReader;
 
 /** Finds the classes outside a program whose constants its objects may come to hold. */
@@ -42,8 +43,11 @@ final class SentinelHolders {
             "java.time.Period",
             "java.time.ZoneOffset",
             "java.time.chrono.IsoChronology",
+            "java.time.format.DateTimeFormatter",
             "java.time.temporal.TemporalQueries",
             "java.util.ArrayList",
+            "java.util.Base64$Decoder",
+            "java.util.Base64$Encoder",
             "java.util.Collections",
             "java.util.Collections$EmptyEnumeration",
             "java.util.Collections$EmptyIterator",
@@ -53,12 +57,14 @@ final class SentinelHolders {
             "java.util.Collections$UnmodifiableNavigableSet",
             "java.util.EnumMap",
             "java.util.HashSet",
+            "java.util.HexFormat",
             "java.util.IdentityHashMap",
             "java.util.ImmutableCollections",
             "java.util.Optional",
             "java.util.OptionalDouble",
             "java.util.OptionalInt",
             "java.util.OptionalLong",
+            "java.util.Scanner",
             "java.util.Spliterators",
             "java.util.Spliterators$EmptySpliterator$OfDouble",
             "java.util.Spliterators$EmptySpliterator$OfInt",
@@ -110,6 +116,8 @@ final class SentinelHolders {
             shared.addAll(
                     List.of(collector.supplier(), collector.accumulator(), collector.combiner(), collector.finisher()));
         }
+        // One of the JDK's enums keeps this in a field.
+        shared.add(Gatherer.of((_, _, _) -> true).combiner());
         shared.addAll(List.of(JapaneseEra.values()));
         for (DayOfWeek firstDay : DayOfWeek.values()) {
             for (int minimalDays = 1; minimalDays <= 7; minimalDays++) {

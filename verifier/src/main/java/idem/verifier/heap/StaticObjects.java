@@ -132,7 +132,8 @@ public final class StaticObjects {
             while (!pending.isEmpty()) {
                 Object object = pending.remove();
                 visitor.accept(field, object);
-                if (object instanceof Map<?, ?> map && (map.getClass().getClassLoader() == null || map.getClass() == StableTreeMap.class)) {
+                if (object instanceof Map<?, ?> map
+                        && (map.getClass().getClassLoader() == null || map.getClass() == StableTreeMap.class)) {
                     // A map makes its views when first asked, and keeps them. They are constants too.
                     var _ = List.of(map.keySet(), map.values(), map.entrySet());
                 }

@@ -9,13 +9,15 @@ import java.util.SortedMap;
  * executed once.
  *
  * @param classes the rewritten class files of all reachable program code, by binary name
- * @param loader the loader that defined those classes, to which {@code objects} belong
+ * @param suspendable the same, as the engine loads them
+ * @param loader the loader that defined {@code classes}, to which {@code objects} belong
  * @param statics what the static fields of those classes lead to, indexed before the wiring ran
  * @param objects in wiring order, so an object's id is its index
  * @param requests what the wiring sent, in the order sent
  */
 public record CheckedProgram(
         SortedMap<String, byte[]> classes,
+        SortedMap<String, byte[]> suspendable,
         ClassLoader loader,
         StaticObjects statics,
         List<WiredObject> objects,

@@ -7,7 +7,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param type the interface that callers see
  * @param state shares nothing mutable with any other object. Inside it, a reference is a {@link
- *     java.lang.reflect.Proxy} over a {@link WiredReference}, a publisher is a {@link WiredPublisher}, and the future
+ *     idem.verifier.runtime.Forwarder} to a {@link WiredReference}, a publisher is a {@link WiredPublisher}, and the future
  *     of one of the wiring's requests is a {@link WiringFuture}.
  * @param statics its own copies of the static state that {@code state} holds part of, or null if it holds none: see
  *     {@link idem.api.spi.Activity#statics}

@@ -46,6 +46,8 @@ public enum RefusalCode {
     MISSING_CODE,
     /** A class file is corrupt, or is not what a Java compiler would produce. */
     MALFORMED_CLASS,
+    /** A method, class or interface would pass the JVM's limits once Idem's code is added. */
+    TOO_LARGE,
     ;
 
     /** Returns the code as reports print it, such as {@code racing-senders}. */

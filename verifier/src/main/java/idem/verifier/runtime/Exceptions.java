@@ -31,7 +31,7 @@ public final class Exceptions {
     public static String message(Throwable thrown) {
         try {
             return Objects.requireNonNullElse(settle(thrown).getMessage(), "");
-        } catch (RuntimeException e) {
+        } catch (Throwable e) {
             MachineFailures.rethrowAnyIn(e);
             // The program's own getMessage threw, which must not cost the run its report.
             return "";
@@ -49,7 +49,7 @@ public final class Exceptions {
     /** {@return the innermost frame of program code, as {@code Book.java:12}, or the empty string} */
     public static String location(Throwable thrown) {
         String ownLoader = Exceptions.class.getClassLoader().getName();
-        for (StackTraceElement frame : thrown.getStackTrace()) {
+        for (StackTraceElement frame : traceOf(thrown)) {
             if (frame.getModuleName() == null
                     && frame.getFileName() != null
                     && frame.getLineNumber() > 0
@@ -64,6 +64,16 @@ public final class Exceptions {
     public static Throwable caught(Throwable thrown) {
         MachineFailures.rethrowAnyIn(thrown);
         return settle(thrown);
+    }
+
+    /** A program's exception may override this as well. */
+    private static List<StackTraceElement> traceOf(Throwable thrown) {
+        try {
+            return List.of(thrown.getStackTrace());
+        } catch (Throwable e) {
+            MachineFailures.rethrowAnyIn(e);
+            return List.of();
+        }
     }
 
     private static Throwable settle(Throwable thrown) {

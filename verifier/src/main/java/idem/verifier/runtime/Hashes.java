@@ -4,7 +4,6 @@ import idem.api.Publisher;
 import idem.api.spi.Activity;
 import idem.api.spi.NamedFuture;
 import idem.api.spi.Ready;
-import java.lang.reflect.Proxy;
 import java.math.MathContext;
 import java.nio.ByteBuffer;
 import java.time.LocalDate;
@@ -101,7 +100,7 @@ public final class Hashes {
             case Optional<?> optional -> of(optional.orElse(null));
             case Ready<?> ready -> of(ready.value());
             case NamedFuture<?> future -> future.hashCode();
-            case Proxy _, ObjectReference _, Publisher _ -> object.hashCode();
+            case ObjectReference _, Publisher _ -> object.hashCode();
             case MathContext context -> context.getPrecision();
             default -> isLeftToTheJdk(object.getClass()) ? object.hashCode() : OPAQUE;
         };

@@ -1,4 +1,4 @@
 package idem.verifier.runtime;
 
-/** Marks an executor's reference to an active object, unless it is a proxy. It hashes as that object's id does. */
+/** Marks an executor's reference to an active object. It hashes as that object's id does. */
 public interface ObjectReference {}

@@ -12,8 +12,8 @@ import java.util.TreeMap;
  * first key that a program's {@code ==} would take for the fence.
  */
 final class RangeIterator<E> implements Iterator<E> {
-    private static final Layout ITERATOR = Layout.of(
-            new TreeMap<>().descendingMap().entrySet().iterator().getClass());
+    private static final Layout ITERATOR =
+            Layout.of(new TreeMap<>().descendingMap().entrySet().iterator().getClass());
     private static final long FENCE = ITERATOR.offsetOf("fenceKey");
     private static final long NEXT = ITERATOR.offsetOf("next");
 

@@ -12,6 +12,11 @@ import org.jspecify.annotations.Nullable;
 public class StableTreeMap<K, V> extends TreeMap<K, V> {
     private static final long serialVersionUID = 1;
 
+    /** As in the JDK, each view is made once. */
+    private transient @Nullable NavigableSet<K> keys;
+
+    private transient @Nullable NavigableMap<K, V> descending;
+
     public StableTreeMap() {}
 
     public StableTreeMap(@Nullable Comparator<? super K> order) {
@@ -28,12 +33,18 @@ public class StableTreeMap<K, V> extends TreeMap<K, V> {
 
     @Override
     public NavigableSet<K> navigableKeySet() {
-        return new TreeKeys<>(this, super.navigableKeySet());
+        if (keys == null) {
+            keys = new TreeKeys<>(this, super.navigableKeySet());
+        }
+        return keys;
     }
 
     @Override
     public NavigableMap<K, V> descendingMap() {
-        return new TreeRange<>(this, super.descendingMap());
+        if (descending == null) {
+            descending = new TreeRange<>(this, super.descendingMap());
+        }
+        return descending;
     }
 
     @Override
@@ -49,5 +60,13 @@ public class StableTreeMap<K, V> extends TreeMap<K, V> {
     @Override
     public NavigableMap<K, V> tailMap(K from, boolean inclusive) {
         return new TreeRange<>(this, super.tailMap(from, inclusive));
+    }
+
+    @Override
+    public Object clone() {
+        StableTreeMap<?, ?> copy = (StableTreeMap<?, ?>) super.clone();
+        copy.keys = null;
+        copy.descending = null;
+        return copy;
     }
 }

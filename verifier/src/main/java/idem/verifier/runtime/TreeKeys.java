@@ -29,7 +29,9 @@ final class TreeKeys<K> extends AbstractSet<K> implements NavigableSet<K> {
 
     @Override
     public Spliterator<K> spliterator() {
-        return map instanceof TreeRange ? Spliterators.spliteratorUnknownSize(iterator(), Spliterator.DISTINCT | Spliterator.ORDERED) : inner.spliterator();
+        return map instanceof TreeRange
+                ? Spliterators.spliteratorUnknownSize(iterator(), Spliterator.DISTINCT | Spliterator.ORDERED)
+                : inner.spliterator();
     }
 
     @Override

@@ -21,41 +21,45 @@ final class TreeRange<K, V> extends AbstractMap<K, V> implements NavigableMap<K,
     private static final long CHANGES = Layout.of(TreeMap.class).offsetOf("modCount");
 
     private final class Entries extends AbstractSet<Entry<K, V>> {
-    @Override
-    public Iterator<Entry<K, V>> iterator() {
-        return new RangeIterator<>(inner.entrySet().iterator());
+        @Override
+        public Iterator<Entry<K, V>> iterator() {
+            return new RangeIterator<>(inner.entrySet().iterator());
+        }
+
+        @Override
+        public int size() {
+            return TreeRange.this.size();
+        }
+
+        @Override
+        public boolean isEmpty() {
+            return inner.isEmpty();
+        }
+
+        @Override
+        public boolean contains(Object entry) {
+            return inner.entrySet().contains(entry);
+        }
+
+        @Override
+        public boolean remove(Object entry) {
+            return inner.entrySet().remove(entry);
+        }
     }
 
-    @Override
-    public int size() {
-        return TreeRange.this.size();
-    }
-
-    @Override
-    public boolean isEmpty() {
-        return inner.isEmpty();
-    }
-
-    @Override
-    public boolean contains(Object entry) {
-        return inner.entrySet().contains(entry);
-    }
-
-    @Override
-    public boolean remove(Object entry) {
-        return inner.entrySet().remove(entry);
-    }
-    }
-
-    private final TreeMap<K, V> tree;
+    private final StableTreeMap<K, V> tree;
     private final NavigableMap<K, V> inner;
 
-    /** The size when it was last counted, or -1, and how often the tree had changed by then. */
-    private int size = -1;
+    private final Set<Entry<K, V>> entries = new Entries();
+    private @Nullable NavigableSet<K> keys;
+    private @Nullable NavigableMap<K, V> descending;
+
+    /** The size when it was last counted, and how often the tree had changed by then. An empty range is counted again. */
+    private int size;
 
     private int changesAtCount;
 
-    TreeRange(TreeMap<K, V> tree, NavigableMap<K, V> inner) {
+    TreeRange(StableTreeMap<K, V> tree, NavigableMap<K, V> inner) {
         this.tree = tree;
         this.inner = inner;
     }
@@ -63,9 +67,9 @@ final class TreeRange<K, V> extends AbstractMap<K, V> implements NavigableMap<K,
     @Override
     public int size() {
         int changes = RawFields.getInt(tree, CHANGES);
-        if (size < 0 || changes != changesAtCount) {
+        if (size == 0 || changes != changesAtCount) {
             int count = 0;
-            for (Iterator<?> entries = entrySet().iterator(); entries.hasNext(); entries.next()) {
+            for (Iterator<?> each = entries.iterator(); each.hasNext(); each.next()) {
                 count++;
             }
             size = count;
@@ -176,7 +180,7 @@ final class TreeRange<K, V> extends AbstractMap<K, V> implements NavigableMap<K,
 
     @Override
     public Set<Entry<K, V>> entrySet() {
-        return new Entries();
+        return entries;
     }
 
     @Override
@@ -186,7 +190,10 @@ final class TreeRange<K, V> extends AbstractMap<K, V> implements NavigableMap<K,
 
     @Override
     public NavigableSet<K> navigableKeySet() {
-        return new TreeKeys<>(this, inner.navigableKeySet());
+        if (keys == null) {
+            keys = new TreeKeys<>(this, inner.navigableKeySet());
+        }
+        return keys;
     }
 
     @Override
@@ -196,7 +203,10 @@ final class TreeRange<K, V> extends AbstractMap<K, V> implements NavigableMap<K,
 
     @Override
     public NavigableMap<K, V> descendingMap() {
-        return new TreeRange<>(tree, inner.descendingMap());
+        if (descending == null) {
+            descending = new TreeRange<>(tree, inner.descendingMap());
+        }
+        return descending;
     }
 
     @Override

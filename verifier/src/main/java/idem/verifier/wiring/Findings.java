@@ -3,7 +3,6 @@ package idem.verifier.wiring;
 import idem.verifier.ProgramLoader;
 import idem.verifier.refusal.Refusal;
 import idem.verifier.refusal.RefusalCode;
-import java.lang.reflect.Proxy;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -42,7 +41,6 @@ final class Findings {
     }
 
     private static boolean isProgramCode(StackWalker.StackFrame frame) {
-        Class<?> type = frame.getDeclaringClass();
-        return type.getClassLoader() instanceof ProgramLoader && !Proxy.isProxyClass(type);
+        return frame.getDeclaringClass().getClassLoader() instanceof ProgramLoader;
     }
 }

@@ -3,14 +3,13 @@ package idem.verifier.wiring;
 import idem.api.Input;
 import idem.api.Wiring;
 import idem.verifier.heap.DeepCopy;
-import idem.verifier.heap.Layout;
 import idem.verifier.heap.Nature;
-import idem.verifier.heap.RawFields;
 import idem.verifier.heap.StaticObjects;
 import idem.verifier.program.ObjectIds;
 import idem.verifier.program.WiredPublisher;
 import idem.verifier.program.WiredReference;
 import idem.verifier.program.WiringFuture;
+import idem.verifier.runtime.Forwarder;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
@@ -66,14 +65,9 @@ final class StateCopy {
     }
 
     private static Object handTo(long holder, Object kept) {
-        WiredReference reference = WiredReference.behind(kept);
-        if (reference == null) {
-            return kept;
-        }
-        // A proxy's only field is its handler. This is much quicker than Proxy.newProxyInstance in a JVM that is cold.
-        Object proxy = RawFields.allocate(kept.getClass());
-        RawFields.putReference(proxy, Layout.of(kept.getClass()).references()[0].offset(), reference.heldBy(holder));
-        return proxy;
+        return kept instanceof Forwarder reference
+                ? Forwarder.like(reference, Forwarder.targetOf(reference).heldBy(holder))
+                : kept;
     }
 
     private boolean isKept(Object original) {

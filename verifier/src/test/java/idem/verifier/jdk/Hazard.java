@@ -24,6 +24,8 @@ record Hazard(Kind kind, String subject) {
         STATIC,
         /** A static field whose object is handed out, and would be another object after a restore. */
         SHARED,
+        /** Asks whether two values, which may be equal, are one object. */
+        TWINS,
         /** Catches an error of the machine's, and may not throw it again. */
         HANDLER,
         /** Catches an exception that the JVM words, and passes it on where no handler of the program's sees it first. */

@@ -16,6 +16,7 @@ import java.time.zone.ZoneRules;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.function.BinaryOperator;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -52,12 +53,14 @@ class JdkHazardsTest {
                         "hash java/time/chrono/AbstractChronology.hashCode",
                         remedies -> remedies.leavesHashToTheJdk =
                                 remedies.leavesHashToTheJdk.or(ChronoPeriod.class::isAssignableFrom)),
+                without("twins java/util/Objects.compare", notRewriting("java/util/Objects.compare")),
                 without("table java/time/format/Parsed.<init>", notRewriting("java/time/LocalDate.parse")),
                 without("handler java/lang/Class.getTypeName", notRewriting("java/lang/Class.getTypeName")),
                 without(
                         "host jdk/internal/util/random/RandomSupport.computeNextGaussian",
                         notRewriting("java/util/random/RandomGenerator.nextGaussian")),
                 without("shared java/time/temporal/WeekFields.CACHE", notNumbering(TemporalField.class)),
+                without("shared java/util/stream/Gatherers$Value.DEFAULT", notNumbering(BinaryOperator.class)),
                 without("shared java/time/chrono/JapaneseEra.KNOWN_ERAS", notNumbering(JapaneseEra.class)),
                 without(
                         "property java.util.Arrays.useLegacyMergeSort",

@@ -108,7 +108,11 @@ final class Search {
                 when access.getOpcode() <= Opcodes.PUTSTATIC ->
                     reach.initialize(method, hierarchy.resolve(access).owner().name);
                 case LdcInsnNode literal when literal.cst.toString().contains("%n") -> sightings.add(Kind.HOST, method);
-                default -> {}
+                default -> {
+                    if (Twins.areToldApartBy(method, instruction, jdk)) {
+                        sightings.add(Kind.TWINS, method);
+                    }
+                }
             }
         }
         statics.visit(method);

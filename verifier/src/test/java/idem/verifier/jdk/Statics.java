@@ -167,12 +167,15 @@ final class Statics {
     }
 
     private boolean listsIdentities(Object value) {
-        return value instanceof Object[] elements
-                && Stream.of(elements)
-                        .anyMatch(element -> element != null
-                                && !survivesARestore(element)
-                                && isEqualOnlyToItself(element)
-                                && isUsable(element.getClass()));
+        Stream<Object> parts = switch (value) {
+            case Object[] elements -> Stream.of(elements);
+            case Enum<?> constant -> partsOf(constant);
+            case null, default -> Stream.empty();
+        };
+        return parts.anyMatch(element -> element != null
+                && !survivesARestore(element)
+                && isEqualOnlyToItself(element)
+                && isUsable(element.getClass()));
     }
 
     /** {@return whether this is a map to objects that a program can use, unless all in them that has an identity is numbered} */

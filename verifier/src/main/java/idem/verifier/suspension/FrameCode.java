@@ -1,4 +1,4 @@
-package idem.engine.frames;
+package idem.verifier.suspension;
 
 import java.util.ArrayList;
 import java.util.List;
@@ -32,7 +32,7 @@ final class FrameCode {
     /**
      * Adds the site's saving methods to {@code owner}.
      *
-     * @param resumePoint the {@link ResumePoints#name name} of the copy that will load the frame
+     * @param resumePoint the {@link ResumeCopy#name name} of the copy that will load the frame
      */
     FrameCode(ClassNode owner, Site site, String resumePoint) {
         this.owner = owner;

@@ -1,4 +1,4 @@
-package idem.engine.frames;
+package idem.verifier.suspension;
 
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -30,7 +30,8 @@ final class SuspendableMethod {
         this.method = method;
         this.hierarchy = hierarchy;
         this.survey = new Survey(method, plan);
-        this.slots = new SiteWriter.Slots(Math.max(method.code.maxLocals, ResumePoints.TYPE.parameterCount()));
+        this.slots =
+                new SiteWriter.Slots(Math.max(method.code.maxLocals, Type.getArgumentCount(ResumeCopy.DESCRIPTOR)));
         this.doubtful = plan.isDoubtful(method);
     }
 
@@ -39,9 +40,9 @@ final class SuspendableMethod {
         if (survey.sites().isEmpty()) {
             return List.of(method.code);
         }
-        MethodNode copy = copy(method.code.name + '$' + method.owner.methods.size() + ResumePoints.SUFFIX);
+        MethodNode copy = copy(method.code.name + '$' + method.owner.methods.size() + ResumeCopy.SUFFIX);
         method.owner.methods.add(copy);
-        String resumePoint = ResumePoints.name(method.owner.name, copy.name, method.sourceFile());
+        String resumePoint = ResumeCopy.name(method.owner.name, copy.name, method.sourceFile());
         List<FrameCode> frames = new ArrayList<>();
         survey.sites().forEach(site -> frames.add(new FrameCode(method.owner, site, resumePoint)));
         writeNormal(frames);
@@ -85,8 +86,7 @@ final class SuspendableMethod {
 
     /** Keeps every instruction at its index, since that is how the survey names it. */
     private MethodNode copy(String name) {
-        var copy =
-                new MethodNode(FrameCode.ADDED_METHOD, name, ResumePoints.TYPE.toMethodDescriptorString(), null, null);
+        var copy = new MethodNode(FrameCode.ADDED_METHOD, name, ResumeCopy.DESCRIPTOR, null, null);
         Map<LabelNode, LabelNode> labels = new HashMap<>();
         for (AbstractInsnNode instruction : method.code.instructions) {
             if (instruction instanceof LabelNode label) {

@@ -1,4 +1,4 @@
-package idem.engine.frames;
+package idem.verifier.suspension;
 
 import java.util.ArrayDeque;
 import java.util.ArrayList;

@@ -1,4 +1,4 @@
-package idem.engine.frames;
+package idem.verifier.suspension;
 
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -29,7 +29,7 @@ import org.objectweb.asm.tree.VarInsnNode;
  *
  * That ends within 2^32 turns even if the bound moves, since {@code i} rises and can never wrap. So does its mirror
  * image. With {@code i <= n} or a longer step, it does unless the bound is next to the end of {@code int}'s range. There
- * the bound passes through {@link Strand#watchBound}, a test that the JIT lifts out of the loop.
+ * the bound passes through {@code Strand.watchBound}, a test that the JIT lifts out of the loop.
  */
 final class Loops {
     private record BackEdge(int from, int to) {}

@@ -1,4 +1,4 @@
-package idem.engine.frames;
+package idem.verifier.suspension;
 
 import java.lang.reflect.Method;
 import java.lang.reflect.Modifier;

@@ -1,9 +1,8 @@
-package idem.engine.frames;
+package idem.verifier.suspension;
 
 import java.util.ArrayList;
 import java.util.List;
 import org.objectweb.asm.Opcodes;
-import org.objectweb.asm.Type;
 import org.objectweb.asm.tree.AbstractInsnNode;
 import org.objectweb.asm.tree.JumpInsnNode;
 import org.objectweb.asm.tree.LabelNode;
@@ -13,7 +12,8 @@ import org.objectweb.asm.tree.TableSwitchInsnNode;
 
 /** Facts about single instructions. */
 final class Instructions {
-    static final String STRAND = Type.getInternalName(Strand.class);
+    /** The engine's class that the rewritten code calls. */
+    static final String STRAND = "idem/engine/frames/Strand";
 
     private Instructions() {}
 

@@ -1,8 +1,12 @@
-package idem.engine.frames;
+package idem.verifier.suspension;
 
+import idem.verifier.refusal.Refusal;
+import idem.verifier.refusal.RefusalCode;
+import idem.verifier.refusal.RefusedException;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.SortedMap;
@@ -16,7 +20,7 @@ import org.objectweb.asm.tree.ClassNode;
 import org.objectweb.asm.tree.MethodNode;
 
 /**
- * Rewrites a checked program so that its frames can be suspended by a {@link Strand}. Classes become public and gain
+ * Rewrites a checked program so that its frames can be suspended by the engine's {@code Strand}. Classes become public and gain
  * private static methods; their fields, supertypes and existing signatures stay as they were.
  *
  * <p>A method that would pass the JVM's limit of 64 KiB is left unable to suspend, unless it may have to wait.
@@ -46,11 +50,12 @@ public final class Suspendable {
      * Returns the same classes, transformed. The same input always gives the same bytes.
      *
      * @param program class files by binary name: all the code that the program can reach
-     * @throws IllegalArgumentException if a class or method cannot be transformed; the message says what to change
+     * @throws RefusedException if a class or method cannot be transformed
      */
     public static SortedMap<String, byte[]> transform(SortedMap<String, byte[]> program) {
-        if (program.containsKey(Strand.class.getName())) {
-            throw new IllegalArgumentException(Strand.class.getName() + " is Idem's own; rename the program's class");
+        String strand = Instructions.STRAND.replace('/', '.');
+        if (program.containsKey(strand)) {
+            throw refusal(RefusalCode.NOT_ALLOWED, strand, "this name is Idem's own", "rename the class.");
         }
         Set<String> oversized = new HashSet<>();
         while (true) {
@@ -60,8 +65,11 @@ public final class Suspendable {
             } catch (MethodTooLargeException e) {
                 oversized.add(attempt.giveUpOn(e).key());
             } catch (ClassTooLargeException e) {
-                throw new IllegalArgumentException(
-                        e.getClassName() + " is too large to be made suspendable; split it into smaller classes", e);
+                throw refusal(
+                        RefusalCode.TOO_LARGE,
+                        e.getClassName().replace('/', '.'),
+                        "the class would have more constants than the JVM allows, once it can be suspended",
+                        "split it into smaller classes.");
             }
         }
     }
@@ -117,11 +125,16 @@ public final class Suspendable {
         ProgramMethod method = origins.get(ProgramMethod.key(e.getClassName(), e.getMethodName(), e.getDescriptor()));
         if (method == null || plan.mayWait(method)) {
             Object culprit = method != null ? method : e.getClassName().replace('/', '.') + '.' + e.getMethodName();
-            throw new IllegalArgumentException(
-                    culprit + " would pass the JVM's limit of 64 KiB once it can be suspended; split it into smaller"
-                            + " methods",
-                    e);
+            throw refusal(
+                    RefusalCode.TOO_LARGE,
+                    culprit.toString(),
+                    "the method would pass the JVM's limit of 64 KiB, once it can be suspended",
+                    "split it into smaller methods.");
         }
         return method;
+    }
+
+    private static RefusedException refusal(RefusalCode code, String location, String problem, String advice) {
+        return new RefusedException(List.of(new Refusal(code, location, problem, List.of(), advice)));
     }
 }

@@ -1,4 +1,4 @@
-package idem.engine.frames;
+package idem.verifier.suspension;
 
 import org.objectweb.asm.Opcodes;
 import org.objectweb.asm.Type;

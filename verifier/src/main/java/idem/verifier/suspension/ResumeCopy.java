@@ -1,0 +1,22 @@
+package idem.verifier.suspension;
+
+/** The static copy of a method that loads a saved frame and carries on from there. */
+public final class ResumeCopy {
+    /** Ends the name of every one. */
+    public static final String SUFFIX = "$resumed";
+
+    /** Given the strand and a site, it returns its method's result, boxed. */
+    public static final String DESCRIPTOR = "(L" + Instructions.STRAND + ";I)Ljava/lang/Object;";
+
+    private ResumeCopy() {}
+
+    /** {@return the class's binary name, the copy's name and the source file, of the copy that a frame names} */
+    public static String[] parts(String name) {
+        return name.split(";", 3);
+    }
+
+    /** Joins the parts with a semicolon, which no class or method name contains. */
+    static String name(String internalClassName, String copy, String sourceFile) {
+        return internalClassName.replace('/', '.') + ';' + copy + ';' + sourceFile;
+    }
+}
