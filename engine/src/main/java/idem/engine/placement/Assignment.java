@@ -170,6 +170,11 @@ final class Assignment {
         return fourth * fourth;
     }
 
+    /** A node often seems fast only because its own shards' steps have become cheaper, so newcomers don't count on it. */
+    private double doubtOf(int node) {
+        return Math.max(1, 1 / forecast.nodes().get(node).slowness());
+    }
+
     private double heaviestOf(Stream<Integer> shards) {
         return shards.mapToDouble(shard -> forecast.shards().get(shard).cores())
                 .max()
@@ -187,7 +192,9 @@ final class Assignment {
         private final Map<Integer, Double> ratesByNode = new HashMap<>();
 
         /** A shard that goes back to where it is in truth costs nothing. */
-        private final Map<Integer, Double> pricesByOrigin = new HashMap<>();
+        private final Map<Integer, Double> pricedWorkByOrigin = new HashMap<>();
+
+        private final Map<Integer, Double> workByOrigin = new HashMap<>();
 
         private final double heaviestLeaving;
         private final double heaviestStaying;
@@ -207,7 +214,8 @@ final class Assignment {
                 Forecast.Shard needs = forecast.shards().get(shard);
                 double price = MARGIN * needs.work()
                         + (MOVE_SECONDS + MOVE_SECONDS_PER_BYTE * (double) needs.bytes()) / HORIZON_SECONDS;
-                pricesByOrigin.merge(needs.node(), price, Double::sum);
+                pricedWorkByOrigin.merge(needs.node(), needs.work() + price, Double::sum);
+                workByOrigin.merge(needs.node(), needs.work(), Double::sum);
                 pricedWork += needs.work() + price;
                 stateBytes += needs.bytes();
                 for (Edge edge : edges.get(shard)) {
@@ -251,11 +259,14 @@ final class Assignment {
 
         /** What a node has to do for their being there. It is spared the packets between them and its other shards. */
         private double workOn(int node) {
-            return pricedWork - pricesByOrigin.getOrDefault(node, 0.0) + (rate - 2 * rateWith(node)) * PACKET_SECONDS;
+            double newcomers = pricedWork - pricedWorkByOrigin.getOrDefault(node, 0.0);
+            return workByOrigin.getOrDefault(node, 0.0)
+                    + newcomers * doubtOf(node)
+                    + (rate - 2 * rateWith(node)) * PACKET_SECONDS;
         }
 
         private double heaviestOn(int node) {
-            return Math.max(heaviest[node], (1 + MARGIN) * heaviestLeaving);
+            return Math.max(heaviest[node], (1 + MARGIN) * heaviestLeaving * doubtOf(node));
         }
 
         private double rateWith(int node) {

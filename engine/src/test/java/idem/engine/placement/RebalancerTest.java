@@ -91,6 +91,16 @@ class RebalancerTest {
     }
 
     @Test
+    void theBusiestShardDoesNotChaseANodeWhoseLightWorkHasBecomeCheaper() {
+        var uneven = new ModelRun(4, 4, 0.03);
+        uneven.work[0] = 0.1;
+        uneven.run(10);
+        uneven.slowness = node -> node == 3 ? 0.4 : 1;
+        uneven.run(10);
+        assertThat(uneven.owners[0]).isZero();
+    }
+
+    @Test
     void aDrainingNodeIsEmptied() {
         List<Member> members = new ArrayList<>(run.members);
         members.set(7, new Member(7, 7, 1, false, true));
