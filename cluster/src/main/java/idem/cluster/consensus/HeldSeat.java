@@ -8,9 +8,12 @@ import idem.cluster.transport.DistinctLog;
 import java.io.IOException;
 import java.nio.channels.OverlappingFileLockException;
 import java.time.Duration;
+import java.util.Collections;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -31,6 +34,8 @@ final class HeldSeat {
     private final Calls calls;
     private final Runnable onChange;
     private final DistinctLog log = new DistinctLog();
+
+    private final Set<Seat> askers = Collections.synchronizedSet(new LinkedHashSet<>());
 
     private volatile @Nullable Replica voter;
     private volatile boolean unreadable;
@@ -71,6 +76,10 @@ final class HeldSeat {
         return retired;
     }
 
+    void askedBy(Seat peer) {
+        askers.add(peer);
+    }
+
     void retire() {
         retired = true;
     }
@@ -87,7 +96,7 @@ final class HeldSeat {
     CompletableFuture<?> reopen() {
         Reopening next = load();
         return next != null && voter().filter(open -> !open.report().current()).isPresent()
-                ? next.attempt()
+                ? next.attempt(List.copyOf(askers))
                 : CompletableFuture.completedFuture(null);
     }
 

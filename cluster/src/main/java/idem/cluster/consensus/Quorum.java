@@ -52,7 +52,7 @@ public final class Quorum {
         quorum.count(own);
         CompletableFuture<?>[] answers = seating.all().stream()
                 .filter(seat -> !seat.equals(own))
-                .map(seat -> calls.send(seat.address(), new Request.Survey(seat.id()), Replica.CALL_TIMEOUT)
+                .map(seat -> calls.send(seat.address(), new Request.Survey(seat.id(), own), Replica.CALL_TIMEOUT)
                         .thenAccept(reply -> {
                             if (reply instanceof Reply.Surveyed(SeatReport report)
                                     && report != null

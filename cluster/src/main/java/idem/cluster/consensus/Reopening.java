@@ -41,25 +41,32 @@ public final class Reopening {
         this.calls = calls;
     }
 
-    /** Makes one survey, and completes when it is over. */
-    public CompletableFuture<?> attempt() {
-        return isAwayFromHome()
-                ? CompletableFuture.completedFuture(null)
-                : askTheRest(new Survey(voter.seat().id(), voter.report()), new HashSet<>(Set.of(voter.seat())));
+    /**
+     * Makes one survey, and completes when it is over.
+     *
+     * @param acquaintances the seats to begin with if this one's log names none, though theirs may count on its vote
+     */
+    public CompletableFuture<?> attempt(List<Seat> acquaintances) {
+        if (isAwayFromHome()) {
+            return CompletableFuture.completedFuture(null);
+        }
+        var survey = new Survey(voter.seat().id(), voter.report());
+        return askTheRest(
+                survey,
+                survey.electorate().isEmpty() ? acquaintances : survey.electorate(),
+                new HashSet<>(Set.of(voter.seat())));
     }
 
     /** An answer may name a later configuration, whose seats must then be asked too. */
-    private CompletableFuture<Void> askTheRest(Survey survey, Set<Seat> asked) {
-        List<Seat> rest = survey.electorate().stream()
-                .filter(seat -> !asked.contains(seat))
-                .toList();
+    private CompletableFuture<Void> askTheRest(Survey survey, List<Seat> seats, Set<Seat> asked) {
+        List<Seat> rest = seats.stream().filter(seat -> !asked.contains(seat)).toList();
         if (rest.isEmpty()) {
             conclude(survey);
             return CompletableFuture.completedFuture(null);
         }
         asked.addAll(rest);
         CompletableFuture<?>[] answers = rest.stream()
-                .map(seat -> calls.send(seat.address(), new Request.Survey(seat.id()), ANSWER_TIMEOUT)
+                .map(seat -> calls.send(seat.address(), new Request.Survey(seat.id(), voter.seat()), ANSWER_TIMEOUT)
                         .handleAsync(
                                 (reply, _) -> {
                                     if (reply instanceof Reply.Surveyed surveyed) {
@@ -69,7 +76,7 @@ public final class Reopening {
                                 },
                                 loop))
                 .toArray(CompletableFuture<?>[]::new);
-        return CompletableFuture.allOf(answers).thenCompose(_ -> askTheRest(survey, asked));
+        return CompletableFuture.allOf(answers).thenCompose(_ -> askTheRest(survey, survey.electorate(), asked));
     }
 
     private void conclude(Survey survey) {

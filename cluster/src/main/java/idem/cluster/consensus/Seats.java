@@ -112,12 +112,14 @@ public final class Seats implements AutoCloseable {
         });
     }
 
-    public CompletableFuture<Reply> survey(String id) {
+    public CompletableFuture<Reply> survey(Request.Survey survey) {
+        String id = survey.seat();
         return later(() -> {
             HeldSeat seat = held.get(id);
             if (seat == null || seat.isUnreadable()) {
                 return new Reply.Surveyed(null);
             }
+            Optional.ofNullable(survey.asker()).ifPresent(seat::askedBy);
             return new Reply.Surveyed(seat.voter()
                     .orElseThrow(() -> new IOException("seat " + id + " is not open yet"))
                     .report());

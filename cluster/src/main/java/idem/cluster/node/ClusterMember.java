@@ -116,7 +116,7 @@ public final class ClusterMember implements AutoCloseable {
                 now(new Reply.Redirect(leadership != null ? leadership.leader() : membership.currentLeader()));
             case Request.Identify _ -> now(new Reply.Identified(who));
             case Request.Raft call -> seats().deliver(call);
-            case Request.Survey survey -> seats().survey(survey.seat());
+            case Request.Survey survey -> seats().survey(survey);
             case Request.TakeSeat take -> seats().take(take.seat());
             case Request.FoundGroup found ->
                 found.era().equals(transport.era())

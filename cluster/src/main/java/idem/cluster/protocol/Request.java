@@ -9,6 +9,7 @@ import idem.cluster.transport.Era;
 import idem.engine.run.RunState;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /** Everything that can be asked of a node. Each may be sent again if its reply is lost. */
 public sealed interface Request {
@@ -22,8 +23,8 @@ public sealed interface Request {
         }
     }
 
-    /** Asks what a seat's disk holds. */
-    record Survey(String seat) implements Request {}
+    /** Asks what a seat's disk holds. A seat that asks names itself, so that one with an empty log knows whom to ask in turn. */
+    record Survey(String seat, @Nullable Seat asker) implements Request {}
 
     /** Asks a node to make an empty seat, which the leader will then fill and add to the group. */
     record TakeSeat(Seat seat) implements Request {}

@@ -186,7 +186,7 @@ class UntrustedDisksTest {
 
             cluster.start(List.of(victim));
             Calls calls = new Calls(transport);
-            Request survey = new Request.Survey("0-" + cluster.addresses().indexOf(victim));
+            Request survey = new Request.Survey("0-" + cluster.addresses().indexOf(victim), null);
             InProcessCluster.await(() -> calls.send(victim, survey, Duration.ofSeconds(1))
                     .handle((reply, _) -> new Reply.Surveyed(null).equals(reply))
                     .join());

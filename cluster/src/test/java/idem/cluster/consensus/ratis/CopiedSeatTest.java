@@ -45,7 +45,7 @@ class CopiedSeatTest {
 
             Reopening reopening = new Reopening(voter, new Calls(own), own.loop());
             for (int attempt = 0; attempt < 5; attempt++) {
-                reopening.attempt().join();
+                reopening.attempt(List.of()).join();
             }
 
             assertThat(voter.fence().admitsCandidate(2, report.log(), false)).isEqualTo(atHome);

@@ -90,7 +90,7 @@ class NeglectedSeatTest {
         nodes.add(seats);
         boolean spare = !config.founders().contains(address);
         calls.serve(request -> switch (request) {
-            case Request.Survey(String id) -> seats.survey(id);
+            case Request.Survey survey -> seats.survey(survey);
             case Request.Raft call
             when !(spare && call.kind() == Request.Raft.Kind.APPEND && killsItsSender.getAndSet(false)) ->
                 seats.deliver(call);
@@ -104,7 +104,8 @@ class NeglectedSeatTest {
     }
 
     private long loggedAt(Seat seat) {
-        return nodes.getLast().survey(seat.id()).join() instanceof Reply.Surveyed(var report) && report != null
+        return nodes.getLast().survey(new Request.Survey(seat.id(), null)).join() instanceof Reply.Surveyed(var report)
+                        && report != null
                 ? report.log().index()
                 : -1;
     }
