@@ -56,14 +56,12 @@ public final class Router {
         wake();
     }
 
-    /** Takes both corners, the path that is in use, and, where those are all one, a detour that is drawn anew each time. */
+    /** Takes both corners, the path that is in use, and a detour that is drawn anew each time. */
     public void sendEveryWay(Address to, Frame datagram) {
         Grid now = grid;
         Set<Path> paths = new LinkedHashSet<>(now.shortest(self, to));
         paths.add(pairWith(to).path());
-        if (paths.size() < 2) {
-            now.detour(self, to, 1, links.loop().random()).ifPresent(paths::add);
-        }
+        now.detour(self, to, 1, links.loop().random()).ifPresent(paths::add);
         for (Path path : paths) {
             var envelope = new Envelope(links.self().life(), Envelope.UNNUMBERED, 0, 0, path.stops());
             links.send(path.route(), datagram.in(envelope));

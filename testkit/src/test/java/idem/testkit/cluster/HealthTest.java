@@ -9,6 +9,7 @@ import idem.testkit.simulation.Subject;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
@@ -105,6 +106,26 @@ class HealthTest {
         scene.pass(15);
 
         assertThat(scene.verdicts.entries()).isZero();
+    }
+
+    @Test
+    void aRunGoesOnWithAllItsNodesWhenAQuarterOfTheLinksBreakForGood() {
+        var scene = new Scene(Periods.on(16, 1000), 50, SEED);
+        World world = scene.world;
+        List<Server> spares = scene.spares();
+        for (int i = 0; i < spares.size(); i++) {
+            List<Server> one = spares.subList(i, i + 1);
+            List<Server> lost = Stream.concat(spares.subList(0, i).stream(), scene.voters().stream())
+                    .filter(_ -> world.dice.oneIn(4))
+                    .toList();
+            world.cut(one, lost, seconds(600));
+            world.cut(lost, one, seconds(600));
+        }
+        scene.pass(3);
+        int before = scene.simulation.client.results.size();
+
+        scene.await("twenty more results", 30, () -> scene.simulation.client.results.size() > before + 20);
+        scene.await("every node", 30, () -> live(scene) == 50);
     }
 
     @Test
