@@ -31,11 +31,7 @@ final class CutDetector {
     private static final long QUIET_GAP_MS = 2_000;
     /** The extra time that a node has to answer, by how many accuse it. One judge may just have a broken link. */
     private static final long[] GRACE_MS = {8_000, 2_000, 0};
-    /** One node in this many may fail at once and be found as quickly as one alone. More than that tell of overload. */
-    private static final int NODES_PER_CASUALTY = 8;
 
-    private static final long MS_PER_FURTHER_ACCUSED = 25;
-    private static final long ACCUSATION_LASTS_MS = 3_000;
     private static final int ENOUGH_JUDGES = GRACE_MS.length - 1;
 
     private static final class Case {
@@ -60,7 +56,7 @@ final class CutDetector {
     private final Loop loop;
     private final Health.Court court;
     private final Map<Integer, Case> cases = new LinkedHashMap<>();
-    private final Map<Integer, Long> lastAccusedMs = new HashMap<>();
+
     /** For each node that has been late with an answer, so that one slow machine does not delay every verdict. */
     private final Map<Integer, AdaptiveTimeout> windows = new HashMap<>();
 
@@ -97,7 +93,7 @@ final class CutDetector {
                 if (accusation.refused().contains(node)) {
                     open.refusals.add(accusation.judge());
                 }
-                lastAccusedMs.put(node, nowMs);
+
                 rollCall.strikeOff(node, false, nowMs);
             }
         }
@@ -131,7 +127,7 @@ final class CutDetector {
 
         nowMs += TICK_MS;
         refresh();
-        lastAccusedMs.values().removeIf(atMs -> nowMs - atMs > ACCUSATION_LASTS_MS);
+
         // A roll call also finds the nodes that failed along with all their judges, and so have no accuser.
         boolean anyAccused = cases.values().stream().anyMatch(open -> open.weight() > 0);
         rollCall.begin(
@@ -185,11 +181,10 @@ final class CutDetector {
 
     private long overdueMs(Case open) {
         AdaptiveTimeout window = windows.get(open.node.node());
-        long furtherAccused = Math.max(0, lastAccusedMs.size() - 1 - live.size() / NODES_PER_CASUALTY);
+
         return nowMs
                 - open.sinceMs
-                - Math.max(MARGIN * rollCall.usualDelayMs(nowMs), window == null ? LEAST_WINDOW_MS : window.millis())
-                - MS_PER_FURTHER_ACCUSED * furtherAccused;
+                - Math.max(MARGIN * rollCall.usualDelayMs(nowMs), window == null ? LEAST_WINDOW_MS : window.millis());
     }
 
     private void callOn(NodeRecord node) {
@@ -228,7 +223,7 @@ final class CutDetector {
                     .filter(node -> !node.standing().isRetired())
                     .forEach(node -> members.put(node.node(), node));
             cases.keySet().removeIf(node -> !isLive(node));
-            lastAccusedMs.keySet().removeIf(node -> !isLive(node));
+
             windows.keySet().retainAll(members.keySet());
         }
     }
