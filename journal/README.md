@@ -78,9 +78,11 @@ describes the code as it was then. For how it is now, read [ARCHITECTURE.md](../
 - [slow-motion](slow-motion.md): 600 one-core machines, emulated on one by slowing their clocks.
 - [slow-is-not-dead](slow-is-not-dead.md): why healthy nodes lost their shards on 600 VMs, and what the leader was spared.
 - [tracing-the-critical-path](tracing-the-critical-path.md): how each result comes to know what it waited for, and what that costs.
+- [judged-by-neighbours](judged-by-neighbours.md): one verdict within about a second, with no heartbeats to the leader.
 
 ## Testing
 - [simulated-schedules](simulated-schedules.md): the seeded simulator, and the bugs that it found.
+- [whole-nodes-simulated](whole-nodes-simulated.md): the cluster's own protocols in the simulator, and what that found.
 - [the-price-of-a-loop](the-price-of-a-loop.md): why some schedules of a long method were stuck, and three wrong remedies.
 - [faults-on-real-processes](faults-on-real-processes.md): the harness that times a run and breaks its nodes.
 - [auditing-the-promises](auditing-the-promises.md): the independent audit's design, and its review of changed tests.

@@ -27,16 +27,18 @@ final class CutDetector {
     private static final long LEAST_WINDOW_MS = 250;
     /** A node has this many times as long to answer as most others take. */
     private static final int MARGIN = 8;
-    /** The gap between roll calls while nobody is accused. */
+    /** How long an accusation stands unless it is repeated, and the gap between roll calls while none does. */
     private static final long QUIET_GAP_MS = 2_000;
     /** The extra time that a node has to answer, by how many accuse it. One judge may just have a broken link. */
     private static final long[] GRACE_MS = {8_000, 2_000, 0};
 
     private static final int ENOUGH_JUDGES = GRACE_MS.length - 1;
 
-    private static final class Case {
+    private final class Case {
         final NodeRecord node;
-        final Set<Integer> accusers = new HashSet<>();
+        /** When each judge last accused it. One that hears it again just stops. */
+        final Map<Integer, Long> accusedMs = new HashMap<>();
+
         final Set<Integer> refusals = new HashSet<>();
         long sinceMs;
         long sinceNs;
@@ -48,6 +50,9 @@ final class CutDetector {
 
         /** A node that says that it is deaf needs no second witness. */
         int weight() {
+            List<Integer> accusers = accusedMs.keySet().stream()
+                    .filter(judge -> nowMs - Objects.requireNonNull(accusedMs.get(judge)) <= QUIET_GAP_MS)
+                    .toList();
             return accusers.contains(node.node()) ? ENOUGH_JUDGES : Math.min(accusers.size(), ENOUGH_JUDGES);
         }
     }
@@ -86,10 +91,10 @@ final class CutDetector {
         for (int node : accusation.silent()) {
             if (isLive(node)) {
                 Case open = cases.get(node);
-                open = open != null && !open.accusers.isEmpty()
+                open = open != null && !open.accusedMs.isEmpty()
                         ? open
                         : open(Objects.requireNonNull(members.get(node)));
-                open.accusers.add(accusation.judge());
+                open.accusedMs.put(accusation.judge(), nowMs);
                 if (accusation.refused().contains(node)) {
                     open.refusals.add(accusation.judge());
                 }

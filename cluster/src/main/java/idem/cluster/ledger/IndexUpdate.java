@@ -12,7 +12,7 @@ import java.util.Objects;
  * @param from how much of the run the index must hold already, for this to bring it up to {@code to}
  */
 public record IndexUpdate(RunListing listing, Position from, Position to) {
-    /** Keeps a reply small enough to share a connection with heartbeats. */
+    /** Keeps a reply small enough to hold up nothing else on its way. */
     private static final int MOST_RESULTS = 2000;
 
     /**

@@ -17,7 +17,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
 
-/** A node's disk, served to the cluster, and the node's way to everyone else's.  It is thread-safe, and never blocks. */
+/** A node's disk, served to the cluster, and the node's way to everyone else's. It is thread-safe, and never blocks. */
 public final class BlobStore implements AutoCloseable {
     /** Left free for the node's own records, which share the disk. */
     static final long HEADROOM_BYTES = 32 << 20;

@@ -96,7 +96,7 @@ final class Sockets implements AutoCloseable {
                 .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, CONNECT_TIMEOUT_MS)
                 .disableResolver()
                 .handler(initializer(dialling, _ -> connection));
-        // A name server may be slow, and the event loop carries heartbeats.
+        // A name server may be slow, and the event loop answers probes.
         Executor resolver = address.isLoopback() ? Runnable::run : lookUps;
         resolver.execute(() -> {
             try {

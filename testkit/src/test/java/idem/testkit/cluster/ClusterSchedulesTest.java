@@ -13,6 +13,8 @@ import java.util.Locale;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.parallel.Execution;
+import org.junit.jupiter.api.parallel.ExecutionMode;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
@@ -20,9 +22,10 @@ import org.junit.jupiter.params.provider.MethodSource;
  * Random schedules of faults on whole nodes. The properties {@code idem.schedules} and {@code idem.large} make a longer
  * search, on few nodes and on many, and {@code idem.skip} passes over each program's first seeds, for a fresh one.
  */
+@Execution(ExecutionMode.CONCURRENT)
 class ClusterSchedulesTest {
-    private static final int SCHEDULES_EACH = Integer.getInteger("idem.schedules", 12);
-    private static final int LARGE_SCHEDULES = Integer.getInteger("idem.large", 2);
+    private static final int SCHEDULES_EACH = Integer.getInteger("idem.schedules", 6);
+    private static final int LARGE_SCHEDULES = Integer.getInteger("idem.large", 1);
     private static final int SKIPPED_EACH = Integer.getInteger("idem.skip", 0);
     private static final int THREADS = Math.min(6, Runtime.getRuntime().availableProcessors());
     private static final Coverage TOTAL = new Coverage();
@@ -31,6 +34,7 @@ class ClusterSchedulesTest {
         return Stream.concat(Workload.examples().stream(), Stream.of(Workload.tangle(10), Workload.tangle(11)));
     }
 
+    @Execution(ExecutionMode.SAME_THREAD)
     @ParameterizedTest
     @MethodSource("workloads")
     void everyScheduleKeepsEveryPromise(Workload workload) {

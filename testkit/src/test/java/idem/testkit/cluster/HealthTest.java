@@ -140,6 +140,16 @@ class HealthTest {
     }
 
     @Test
+    void mostOfAClusterFallingSilentIsWaitedForLongerThanATenth() {
+        var scene = new Scene(LIGHT, LARGE, SEED);
+        scene.spares().subList(0, LARGE * 3 / 4).forEach(victim -> scene.world.pause(victim, seconds(10)));
+
+        scene.pass(15);
+
+        assertThat(scene.verdicts.entries()).isZero();
+    }
+
+    @Test
     void aResetOfEveryConnectionCostsAFewRoundTrips() {
         var scene = new Scene(Periods.on(64, 200), 64, SEED);
         scene.pass(3);

@@ -3,8 +3,11 @@ package idem.testkit.cluster;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.parallel.Execution;
+import org.junit.jupiter.api.parallel.ExecutionMode;
 
 /** The properties {@code idem.nodes}, {@code idem.periods} and {@code idem.seed} choose another run, such as one of 600 nodes. */
+@Execution(ExecutionMode.CONCURRENT)
 class StandardFaultsTest {
     private static final int NODES = Integer.getInteger("idem.nodes", 64);
     private static final int PERIODS = Integer.getInteger("idem.periods", 800);
@@ -33,6 +36,7 @@ class StandardFaultsTest {
             assertThat(cost.verdictS()).as(cost.fault()).isLessThan(1.5);
             assertThat((double) cost.mostPeers()).as(cost.fault()).isLessThanOrEqualTo(3 * Math.sqrt(NODES));
         });
+        assertThat(report.meanLostS()).isLessThan(2.5);
         assertThat(report.quantile(FaultReport.Packets::health, 0.5)).isLessThan(10);
     }
 }

@@ -1,0 +1,70 @@
+# Judged by neighbours
+
+**Problem.** Every node sent heartbeats to the leader, which therefore had 600 peers, and took 550 packets a second for them
+alone. A verdict needed 2.8 s of silence, and 1.5 to 4 s more if the leader was among the victims. A fault may cost 2.5 s in
+all. And on small VMs, [each packet is dear](small-machines.md).
+
+**Choice.** Four neighbours watch each node, and count any byte from it as a sign of life. They accuse; the leader challenges the
+accused through the grid; Raft commits the verdict. Views go out along the leader's row and column. All figures below are
+from [the simulator of whole nodes](whole-nodes-simulated.md), in virtual time.
+
+| | nodes | runs | suspected after | verdicts | healthy nodes suspected | most peers |
+| --- | --- | --- | --- | --- | --- | --- |
+| a tenth cut off | 200 | 5 | 1.02 to 1.06 s | 1 | 0 | 38 |
+| the same, with the leader and a voter | 200 | 5 | 1.19 to 1.32 s | 1 | 0 | 39 |
+| a tenth cut off | 600 | 4 | 1.02 to 1.11 s | 1 | 0 | 55 |
+| the same, with the leader and a voter | 600 | 4 | 1.28 to 1.37 s | 1 | 0 | 58 |
+
+They were all live again within 1.1 s of the cut's end. Those runs had little traffic. When 600 nodes were all busy, one run's cut got two verdicts.
+
+## Decided by reasoning
+
+| question | chosen | against the other way |
+| --- | --- | --- |
+| Heartbeats, or probes? | A judge probes a node that has been quiet for 0.2 s. | With heartbeats, both ends must agree on who watches whom and how often, and their views differ just when it matters. |
+| Count accusers, as Rapid does, or let the accused answer, as Lifeguard does? | Both: an answer clears a node, and more accusers shorten its time. | Counting alone never convicts a block of nodes that are each other's judges, and convicts a node that has only lost two links, again at each return. |
+| Who replaces a silent leader? | The voters, once most of them miss it. Each asks for the others' logs before it stands. | A voter that stood alone would unseat a healthy leader on its return. One with a short log would spoil the others' turns. |
+| Send each node its view? | The leader's 48 neighbours pass it on. | That would be 600 copies from one core. |
+
+## An overload
+
+Two hundred nodes were each made 100 to 1,000 times as slow, anew every second, and a tenth of them were paused for up to a
+second. Packets then took 76% to 87% of their cores.
+
+Our first test slowed the voters too, and nobody was suspected. **That showed nothing:** for much of the time there was no leader
+to give a verdict. With the voters spared, these many healthy nodes were suspected in 30 s:
+
+| the leader waits for | suspected |
+| --- | --- |
+| its own lateness, that node's, and 25 ms for each accused node beyond an eighth of all | over 25 |
+| four times what half of a roll call takes, in place of its own lateness | 11 |
+| eight times | 1 to 5 or more, in four seeds |
+| three quarters of a roll call that is spread over the grid | 1 in six seeds |
+| the longest of the last four such calls | 1 in nine seeds |
+| the same, without the allowance for crowds | the same 1, so we removed it |
+| the same, and an accusation lapses unless it is repeated | none in twelve seeds |
+
+The judges are as slow as their subjects, so they accuse few at a time, and a quick leader can't see the overload in their number. A
+roll call measures it. Two things fed the overload, and were changed: probes were repeated at a fixed rate, and a judge that
+was ignored for 3 s opened connections to the voters. With the voters slowed too, Raft still holds a few elections.
+
+## Broken links, and trails
+
+A third of the links among 50 nodes were broken for good, except those between voters. Results came again after:
+
+| ten seeds | median | range |
+| --- | --- | --- |
+| with [trails](huddles.md#first-guess-finding-the-detours), as in `bc2a405` | 10.4 s | 3.0 to 21.0 s |
+| without | 8.9 s | 4.1 to 17.2 s |
+
+So they are gone. Either way, a few nodes that had lost two judges and both corners were suspected for a while: 4 in the median,
+and 17 at worst. With a quarter of the links broken, one such node stayed out, so signals now take a random detour too.
+
+## What it costs, and what is left
+
+- A node of 64 writes 8 packets a second for health and views, in a run that sends little. A neighbour that sends data is
+  never probed. With no traffic at all it is about 16, by reasoning.
+- **The code is longer than it was,** which we had meant it not to be: about 1,060 lines for health and membership, against 610.
+  A star needs no gossip, no challenges and no roll call. It has about as many constants, 33 against 34.
+- `Quarantine` is still a second judge, for two nodes that reach the leader and not each other. It could go once a search
+  for a path also tries the way through a voter, along the grid.

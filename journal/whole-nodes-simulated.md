@@ -1,0 +1,46 @@
+# Whole nodes, simulated
+
+**Problem.** [The simulator](simulated-schedules.md) ran the engine on models of everything beneath it. Most bugs that the
+audits found were in what it modelled, and what happens among 600 nodes could be seen only on 600 machines.
+
+**Choice.** Every protocol is a state machine on a `Loop`, which gives it time, timers and chance. Sockets, files and Ratis are
+behind ports, and the simulator has a model of each. These were weighed by reasoning:
+
+| option | against it |
+| --- | --- |
+| Keep the store's blocking code, and schedule its virtual threads from the simulator | Java has no public way to do so, nor to give their sleeps and locks another clock. |
+| Run Ratis itself | It has threads and clocks of its own throughout. |
+| Replace the engine's simulator | That one loses, repeats and reorders packets as the engine's ports allow and TCP seldom does, and its recorded seeds would all change. |
+
+**A wrong first model.** All of a node's packets waited in one queue, so under overload a vote waited behind all data. A
+real network thread goes round its sockets, and reads all that each has. The model now does too.
+
+## What it found
+
+| found by | what happened | now |
+| --- | --- | --- |
+| 4 of the first 2,000 schedules, of which we read three | A group grew from one seat to two, the new one was sent nothing, and both restarted. The founder needed its vote, and its empty log named nobody to survey. | A seat also surveys those that ask it (`SeatsTest`). |
+| counting peers | Nodes that had just joined knew themselves, but not those before them, and all took the same place in the grid. One node had 174 peers of 200, for good. | A node has no place until a view gives it one, and idle connections that leave the grid are closed. |
+| an overload | [Healthy nodes were suspected](judged-by-neighbours.md#an-overload). | |
+
+## Old bugs, planted again
+
+| bug | caught by |
+| --- | --- |
+| A busy leader stays when its followers restart | a random schedule, among the first 4 |
+| A leader waits for ever for a new seat that died | the first 40 |
+| A voter is sent nothing | the first 2 |
+| A deposed leader answers reads, as Ratis would | the first 20 |
+| A drain trusts the recorded holders | a schedule written for it |
+| Repair waits for a commit after each copy | the same |
+| Repairs all share a narrow window | the same |
+| Each pair finds its way round a broken link alone | the same |
+| A sole spare costs leader after leader its term | the same |
+
+The last four cost only time, which random schedules don't judge. The bugs inside Ratis can't be planted, since it is a model here.
+
+## Limits
+
+Fifteen classes of a node still touch real time, threads or chance, where we had aimed at ten: four for Ratis and its folders'
+identity, four for sockets, ports, secrets and loops, one for blobs' files, and six for the process and its workers. The client and the
+operator's tools are not simulated. The models' costs are rounded from [small VMs](small-machines.md), and were not fitted to a run.
