@@ -15,7 +15,18 @@ from [the simulator of whole nodes](whole-nodes-simulated.md), in virtual time.
 | a tenth cut off | 600 | 4 | 1.02 to 1.11 s | 1 | 0 | 55 |
 | the same, with the leader and a voter | 600 | 4 | 1.28 to 1.37 s | 1 | 0 | 58 |
 
-They were all live again within 1.1 s of the cut's end. Those runs had little traffic. When 600 nodes were all busy, one run's cut got two verdicts.
+They were all live again within 1.1 s of the cut's end. Those runs had little traffic. When 600 nodes were all
+busy, an early run's cut got two verdicts.
+
+The standard faults on 600 busy nodes, with a result every 0.083 s at best, took seven minutes to simulate. That run ended before its reset.
+
+| fault | suspected after | stall | time lost |
+| --- | --- | --- | --- |
+| the busiest node wiped | 0.02 s | 0.10 s | 2.48 s |
+| a node paused | 0.93 s | 0.96 s | 1.49 s |
+| the leader killed | 0.07 s | 0.26 s | 0.58 s |
+| a tenth cut off | 1.07 s | 2.12 s | 2.73 s |
+| the group's node killed | 0.03 s | 0.25 s | 0 |
 
 ## Decided by reasoning
 
@@ -48,6 +59,9 @@ The judges are as slow as their subjects, so they accuse few at a time, and a qu
 roll call measures it. Two things fed the overload, and were changed: probes were repeated at a fixed rate, and a judge that
 was ignored for 3 s opened connections to the voters. With the voters slowed too, Raft still holds a few elections.
 
+Removing the allowance for crowds went too far. When three quarters of the nodes paused for 10 s, the roll call soon had only the
+rest to choose from, found them quick, and the paused were suspected. It now also counts how many owe an answer.
+
 ## Broken links, and trails
 
 A third of the links among 50 nodes were broken for good, except those between voters. Results came again after:
@@ -62,7 +76,7 @@ and 17 at worst. With a quarter of the links broken, one such node stayed out, s
 
 ## What it costs, and what is left
 
-- A node of 64 writes 8 packets a second for health and views, in a run that sends little. A neighbour that sends data is
+- A node writes 7 packets a second for health and views among 64, and 14 among 600, in a run that sends little. A neighbour that sends data is
   never probed. With no traffic at all it is about 16, by reasoning.
 - **The code is longer than it was,** which we had meant it not to be: about 1,060 lines for health and membership, against 610.
   A star needs no gossip, no challenges and no roll call. It has about as many constants, 33 against 34.

@@ -174,22 +174,22 @@ final class CutDetector {
     private List<Case> failed() {
         List<Case> dead = casesThatAre(open -> open.refusals.size() >= ENOUGH_JUDGES);
         long mostOverdueMs = cases.values().stream()
-                .mapToLong(open -> overdueMs(open) - GRACE_MS[open.weight()])
+                .mapToLong(open -> overdueMs(open, GRACE_MS[open.weight()]))
                 .max()
                 .orElse(-1);
-        boolean othersMayFollow = cases.values().stream().anyMatch(open -> open.weight() > 0 && overdueMs(open) < 0);
+        boolean othersMayFollow = cases.values().stream().anyMatch(open -> open.weight() > 0 && overdueMs(open, 0) < 0);
         if (mostOverdueMs < (othersMayFollow ? LEAST_WINDOW_MS : 0)) {
             return dead;
         }
-        return casesThatAre(open -> dead.contains(open) || overdueMs(open) >= (open.weight() > 0 ? 0 : GRACE_MS[0]));
+        return casesThatAre(open -> dead.contains(open) || overdueMs(open, open.weight() > 0 ? 0 : GRACE_MS[0]) >= 0);
     }
 
-    private long overdueMs(Case open) {
-        AdaptiveTimeout window = windows.get(open.node.node());
-
+    private long overdueMs(Case open, long graceMs) {
+        AdaptiveTimeout own = windows.get(open.node.node());
+        long windowMs = Math.max(MARGIN * rollCall.usualDelayMs(nowMs), own == null ? LEAST_WINDOW_MS : own.millis());
         return nowMs
                 - open.sinceMs
-                - Math.max(MARGIN * rollCall.usualDelayMs(nowMs), window == null ? LEAST_WINDOW_MS : window.millis());
+                - Math.max(windowMs + graceMs, MARGIN * RollCall.crowdDelayMs(cases.size(), live.size()));
     }
 
     private void callOn(NodeRecord node) {

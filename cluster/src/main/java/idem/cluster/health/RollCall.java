@@ -27,6 +27,7 @@ final class RollCall {
     private long lastAnswerMs;
     private int next;
     private long begunMs;
+
     /** How long the latest rounds took. The longest counts, since one round may have been lucky. */
     private final long[] tookMs = new long[ROUNDS_REMEMBERED];
 
@@ -68,6 +69,15 @@ final class RollCall {
                 end(answers > accused + awaited.size() ? lastAnswerMs : nowMs);
             }
         }
+    }
+
+    /**
+     * A round leaves out those who owe an answer, so it can't see that they are too many to be a rack. Returns the delay to
+     * assume for that: none up to a quarter of all, and the longest from a little beyond half.
+     */
+    static long crowdDelayMs(int owing, int live) {
+        double share = (double) (owing - NODES_PER_ROUND) / Math.max(1, live);
+        return (long) (LONGEST_ROUND_MS * Math.clamp(3 * (share - 0.25), 0, 1));
     }
 
     /** Returns how long it takes three quarters of the nodes to answer. */
