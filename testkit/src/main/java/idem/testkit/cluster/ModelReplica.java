@@ -306,7 +306,14 @@ final class ModelReplica implements Replica {
             timeout.cancel();
             everLed = true;
             leading = new ModelLeader(this, loop, term);
-            leading.begin();
+            ModelLeader elected = leading;
+            elected.begin();
+            // Nobody proposes to a leader that has yet to commit, so Ratis is idle, and sees that it lacks a majority.
+            loop.after(leastTimeout.multipliedBy(2), () -> {
+                if (elected.equals(leading) && !elected.isReady()) {
+                    stepDown();
+                }
+            });
         }
     }
 
