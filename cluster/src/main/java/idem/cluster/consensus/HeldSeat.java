@@ -43,6 +43,7 @@ final class HeldSeat {
     private volatile boolean retired;
     private @Nullable Reopening reopening;
     private @Nullable Promises promised;
+    private CompletableFuture<?> introduced = CompletableFuture.completedFuture(null);
     private long failedAtNs;
     private boolean closed;
 
@@ -95,6 +96,7 @@ final class HeldSeat {
     /** Loads the seat if need be, and surveys its peers unless it is current. */
     CompletableFuture<?> reopen() {
         Reopening next = load();
+        voter().filter(open -> open.report().current()).ifPresent(this::makeKnown);
         return next != null && voter().filter(open -> !open.report().current()).isPresent()
                 ? next.attempt(List.copyOf(askers))
                 : CompletableFuture.completedFuture(null);
@@ -113,6 +115,13 @@ final class HeldSeat {
     synchronized void close() {
         closed = true;
         stop();
+    }
+
+    /** A seat that is current has nothing to ask, but one with an empty log may be waiting to hear whom to survey. */
+    private void makeKnown(Replica current) {
+        if (introduced.isDone() && current.leadingTerm() < 0) {
+            introduced = Quorum.wouldElect(current, calls);
+        }
     }
 
     private synchronized @Nullable Reopening load() {

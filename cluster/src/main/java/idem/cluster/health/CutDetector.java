@@ -43,6 +43,8 @@ final class CutDetector {
         long sinceMs;
         long sinceNs;
         long nextChallengeMs;
+        /** It never shrinks, or the last of a crowd to answer would be suspected as the first did. */
+        long leastMs;
 
         Case(NodeRecord node) {
             this.node = node;
@@ -142,6 +144,7 @@ final class CutDetector {
                         nowMs)
                 .forEach(this::open);
         for (Case open : cases.values()) {
+            open.leastMs = Math.max(open.leastMs, MARGIN * RollCall.crowdDelayMs(cases.size(), live.size()));
             if (nowMs >= open.nextChallengeMs) {
                 open.nextChallengeMs = 2 * nowMs - open.sinceMs;
                 challenge(open.node, open.sinceNs);
@@ -187,9 +190,7 @@ final class CutDetector {
     private long overdueMs(Case open, long graceMs) {
         AdaptiveTimeout own = windows.get(open.node.node());
         long windowMs = Math.max(MARGIN * rollCall.usualDelayMs(nowMs), own == null ? LEAST_WINDOW_MS : own.millis());
-        return nowMs
-                - open.sinceMs
-                - Math.max(windowMs + graceMs, MARGIN * RollCall.crowdDelayMs(cases.size(), live.size()));
+        return nowMs - open.sinceMs - Math.max(windowMs + graceMs, open.leastMs);
     }
 
     private void callOn(NodeRecord node) {

@@ -162,7 +162,7 @@ final class RandomFaults {
         kill(server);
         List<Seat> seats = world.history.seats();
         boolean bearable = seats.size() >= 3
-                && seats.stream().noneMatch(seat -> spoiltSeats.contains(seat.id()))
+                && seats.stream().noneMatch(seat -> spoiltSeats.contains(seat.id()) || isEmpty(seat))
                 && server.disk.blobs.keySet().stream()
                         .noneMatch(copy -> copy.shelf() instanceof Shelf.Lasting && world.copiesOf(copy.sha256()) < 2);
         if (bearable) {
@@ -173,6 +173,16 @@ final class RandomFaults {
             server.disk =
                     wiped ? world.newDisk() : Objects.requireNonNull(backup).copy();
         }
+    }
+
+    /** A voter that was sent nothing is as good as a lost one. */
+    private boolean isEmpty(Seat seat) {
+        return world.serverAt(seat.address())
+                        .disk
+                        .seats
+                        .getOrDefault(seat.id(), SeatState.BLANK)
+                        .last()
+                == null;
     }
 
     private List<Server> some() {
