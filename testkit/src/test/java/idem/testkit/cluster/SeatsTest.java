@@ -1,11 +1,14 @@
 package idem.testkit.cluster;
 
-import org.junit.jupiter.api.Test;
+import java.util.List;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class SeatsTest {
     /** Random schedules found this: the founder's log named the new seat, whose own log named nobody. */
-    @Test
-    void aGroupThatGrewToTwoOutlastsAPowerCutBeforeItsNewSeatHasLoggedAnything() {
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void aGroupThatGrewToTwoOutlastsARestartBeforeItsNewSeatHasLoggedAnything(boolean ofBoth) {
         var scene = new Scene(Periods.on(2, 2), 1, 1);
         World world = scene.world;
         world.doomedSenders = 1;
@@ -14,7 +17,8 @@ class SeatsTest {
         scene.await("the new seat", 10, () -> !newcomer.disk.seats.isEmpty());
         scene.pass(0.5);
 
-        world.servers.forEach(server -> world.kill(server, false));
+        (ofBoth ? world.servers : List.of(newcomer)).forEach(server -> world.kill(server, false));
+        scene.pass(10);
         world.servers.forEach(world::boot);
 
         scene.finish();
