@@ -43,8 +43,6 @@ final class CutDetector {
         long sinceMs;
         long sinceNs;
         long nextChallengeMs;
-        /** It never shrinks, or the last of a crowd to answer would be suspected as the first did. */
-        long leastMs;
 
         Case(NodeRecord node) {
             this.node = node;
@@ -73,6 +71,8 @@ final class CutDetector {
     private List<NodeRecord> records = List.of();
     private List<NodeRecord> live = List.of();
     private long nowMs;
+    /** When a crowd's time is up. It never comes sooner, or the last to answer would be suspected as the first did. */
+    private long crowdDueMs;
 
     private boolean committing;
     private boolean closed;
@@ -143,8 +143,10 @@ final class CutDetector {
                         anyAccused ? LEAST_WINDOW_MS : QUIET_GAP_MS,
                         nowMs)
                 .forEach(this::open);
+        long firstMs =
+                cases.values().stream().mapToLong(open -> open.sinceMs).min().orElse(0);
+        crowdDueMs = Math.max(crowdDueMs, firstMs + MARGIN * RollCall.crowdDelayMs(cases.size(), live.size()));
         for (Case open : cases.values()) {
-            open.leastMs = Math.max(open.leastMs, MARGIN * RollCall.crowdDelayMs(cases.size(), live.size()));
             if (nowMs >= open.nextChallengeMs) {
                 open.nextChallengeMs = 2 * nowMs - open.sinceMs;
                 challenge(open.node, open.sinceNs);
@@ -190,7 +192,7 @@ final class CutDetector {
     private long overdueMs(Case open, long graceMs) {
         AdaptiveTimeout own = windows.get(open.node.node());
         long windowMs = Math.max(MARGIN * rollCall.usualDelayMs(nowMs), own == null ? LEAST_WINDOW_MS : own.millis());
-        return nowMs - open.sinceMs - Math.max(windowMs + graceMs, open.leastMs);
+        return nowMs - Math.max(open.sinceMs + windowMs + graceMs, crowdDueMs);
     }
 
     private void callOn(NodeRecord node) {
