@@ -18,15 +18,17 @@ from [the simulator of whole nodes](whole-nodes-simulated.md), in virtual time.
 They were all live again within 1.1 s of the cut's end. Those runs had little traffic. When 600 nodes were all
 busy, an early run's cut got two verdicts.
 
-The standard faults on 600 busy nodes, with a result every 0.083 s at best, took seven minutes to simulate. That run ended before its reset.
+The standard faults on 600 busy nodes, with a result every 0.083 s at best, took six minutes to simulate. Each got one verdict, and the reset
+none. They cost 1.63 s on average, and no node had more than 55 peers ten seconds after one.
 
 | fault | suspected after | stall | time lost |
 | --- | --- | --- | --- |
-| the busiest node wiped | 0.02 s | 0.10 s | 2.48 s |
-| a node paused | 0.93 s | 0.96 s | 1.49 s |
-| the leader killed | 0.07 s | 0.26 s | 0.58 s |
-| a tenth cut off | 1.07 s | 2.12 s | 2.73 s |
-| the group's node killed | 0.03 s | 0.25 s | 0 |
+| the busiest node wiped, twice | 0.03 s | 0.31 and 0.37 s | 2.17 and 0.17 s |
+| a node paused | 0.91 s | 1.09 s | 1.58 s |
+| the leader killed | 0.07 s | 0.02 s | 0.25 s |
+| a tenth cut off | 1.08 s | 2.30 s | 4.08 s |
+| the group's node killed | 0.04 s | 0.52 s | 2.17 s |
+| a tenth reset | | 0.39 s | 1.00 s |
 
 ## Decided by reasoning
 
