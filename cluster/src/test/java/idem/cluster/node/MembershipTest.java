@@ -12,6 +12,8 @@ import idem.cluster.protocol.Reply;
 import idem.cluster.protocol.Request;
 import idem.cluster.transport.Address;
 import idem.cluster.transport.Faults;
+import idem.cluster.transport.Label;
+import idem.cluster.transport.Service;
 import idem.cluster.transport.Transport;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -87,6 +89,33 @@ class MembershipTest {
             Set<Address> all = Set.copyOf(cluster.addresses());
             cluster.setFaults(spare, Faults.NONE.withCuts(Set.of(), all));
             cluster.awaitStatus(status -> !at(status, spare).isLive());
+        }
+    }
+
+    @Test
+    void aSwampedVoterThatMissesTheLeaderStaysLiveUntilItHearsNoNode() throws IOException, InterruptedException {
+        try (var cluster = new InProcessCluster(root, 3);
+                Transport transport = Transport.client(cluster.config);
+                ScheduledExecutorService timer = Executors.newSingleThreadScheduledExecutor()) {
+            ClusterStatus before = cluster.awaitSettled(3);
+            Address leader = before.leader().address();
+            Address swamped = cluster.addresses().stream()
+                    .filter(node -> !node.equals(leader))
+                    .findFirst()
+                    .orElseThrow();
+            byte[] flood = new byte[500_000];
+            var _ = timer.scheduleWithFixedDelay(
+                    () -> transport.send(swamped, Service.HOST, new Label(0, 0, 0), flood),
+                    0,
+                    25,
+                    TimeUnit.MILLISECONDS);
+            cluster.setFaults(swamped, Faults.NONE.withCuts(Set.of(), Set.of(leader)));
+
+            Thread.sleep(5_000);
+
+            assertThat(at(cluster.client.status(), swamped)).isEqualTo(at(before, swamped));
+            cluster.setFaults(swamped, Faults.NONE.withCuts(Set.of(), Set.copyOf(cluster.addresses())));
+            cluster.awaitStatus(status -> !at(status, swamped).isLive());
         }
     }
 

@@ -195,6 +195,28 @@ class UntrustedDisksTest {
         }
     }
 
+    @Test
+    void damagedDigestsOfSnapshotsLoseNothingOnAnyVoter() throws IOException {
+        try (var cluster = new InProcessCluster(root, 3)) {
+            List<Address> nodes = leaderFirst(cluster);
+            cluster.record("saved");
+            String padding = padUntilTrimmed(cluster, nodes.getFirst());
+            cluster.kill(nodes);
+            try (Stream<Path> paths = Files.walk(root)) {
+                List<Path> digests =
+                        paths.filter(path -> path.toString().endsWith(".md5")).toList();
+                assertThat(digests).isNotEmpty();
+                for (Path digest : digests) {
+                    Files.writeString(digest, "0");
+                }
+            }
+
+            cluster.start(nodes);
+            assertThat(cluster.recorded()).containsExactly("saved", padding);
+            cluster.awaitSettled(3);
+        }
+    }
+
     /** Appends an entry of 2,048 bytes, of which only the first sectors reached the disk. */
     private static void tearANewEntry(Path segment) throws IOException {
         byte[] whole = Files.readAllBytes(segment);

@@ -56,6 +56,15 @@ class ChainTest {
     }
 
     @Test
+    void aRingThatBeganOnALoneNodeStaysThereWhenTheClusterGrows() {
+        ModelRun run = ring(1, 48);
+        run.run(5);
+        run.members = ModelRun.members(8);
+        run.run(15);
+        assertThat(run.moves).isZero();
+    }
+
+    @Test
     void aRunThatTurnsToComputingIsSpreadAgain() {
         ModelRun run = ring(8, 48);
         run.run(10);

@@ -134,7 +134,7 @@ class ImageTest {
             }
 
             assertThat(Arrays.deepEquals((long[][]) restore(), state)).isTrue();
-            assertThat(stored).hasSize(chain.length()).hasSizeLessThanOrEqualTo(Compaction.MOST_SMALL + 4);
+            assertThat(stored).hasSize(chain.length()).hasSizeLessThanOrEqualTo(12);
             assertThat(stored.stream().mapToInt(blob -> blob.length).sum()).isLessThan(stateBytes * 13 / 10);
         }
     }

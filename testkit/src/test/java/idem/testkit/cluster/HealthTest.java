@@ -3,6 +3,7 @@ package idem.testkit.cluster;
 import static idem.testkit.cluster.Scene.seconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import idem.cluster.ledger.Entry;
 import idem.cluster.ledger.NodeRecord;
 import idem.engine.run.SavedResult;
 import idem.testkit.simulation.Subject;
@@ -82,6 +83,28 @@ class HealthTest {
 
         assertThat(scene.verdicts.besides(List.of(leader))).isEmpty();
         assertThat(live(scene)).isEqualTo(9);
+    }
+
+    @Test
+    void aNewLeaderDoesNotReviveANodeThatItHasNotHeard() {
+        var scene = new Scene(LIGHT, 9, SEED);
+        List<Server> victim = scene.spares().subList(0, 1);
+        scene.world.pause(victim.getFirst(), seconds(60));
+        scene.await("the verdict", 1.5, () -> scene.verdicts.cover(victim));
+        List<Entry> revivals = new ArrayList<>();
+        scene.world.history.observe(entry -> {
+            if (entry.change instanceof Entry.Revive revival) {
+                revivals.add(revival);
+            }
+        });
+        long term = scene.term();
+
+        scene.world.kill(scene.world.leader(), true);
+        scene.pass(10);
+
+        assertThat(scene.term()).isGreaterThan(term);
+        assertThat(revivals).isEmpty();
+        assertThat(live(scene)).isEqualTo(7);
     }
 
     @Test
@@ -202,6 +225,14 @@ class HealthTest {
         world.pause(victim.getFirst(), seconds(60));
         double tookS = scene.await("the verdict", 15, () -> scene.verdicts.cover(victim));
         System.out.printf(Locale.ROOT, "a pause just after the overload was found in %.2f s%n", tookS);
+
+        scene.pass(80);
+        List<Server> next = scene.spares().stream()
+                .filter(spare -> !victim.contains(spare))
+                .limit(1)
+                .toList();
+        world.pause(next.getFirst(), seconds(60));
+        scene.await("a verdict as quick as ever", 2.9, () -> scene.verdicts.cover(next));
     }
 
     private static long busyNs(World world) {

@@ -5,9 +5,11 @@ import static idem.testkit.simulation.Timeline.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import idem.engine.host.HostSettings;
+import idem.engine.host.RunHost;
 import idem.engine.run.Course;
 import idem.engine.run.Phase;
 import idem.examples.stencil.Stencil;
+import java.util.Objects;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -50,10 +52,45 @@ class GatheringTest {
         runUntilGathered(script);
         script.cluster.crash(script.machineOf("cell-0-0"));
         script.runUntil(() -> script.state().recoveries() == 1);
-        assertThat(owners(script)).isGreaterThan(10);
+        assertThat(owners(script)).isGreaterThan(15);
         runUntilGathered(script);
-        assertThat(script.finish().violations()).isEmpty();
-        assertThat(script.state().phase()).isEqualTo(Phase.FINISHED);
+        assertFinishes(script);
+    }
+
+    @Test
+    void itSurvivesFillingThatNodeAndAnotherOnWhichANewLeaderGathersIt() {
+        Script script = runningOnOneNode();
+        fill(script, script.state().ownerOf(0));
+        script.runUntil(() -> owners(script) > 1);
+        assertThat(owners(script)).isGreaterThan(15);
+
+        restartLeader(script);
+        script.runUntil(() -> owners(script) <= 2);
+        script.runUntilSaved(script.state().results().size() + 1);
+        fill(script, script.state().ownerOf(0));
+
+        assertFinishes(script);
+    }
+
+    @Test
+    void itSurvivesFillingThatNodeAgainWhileItIsBeingSpread() {
+        Script script = runningOnOneNode();
+        int node = script.state().ownerOf(0);
+        fill(script, node);
+        script.runUntil(() -> owners(script) > 1);
+        fill(script, node);
+        assertFinishes(script);
+    }
+
+    @Test
+    void itSurvivesFillingThatNodeWhileThereIsNoLeader() {
+        Script script = runningOnOneNode();
+        int node = script.state().ownerOf(0);
+        assertThat(Objects.requireNonNull(script.cluster.log.leader()).node.number)
+                .isNotEqualTo(node);
+        restartLeader(script);
+        fill(script, node);
+        assertFinishes(script);
     }
 
     @Test
@@ -66,6 +103,29 @@ class GatheringTest {
         script.runUntil(() -> script.state().committedEpoch() > 0);
         script.runUntil(() -> owners(script) < 3 || script.state().results().size() == 6);
         assertThat(owners(script)).as("nodes that hold 80 MiB of tables").isGreaterThanOrEqualTo(3);
+    }
+
+    /** Returns once that node has heard of the moves, and started every shard. */
+    private static Script runningOnOneNode() {
+        Script script = script(20_000, 20, 1 << 30, 0);
+        runUntilGathered(script);
+        RunHost host = script.cluster.nodes.get(script.state().ownerOf(0)).host;
+        script.runUntil(() -> host.counters().get("shards")
+                == script.state().course().shards().size());
+        return script;
+    }
+
+    static void restartLeader(Script script) {
+        script.restart(Objects.requireNonNull(script.cluster.log.leader()).node.machine);
+    }
+
+    static void fill(Script script, int node) {
+        script.cluster.nodes.get(node).host.outOfMemory("the heap is full");
+    }
+
+    static void assertFinishes(Script script) {
+        assertThat(script.finish().violations()).isEmpty();
+        assertThat(script.state().phase()).isEqualTo(Phase.FINISHED);
     }
 
     static void runUntilGathered(Script script) {

@@ -110,20 +110,47 @@ class OutOfMemoryTest {
     }
 
     @Test
+    void itSurvivesFillingANodeAfterTheLeaderHasRestarted() {
+        GatheringTest.restartLeader(script);
+        runUntilCommitted();
+        script.runUntil(() -> hasNeighboursTogether(course()));
+        runUntilCommitted();
+        var _ = fillAndAwaitDeal();
+        assertFinishes();
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {2, 3})
+    void itWaitsForNodesThatAreOnlyDown(int count) {
+        List<Integer> filled =
+                owners().stream().map(Owner::node).distinct().limit(count).toList();
+        assertThat(filled).hasSize(count);
+        filled.forEach(this::fill);
+        runUntilCommitted();
+        crashForAWhileAllBut(filled.stream().map(node -> script.cluster.nodes.get(node).machine), count + 1);
+        assertFinishes();
+    }
+
+    @Test
     void itSurvivesFillingANodeWhileMostOthersAreDown() {
+        fill(script.state().ownerOf(0));
+        crashForAWhileAllBut(Stream.of(script.machineOf("stop-0")), 3);
+        assertFinishes();
+    }
+
+    /** The leader stays too, and then as many others as make up {@code count}. */
+    private void crashForAWhileAllBut(Stream<Machine> chosen, int count) {
         Machine leader = Objects.requireNonNull(script.cluster.log.leader()).node.machine;
         List<Machine> staying = Stream.concat(
-                        Stream.of(leader, script.machineOf("stop-0")), script.cluster.machines.stream())
+                        Stream.concat(Stream.of(leader), chosen), script.cluster.machines.stream())
                 .distinct()
-                .limit(3)
+                .limit(count)
                 .toList();
         List<Machine> others = script.cluster.machines.stream()
                 .filter(machine -> !staying.contains(machine))
                 .toList();
-        fill(script.state().ownerOf(0));
         others.forEach(script.cluster::crash);
         script.cluster.timeline.after(10 * SECOND, () -> others.forEach(script.cluster::boot));
-        assertFinishes();
     }
 
     private int fillAndAwaitDeal() {
@@ -134,12 +161,11 @@ class OutOfMemoryTest {
     }
 
     private void fill(int node) {
-        script.cluster.nodes.get(node).host.outOfMemory("the heap is full");
+        GatheringTest.fill(script, node);
     }
 
     private void assertFinishes() {
-        assertThat(script.finish().violations()).isEmpty();
-        assertThat(script.state().phase()).isEqualTo(Phase.FINISHED);
+        GatheringTest.assertFinishes(script);
     }
 
     private void assertFails() {

@@ -24,11 +24,18 @@ class RareSchedulesTest {
     /** The shorter rings often end before a fault finds them on one node. */
     @Test
     void aRunThatGathersKeepsEveryPromise() {
-        long moves = IntStream.of(1500, 6000, 12_000)
+        long moves = IntStream.of(1500, 6000)
                 .mapToLong(
                         laps -> countMoves(smallRing(laps), RareSchedulesTest::large, RareSchedulesTest::isOnOneNode))
                 .sum();
         assertThat(moves).as("times that shards left the one node").isGreaterThan(SCHEDULES);
+    }
+
+    @Test
+    void aRunThatStaysGatheredForLongKeepsEveryPromise() {
+        assertThat(countMoves(smallRing(12_000), RareSchedulesTest::large, RareSchedulesTest::isOnOneNode))
+                .as("times that shards left the one node")
+                .isGreaterThan(SCHEDULES / 2);
     }
 
     @Test
@@ -38,7 +45,7 @@ class RareSchedulesTest {
                                 smallRing(laps), RareSchedulesTest::middling, RareSchedulesTest::isOnOneNode))
                         .sum())
                 .as("times that shards left the one node")
-                .isGreaterThan(SCHEDULES / 2);
+                .isGreaterThan(SCHEDULES);
     }
 
     @Test

@@ -16,6 +16,7 @@ import idem.examples.tangle.Tangle;
 import java.util.ArrayDeque;
 import java.util.Queue;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -24,12 +25,16 @@ class TasksTest {
     private static final int STEPS = 60;
     private static final int LAST_STEPS = 15;
 
+    /** How much later the last results came: the median of them, and the very last, which ends the user's wait. */
+    private record Loss(long medianNs, long lastNs) {}
+
     @Test
     void aNodeWorksAheadWhileWhatItWaitsForIsStalled() {
-        long lostInStepNs = timeLostToAStall(0);
-        long lostAheadNs = timeLostToAStall(STEPS / 2);
-        assertThat(lostInStepNs).isGreaterThan(SECOND / 2);
-        assertThat(lostAheadNs).isLessThan(lostInStepNs / 4);
+        Loss inStep = timeLostToAStall(0);
+        Loss ahead = timeLostToAStall(STEPS / 2);
+        assertThat(Math.min(inStep.medianNs(), inStep.lastNs())).isGreaterThan(SECOND / 2);
+        assertThat(ahead.medianNs()).isLessThan(inStep.medianNs() / 4);
+        assertThat(ahead.lastNs()).isLessThan(inStep.lastNs() / 4);
     }
 
     @Test
@@ -80,14 +85,13 @@ class TasksTest {
         return new Script(workload, Conditions.calm(machines, shards, new Tuning(Timeline.MS, 8, 1 << 20, false)));
     }
 
-    /** Takes the median over the last results, since a checkpoint may delay the saving of any one. */
-    private static long timeLostToAStall(int lag) {
+    private static Loss timeLostToAStall(int lag) {
         long[] stalledNs = timesOfLastResults(lag, SECOND * 3 / 4);
         long[] calmNs = timesOfLastResults(lag, 0);
-        return IntStream.range(0, LAST_STEPS)
+        long[] lostNs = IntStream.range(0, LAST_STEPS)
                 .mapToLong(i -> stalledNs[i] - calmNs[i])
-                .sorted()
-                .toArray()[LAST_STEPS / 2];
+                .toArray();
+        return new Loss(LongStream.of(lostNs).sorted().toArray()[LAST_STEPS / 2], lostNs[LAST_STEPS - 1]);
     }
 
     private static long[] timesOfLastResults(int lag, long stallNs) {

@@ -65,7 +65,8 @@ class TraceTest {
         CriticalPath path = finish(script(LONG_TURNS, false));
 
         assertThat(largestWait(path)).isEqualTo("RUNNING Laps.Plodder second");
-        assertThat(shareOf(path, "second")).isGreaterThan(0.7);
+        assertThat(path.usByKind().get(WaitKind.RUNNING)).isGreaterThan(path.lengthUs() / 2);
+        assertThat(shareOf(path, "second")).isGreaterThan(0.8);
         assertThat(shareOf(path, "bystander")).isLessThan(0.03);
     }
 
