@@ -24,8 +24,8 @@ import org.junit.jupiter.params.provider.MethodSource;
  */
 @Execution(ExecutionMode.CONCURRENT)
 class ClusterSchedulesTest {
-    private static final int SCHEDULES_EACH = Integer.getInteger("idem.schedules", 6);
-    private static final int LARGE_SCHEDULES = Integer.getInteger("idem.large", 1);
+    private static final int SCHEDULES_EACH = Integer.getInteger("idem.schedules", 12);
+    private static final int LARGE_SCHEDULES = Integer.getInteger("idem.large", 2);
     private static final int SKIPPED_EACH = Integer.getInteger("idem.skip", 0);
     private static final int THREADS = Math.min(6, Runtime.getRuntime().availableProcessors());
     private static final Coverage TOTAL = new Coverage();
