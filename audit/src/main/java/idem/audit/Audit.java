@@ -45,14 +45,23 @@ public final class Audit implements Callable<Integer> {
     @Option(names = "--direct-up-to", description = "The most nodes that all connect to each other; 0 forces the grid.")
     private int directUpTo = ClusterConfig.USUAL_DIRECT_UP_TO;
 
-    @Option(names = "--faults", description = "Deal only the faults in whose names this regular expression is found.")
-    private Pattern faults = Pattern.compile("");
+    @Option(
+            names = "--faults",
+            description = "Deal only the faults in whose names this regular expression is found. Those named"
+                    + " move-* strike as a shard moves, and need a run that is busy enough for that.")
+    private Pattern faults = Pattern.compile("^(?!move-)");
+
+    @Option(
+            names = "--recover",
+            description = "At the end, lose the control group under load, and recover it. Needs five nodes.")
+    private boolean recover;
 
     @Option(
             names = "--programs",
-            description = "USUAL; LIGHT for long runs that gather on one node; SUDDEN, with --runs 1, for"
-                    + " runs that then fill their node; SPREAD for rings that are too large for one node; or FLOODED, with"
-                    + " --runs 1 and 12 nodes, for such rings that then fill a node.")
+            description =
+                    "USUAL; LIGHT for long runs that gather on one node; SUDDEN, with --runs 1, for"
+                            + " runs that then fill their node; SPREAD for rings that are too large for one node; FLOODED, with"
+                            + " --runs 1 and 12 nodes, for such rings that then fill a node; or TASKS for tasks, large futures and merges.")
     private Repertoire programs = Repertoire.USUAL;
 
     @Option(names = "--aim", description = "Strike the node that runs all of some run, whenever there is one.")
@@ -88,6 +97,12 @@ public final class Audit implements Callable<Integer> {
                     Crowd crowd = new Crowd(havoc.config(), logbook, seeds, runs, programs, scale);
                     havoc.wreak(faults, time);
                     crowd.finish();
+                    if (recover) {
+                        try (Logbook last = new Logbook(folder.resolve("record-of-last-runs.txt"))) {
+                            havoc.loseGroup(new Crowd(havoc.config(), last, seeds, runs, programs, scale), last);
+                            last.all(Observation.Breach.class).forEach(logbook::add);
+                        }
+                    }
                 }
             }
             if (logbook.all(Observation.Ended.class).isEmpty()) {

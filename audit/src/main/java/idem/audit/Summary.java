@@ -48,6 +48,12 @@ final class Summary {
                         .map(Observation.LinedUp::run)
                         .distinct()
                         .count());
+        out.println("faults that struck as a shard moved: "
+                + logbook.all(Observation.Moved.class).size() + ", traces checked: "
+                + logbook.all(Observation.Traced.class).size());
+        logbook.all(Observation.Salvaged.class)
+                .forEach(each -> out.println(
+                        "results in " + each.where() + ": " + each.found() + ", of which required: " + each.wanted()));
         out.println("results saved: "
                 + runs.stream().mapToInt(run -> run.results().size()).sum() + ", listings: " + listings.size()
                 + ", fetches: " + logbook.all(Observation.Fetched.class).size());

@@ -74,12 +74,17 @@ public final class Crowd {
         repeat(seeds.split(), (witness, _) -> askEveryVoter(calls, witness));
     }
 
-    /** Call it once faults have ended. It lets the runs end, and then reads everything again with a new client. */
-    public void finish() throws IOException, InterruptedException, ExecutionException {
+    /** Lets each client finish its errand, and leaves the runs as they are. */
+    public void disperse() throws InterruptedException, ExecutionException {
         open = false;
         for (Future<?> client : clients) {
             client.get();
         }
+    }
+
+    /** Call it once faults have ended. It lets the runs end, and then reads everything again with a new client. */
+    public void finish() throws IOException, InterruptedException, ExecutionException {
+        disperse();
         Set<String> labels = logbook.all(Observation.Offered.class).stream()
                 .map(Observation.Offered::label)
                 .collect(Collectors.toSet());

@@ -52,6 +52,7 @@ record Customer(Witness witness, RandomGenerator random, Repertoire programs, in
                 }
                 if (answer.status().phase() != Phase.RUNNING) {
                     witness.fetchOutcome(answer.status());
+                    witness.checkTrace(run, answer.results());
                     return;
                 }
             } catch (ClusterException silence) {

@@ -4,6 +4,7 @@ import idem.api.Program;
 import idem.audit.programs.Caravans;
 import idem.audit.programs.Carousel;
 import idem.audit.programs.Clearing;
+import idem.audit.programs.Fisheries;
 import idem.audit.programs.Granaries;
 import idem.audit.programs.Harvest;
 import idem.audit.programs.Locks;
@@ -19,7 +20,8 @@ public enum Repertoire {
     LIGHT,
     SUDDEN,
     SPREAD,
-    FLOODED;
+    FLOODED,
+    TASKS;
 
     Class<? extends Program> draw(RandomGenerator random) {
         List<Class<? extends Program>> programs = switch (this) {
@@ -28,6 +30,7 @@ public enum Repertoire {
             case SUDDEN -> List.of(Sluices.class);
             case SPREAD -> List.of(Caravans.class);
             case FLOODED -> List.of(Monsoon.class);
+            case TASKS -> List.of(Fisheries.class);
         };
         return programs.get(random.nextInt(programs.size()));
     }

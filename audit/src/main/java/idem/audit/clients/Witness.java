@@ -12,6 +12,8 @@ import idem.cluster.protocol.RunStatus;
 import idem.engine.ports.BlobGoneException;
 import idem.engine.run.Phase;
 import idem.engine.run.SavedResult;
+import idem.engine.trace.CriticalPath;
+import idem.engine.trace.RunTrace;
 import idem.verifier.outcome.Outcome;
 import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
@@ -22,6 +24,10 @@ import java.util.stream.Collectors;
 
 /** A client whose every answer goes into the record. Silence is no answer, and throws {@link ClusterException}. */
 record Witness(ClusterClient client, Logbook logbook) implements AutoCloseable {
+    private static final int RESULTS_SURELY_TRACED = 512;
+    /** A trace is shown to the millisecond. */
+    private static final long ROUNDING_US = 1_000;
+
     static String sha256(byte[] content) {
         try {
             return HexFormat.of().formatHex(MessageDigest.getInstance("SHA-256").digest(content));
@@ -94,6 +100,25 @@ record Witness(ClusterClient client, Logbook logbook) implements AutoCloseable {
         if (status.phase() == Phase.FINISHED) {
             Observation.End end = endOf(client.outcome(status));
             logbook.add(new Observation.Ended(logbook.nowMs(), status.id(), end));
+        }
+    }
+
+    /** Only the latest runs keep their traces, and only for their latest results. */
+    void checkTrace(long run, List<SavedResult> saved) {
+        RunTrace trace = client.trace(run);
+        if (trace.results().isEmpty() || saved.size() > RESULTS_SURELY_TRACED) {
+            return;
+        }
+        logbook.add(new Observation.Traced(logbook.nowMs(), run));
+        saved.stream()
+                .filter(result -> trace.pathOf(result.name()).isEmpty())
+                .forEach(result -> logbook.breach(Promise.TRACED, "run " + run + " has no path for " + result.name()));
+        CriticalPath path = trace.wholePath();
+        long sumUs =
+                path.usByKind().values().stream().mapToLong(Long::longValue).sum();
+        if (Math.abs(sumUs - path.lengthUs()) > ROUNDING_US) {
+            logbook.breach(
+                    Promise.TRACED, "run " + run + " took " + path.lengthUs() + " us, but waited " + path.usByKind());
         }
     }
 

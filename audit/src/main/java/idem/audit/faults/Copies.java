@@ -46,7 +46,7 @@ record Copies(Site site) {
         });
     }
 
-    private static int count(String sha256, List<LocalNode> nodes) throws IOException {
+    static int count(String sha256, List<LocalNode> nodes) throws IOException {
         int sound = 0;
         for (LocalNode node : nodes) {
             try {

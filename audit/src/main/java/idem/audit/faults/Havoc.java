@@ -1,5 +1,6 @@
 package idem.audit.faults;
 
+import idem.audit.clients.Crowd;
 import idem.audit.record.Logbook;
 import idem.audit.record.Observation;
 import idem.audit.record.Promise;
@@ -8,6 +9,7 @@ import idem.cluster.client.ClusterException;
 import idem.cluster.local.FaultInjector;
 import idem.cluster.local.Lifetime;
 import idem.cluster.local.LocalCluster;
+import idem.cluster.local.LocalNode;
 import idem.cluster.local.NodeOptions;
 import idem.cluster.transport.ClusterConfig;
 import idem.cluster.transport.Faults;
@@ -22,12 +24,13 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.concurrent.ExecutionException;
 import java.util.random.RandomGenerator;
 import java.util.regex.Pattern;
 
 /**
  * Node processes that use TLS, and the faults that they are dealt. Faults come from a shuffled deck, so that
- * each kind is dealt once before any is dealt again. All stay within what docs/operations.md says is tolerated.
+ * each kind is dealt once before any is dealt again. All in the deck stay within what docs/operations.md says is tolerated.
  */
 public final class Havoc implements AutoCloseable {
 
@@ -54,6 +57,7 @@ public final class Havoc implements AutoCloseable {
         copies = new Copies(site);
         addOutages(new Outages(site));
         addDiskFaults(new DiskFaults(site, copies));
+        addMoves(new Moves(site, copies));
         faults.put("intrusion", new Intruder(site)::intrude);
         String clockFile = System.getenv("FAKETIME_TIMESTAMP_FILE");
         if (clockFile != null) {
@@ -92,6 +96,19 @@ public final class Havoc implements AutoCloseable {
         }
     }
 
+    /** Loses the control group under a new crowd, whose runs are cut short, and so have a {@code record} of their own. */
+    public void loseGroup(Crowd crowd, Logbook record) throws InterruptedException, ExecutionException {
+        LostGroup group = new LostGroup(site, copies, List.of(site.logbook(), record));
+        try {
+            site.linger(8_000, 16_000);
+            List<LocalNode> lost = group.lose();
+            crowd.disperse();
+            group.recover(lost);
+        } catch (IOException | ClusterException e) {
+            site.logbook().breach(Promise.CARRIES_ON, "the group could not be recovered: " + e.getMessage());
+        }
+    }
+
     @Override
     public void close() {
         site.client().close();
@@ -115,6 +132,14 @@ public final class Havoc implements AutoCloseable {
         faults.put("cut-lasting", outages::cutUntilRunsEnd);
         faults.put("cut-lasting-many", outages::cutManyUntilRunsEnd);
         faults.put("resets", outages::resetAndDelay);
+    }
+
+    private void addMoves(Moves moves) {
+        faults.put("move-kill", moves::kill);
+        faults.put("move-pause", moves::pause);
+        faults.put("move-cut", moves::cut);
+        faults.put("move-wipe", moves::wipe);
+        faults.put("move-restart-all", moves::restartAll);
     }
 
     private void addDiskFaults(DiskFaults disks) {

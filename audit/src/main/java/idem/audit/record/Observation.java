@@ -77,6 +77,15 @@ public sealed interface Observation {
     /** The node of a gathered run was chosen for a fault. */
     record Aimed(long atMs, String address) implements Observation {}
 
+    /** A shard was seen to move though no node had been lost, and a fault struck at once. */
+    record Moved(long atMs) implements Observation {}
+
+    /** A stopped run's trace was fetched and checked. */
+    record Traced(long atMs, long run) implements Observation {}
+
+    /** After the control group was lost, {@code wanted} results had to be among the {@code found}. */
+    record Salvaged(long atMs, String where, int wanted, int found) implements Observation {}
+
     /** Between these times every copy of the programs' initial states and checkpoints was destroyed. */
     record Doom(long fromMs, long untilMs) implements Observation {}
 

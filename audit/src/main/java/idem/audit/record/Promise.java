@@ -14,6 +14,8 @@ public enum Promise {
     CARRIES_ON,
     /** A run that has stopped stays as it is, and one that is cancelled stops. */
     STOPPED_STAYS,
+    /** Every result is saved with its critical path, and the path accounts for all of the time. */
+    TRACED,
     /** Nobody is answered without the cluster's credentials. */
     STRANGERS_KEPT_OUT
 }
