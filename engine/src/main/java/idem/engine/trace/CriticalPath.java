@@ -21,10 +21,15 @@ public record CriticalPath(long fromUs, long toUs, List<Span> spans, Map<WaitKin
         for (int i = traces.size() - 1; i >= 0 && untilUs > fromUs; ) {
             ResultTrace trace = traces.get(i);
             long firstUs = Math.max(fromUs, trace.startUs());
+            long unnamedUs = untilUs - firstUs;
             for (Span span : trace.spans().reversed()) {
                 spans.add(span.within(firstUs, untilUs));
+                unnamedUs -= Math.max(0, spans.getLast().lengthUs());
             }
-            double share = (double) Math.max(0, untilUs - firstUs) / Math.max(1, trace.publishedUs() - trace.startUs());
+            // If only part of a trace is on the path, its brief waits fill what its spans leave of that part.
+            long allBriefUs =
+                    trace.briefUs().values().stream().mapToLong(us -> us).sum();
+            double share = (double) Math.max(0, unnamedUs) / Math.max(1, allBriefUs);
             trace.briefUs().forEach((kind, us) -> briefUs.merge(kind, Math.round(share * us), Long::sum));
 
             i = predecessor(traces, i);

@@ -52,6 +52,14 @@ class RunTraceTest {
     }
 
     @Test
+    void theKindsAddUpWhereAFailoverCutsAResultsPathShort() {
+        RunTrace trace = RunTrace.EMPTY.with(
+                List.of(result("a", WaitKind.START, 0, 100), result("b", WaitKind.FAILOVER, 50, 200)));
+
+        assertThat(trace.wholePath().usByKind()).isEqualTo(Map.of(WaitKind.RUNNING, 190L, WaitKind.NETWORK, 10L));
+    }
+
+    @Test
     void aRepeatedOfferChangesNothingButAReplayIsKept() {
         ResultTrace first = result("a", WaitKind.START, 50, 100);
         RunTrace trace = RunTrace.EMPTY.with(List.of(first));
