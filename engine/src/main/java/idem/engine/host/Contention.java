@@ -7,11 +7,27 @@ import java.util.function.LongSupplier;
 /**
  * Samples how long a run's shards wait for cores that the run is not using itself. Without that, a node whose workers are
  * taken by other runs would seem idle to the placer.
+ *
+ * <p>A wait to be woken by another node's packet is left out. It is part of what crossing costs, and ends once the shards
+ * are together. As a load, it would make a ring on a busy machine seem to need several cores, and so keep it spread.
  */
 final class Contention {
     private final int cores;
     private final LongSupplier nanoClock;
     private long sampledNs;
+    private volatile boolean waking;
+
+    /** A shard, as far as cores go. */
+    interface Contender {
+        boolean isRunning();
+
+        boolean isQueued();
+
+        /** Says whether its last slice left work undone. */
+        boolean isBehind();
+
+        void denied(long ns);
+    }
 
     Contention(int cores, LongSupplier nanoClock) {
         this.cores = cores;
@@ -19,15 +35,26 @@ final class Contention {
         sampledNs = nanoClock.getAsLong();
     }
 
-    void sample(Collection<ShardRunner> runners) {
+    /** Hears of a packet from another node. Any thread may call this and {@link #woke}. */
+    void packetCame() {
+        waking = true;
+    }
+
+    /** Hears that some shard has dealt with all that came for it. */
+    void woke() {
+        waking = false;
+    }
+
+    void sample(Collection<? extends Contender> shards) {
         long nowNs = nanoClock.getAsLong();
         long elapsedNs = nowNs - sampledNs;
         sampledNs = nowNs;
-        List<ShardRunner> queued =
-                runners.stream().filter(ShardRunner::isQueued).toList();
-        long unused = cores - runners.stream().filter(ShardRunner::isRunning).count();
-        for (ShardRunner runner : queued) {
-            runner.denied(elapsedNs * Math.clamp(unused, 0, queued.size()) / queued.size());
+        List<? extends Contender> queued = shards.stream()
+                .filter(shard -> shard.isQueued() && (shard.isBehind() || !waking))
+                .toList();
+        long unused = cores - shards.stream().filter(Contender::isRunning).count();
+        for (Contender shard : queued) {
+            shard.denied(elapsedNs * Math.clamp(unused, 0, queued.size()) / queued.size());
         }
     }
 }

@@ -152,6 +152,9 @@ public final class RunHost implements AutoCloseable {
 
     public void receive(int fromNode, byte[] packet) {
         silences.heard(fromNode);
+        if (fromNode != node) {
+            contention.packetCame();
+        }
         switch (PacketKind.of(packet)) {
             case KNOCK -> silences.answerKnock(fromNode);
             case ECHO -> {}
@@ -464,6 +467,7 @@ public final class RunHost implements AutoCloseable {
 
         @Override
         public void quiet(ShardRunner runner) {
+            contention.woke();
             waves.quiet(runner);
         }
 

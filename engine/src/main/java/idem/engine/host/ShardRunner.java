@@ -25,7 +25,7 @@ import org.jspecify.annotations.Nullable;
  * Runs one incarnation of a shard on the node's workers, one slice at a time, and keeps its events until then. Events
  * that come while its state is being fetched wait too.
  */
-final class ShardRunner implements Driver {
+final class ShardRunner implements Driver, Contention.Contender {
     /** A shard whose senders never stop must still get to run its objects. */
     private static final int EVENTS_PER_SLICE = 4096;
 
@@ -62,6 +62,7 @@ final class ShardRunner implements Driver {
     private volatile long activity;
     private volatile long exposureNs;
     private volatile boolean ahead;
+    private volatile boolean behind;
     private volatile Progress progress = new Progress(0, 0);
 
     /** The host, as its runners see it. They call it from any thread. */
@@ -156,16 +157,24 @@ final class ShardRunner implements Driver {
         return exposureNs;
     }
 
-    boolean isRunning() {
+    @Override
+    public boolean isRunning() {
         return worker != null;
     }
 
-    boolean isQueued() {
+    @Override
+    public boolean isQueued() {
         return shard != null && scheduled.get() && worker == null;
     }
 
-    /** Hears of {@link Contention}. The host calls this and {@link #takeLoad} under its lock. */
-    void denied(long ns) {
+    @Override
+    public boolean isBehind() {
+        return behind;
+    }
+
+    /** The host calls this and {@link #takeLoad} under its lock. */
+    @Override
+    public void denied(long ns) {
         deniedNs += ns;
     }
 
@@ -269,7 +278,8 @@ final class ShardRunner implements Driver {
         }
         Demand demand = running.demand(!paused);
         ahead = demand.task() != null && !demand.task().awaited();
-        if (demand.objects() || demand.task() != null) {
+        behind = demand.objects() || demand.task() != null;
+        if (behind) {
             // It stays marked as scheduled, or mail could queue a turn that knew nothing of the tasks.
             workers.execute(slice, demand);
         } else {
