@@ -265,7 +265,7 @@ public final class Shard {
             tracer.begin(WaitKind.MESSAGES);
         }
         dispatch.flush();
-        if (work != Work.NOTHING && (hasAwakeObjects() || tasks.hasAwaited())) {
+        if (work != Work.NOTHING && (hasAwakeObjects() || tasks.size() > 0)) {
             links.flushWhileBusy();
         } else {
             links.flush();
