@@ -31,9 +31,10 @@ final class LoadedProgram extends ClassLoader {
             "Dispatcher",
             """
             package programs;
-                        public class Dispatcher
-                    implements java.util.function.BiFunction<Object, Probe, Object>, idem.engine.frames.Dispatcher {
-                public Object apply(Object target, Probe p) {
+            public class Dispatcher
+                    implements java.util.function.BiFunction<Object, idem.engine.frames.Probe, Object>,
+                            idem.engine.frames.Dispatcher {
+                public Object apply(Object target, idem.engine.frames.Probe p) {
                     try { return ((Case) target).run(p); } catch (Exception e) { return e; }
                 }
             }

@@ -90,7 +90,7 @@ class ForeignReferenceTest {
         // The reference runs the classes that the check has already loaded, so only the engine meets the change.
         var subject = new Subject(() -> {
             CheckedProgram program = check();
-            program.classes().put(Tight.class.getName(), renamed);
+            program.suspendable().put(Tight.class.getName(), renamed);
             return program;
         });
         var simulation = new Simulation(subject, Conditions.calm(1, 1, new Tuning(0, 256, 1 << 20, false)), 1);
