@@ -219,9 +219,9 @@ class SuspensionTest {
     private static LoadedProgram withLocals(int count, String statements) {
         String source = """
                 package programs;
-                                class Big implements Case {
-                    public Object run(Probe p) { long h = 1; %s %s %s return h; }
-                    static void spin(Probe p) { for (int i = 0; i < 2; i++) p.note(i); }
+                class Big implements Case {
+                    public Object run(idem.engine.frames.Probe p) { long h = 1; %s %s %s return h; }
+                    static void spin(idem.engine.frames.Probe p) { for (int i = 0; i < 2; i++) p.note(i); }
                 }
                 """;
         return LoadedProgram.compile(Map.of(
