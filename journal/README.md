@@ -69,6 +69,7 @@ describes the code as it was then. For how it is now, read [ARCHITECTURE.md](../
 - [baseline](baseline.md): the first commit that did the main job, against which later ones are measured.
 - [data-path-speed](data-path-speed.md): what a request costs, and each attempt to lower it.
 - [runs-and-sorting](runs-and-sorting.md): runs of flat requests, a merge that sorts, and queues that are packed and stored once.
+- [sharing-writes](sharing-writes.md): how long a packet may wait for others, and what a node's writes are for.
 - [the-other-programs](the-other-programs.md): why `stencil`, `fanout` and `tally` were slow.
 - [small-machines](small-machines.md): where a period's time goes on one-core VMs.
 - [working-through-a-stall](working-through-a-stall.md): tasks, and how nodes work ahead while a fault holds up the rest.

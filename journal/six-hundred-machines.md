@@ -73,3 +73,49 @@ writes, and its nodes were warm. [The plot](../docs/night.svg) shows every resul
 **Since then,** [slow-is-not-dead.md](slow-is-not-dead.md) has done the first of these, and the second in part: the first view is packed and reports are fewer, but the leader
 still has every node for a peer. None of it has been tried on 600 real machines, only [on emulated ones](slow-motion.md). On 63, with the same work for each node, a period now takes 0.17 s
 at the median, faults included.
+
+## With tasks, one placer and judges among neighbours: 204 s under faults
+
+**The target is still missed.** `night` took 204 s under the standard faults, where `bc2a405` took about 392. This was one sitting on 600
+one-core VMs, with [the harness](../bench/machines/README.md), seed 1 and cold nodes. The runtime was that of `45f468b`, less some of its
+last small fixes. Both runs gave the right bytes. A sample took 1.1 to 4.1 ns, so the arithmetic alone needs 38 s.
+
+| run | first result | last result | faults | longest wait | workers | idle | packets and KB, a node and period |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| 1: by our mistake, the faults began before the submission | 28.9 s | 201.1 s | 20 | 17.5 s | 31% | 33% | 203, 981 |
+| 2: [the faults began at 14.6 s](../docs/data/night-600-faults.csv) | 17.4 s | 204.2 s | 19 | 7.9 s | 29% | 34% | 226, 1,201 |
+
+On the way there, with the same work for each node and the standard faults, one run each:
+
+| VMs | what was new | seconds | bytes |
+| --- | --- | --- | --- |
+| 64 | policies with their books, lingering, the new judges, moves that copy first | 397 of 402 results in 140 | not checked |
+| 64 | sampling ahead in tasks | 99.2 | right |
+| 200 | tasks stored once | 132.3 | not checked: we lost the client's record |
+| 64, slower ones | the new placer | 107.6; before it and without faults, 111.5 | right |
+| the same 64 | that placer with twice the margins, and a longer memory of speeds | 115.2, with about as many moves | right |
+
+**What run 2 waited for,** by its trace, in seconds of 198:
+
+| network | a core | messages | objects | failover | replay | sending | tasks | the rest |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| 50 | 37 | 18 | 16 | 15 | 14 | 10 | 8 | 30 |
+
+Sampling has left the critical path. The run now waits for its loop, which made only about two periods a second. In the order in which we
+would attack them:
+
+1. **The placer churns.** It made 12,911 moves of 4,459 shards, mostly 300 to 600 every 3 s. Each move is a checkpoint, a fetch and a restore,
+   parts policies from their book, and has every node subscribe again. When the sampling was done it took
+   the idle nodes for a run that should gather, and moved 2,599 shards at once. Moves also seem to put epochs off: in run 1 none
+   committed for 23 s, and a lost book then replayed for 11 s. The cost function prices a move far too low, and reads noise as load. By
+   reasoning, this is behind much of the first three columns.
+2. **Packets.** A node sends three times as many as on 64 VMs without faults. [What would be needed](sharing-writes.md) is known.
+3. **The biggest book is serial.** It ran, took messages in, waited for a core, took checkpoints and replayed for 27 s of the path.
+4. **The start** takes 17 s: 7 in the client, and most of the rest in one region's shard on a cold node.
+5. **Resets cause false verdicts:** 2 and 13 healthy nodes were suspected just after two of the three.
+6. **Compiling** takes 6% of every core, and the VMs' hosts take another 7%.
+
+In run 1 one cut left the group without a leader for 8 s. The harness draws victims without knowing who votes by then, so it may have
+taken a majority, which the standard does not.
+
+**Not measured:** 600 VMs without faults, on a fresh seed, or with the model as it was (`eagercatloss`); `flood` on 16.
