@@ -192,7 +192,10 @@ public final class Coordinator {
         } else if (lost) {
             scheduler.lost(nanoClock.getAsLong());
             handovers.abandon();
-            move(course, RunCommand.Cause.LOST_NODE, movesOf(now.rebalancer.house(now.nodes, admitted())));
+            // The shards of a node that is only set aside are not lost, and move at the next decision.
+            Map<Integer, Integer> homes = now.rebalancer.house(now.nodes, admitted());
+            homes.keySet().removeIf(shard -> coresByNode.containsKey(now.nodes[shard]));
+            move(course, RunCommand.Cause.LOST_NODE, movesOf(homes));
         } else if (hasOwnersOutside(now, admitted())) {
             move(course, RunCommand.Cause.PLACEMENT, movesOf(now.rebalancer.house(now.nodes, admitted())));
         } else if (course.ended()) {

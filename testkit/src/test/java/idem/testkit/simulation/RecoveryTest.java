@@ -37,6 +37,13 @@ class RecoveryTest {
         assertThat(script.cluster.timeline.nowNs() - killedNs).isLessThan(killedNs / 2);
     }
 
+    /** In this schedule, a node is lost just as another is set aside for a broken link. */
+    @Test
+    void aRecoveryLeavesOutTheShardsOfANodeThatIsOnlySetAside() {
+        var small = Workload.sized(Stencil.class, "width=3", "height=3", "steps=30", "report_every=3");
+        assertThat(Campaign.run(small.subject(), 777_470_001, 1, 1).failures()).isEmpty();
+    }
+
     @ParameterizedTest
     @ValueSource(ints = {0, 1})
     void fanoutSurvivesLosingTheHomeAndAForwarderBeforeTheFill(int commitsFirst) {
