@@ -128,7 +128,7 @@ settle. The reviewer found that as strict on delivery and looser on timing, and 
 
 ## A seventh review
 
-It read every change to the runtime from `c707300` to `eb3084d`, and [found five bugs](../docs/promises.md#bugs-found). The worst was
+It read every change to the runtime from `c707300` to `eb3084d`, and [found five bugs](#bugs-found-earlier). The worst was
 reproduced in the simulator, where 80 MiB of empty tables huddled under a limit of 16. The other four rest on reasoning.
 
 Huddling had also weakened two checks without touching them. No random schedule has the 16 machines that it needs, so
@@ -232,6 +232,16 @@ All are fixed.
 | A run | The node allocated before it had recorded its withdrawal. If that failed too, the run hung. | reading | nothing |
 | A run | A node that filled up while the run was being spread again still failed it. | reading | `HuddleTest` |
 | A run | So did a lack of memory that came wrapped in another error. | reading | nothing |
+
+These came with [the lining up of rings](processions.md), and were fixed before `aa975df`.
+
+| Broke | What happened | Held by |
+| --- | --- | --- |
+| A run | Neighbours that had been put on one node grew at once and filled it, though they had room apart. | `OutOfMemoryTest`, `--programs FLOODED` |
+| A run | Once three voters had withdrawn from a run, it failed if the other nodes were down at the same time. | `OutOfMemoryTest` |
+| Other runs | An object that fitted nowhere filled every node in turn, and the error did not name it. | `OutOfMemoryTest` |
+| Only time | Busy neighbours were put on one node, and idle ones were moved for nothing. | `ChainTest` |
+| Only time | A run on a lone node was taken for a huddle when the cluster grew, and all its shards were restarted. | `ChainTest` |
 
 ## Earlier audits
 
@@ -351,10 +361,57 @@ for each of tangles 9200 to 9255, with seeds counting up from 90,400,000. Ten of
 Just before `42831eb`, 30 new programs tried to be nondeterministic: 19 were refused, one was stopped when it tried to catch a stack
 overflow, and ten gave the same bytes in two unlike JVMs and on a node.
 
+### At `aa975df` and `57fca26`
+
+The audited commit was **`aa975df`**, and the auditor had written none of its code. Each audit ran once, on one 32-core machine, three at a time and beside the test suite.
+**Every promise held in all of them,** but a probe in the simulator found [one way to fail a run needlessly](#a-ninth-review).
+
+| Options of `scripts/audit` | Faults | Runs | Seen on one node | Seen lined up | Recoveries | Results |
+| --- | --- | --- | --- | --- | --- | --- |
+| `--seed 986401 --minutes 2` | 15 | 16 | 6 | 0 | 36 | 842 |
+| `--seed 986402 --minutes 2 --nodes 12 --direct-up-to 0 --programs SPREAD` | 11 | 13 | 0 | 10 | 44 | 652 |
+| `--seed 986403 --minutes 2 --nodes 6` | 14 | 41 | 0 | 0 | 25 | 3,224 |
+| `--seed 986404 --minutes 2 --nodes 12 --runs 1 --programs FLOODED --faults '^kill$\|^pause$'` | 23 | 2 | 0 | 2 | 24 | 208 |
+| `--seed 986405 --minutes 2 --nodes 20 --runs 1 --programs SUDDEN --faults '^kill$\|^pause$'` | 23 | 2 | 2 | 1 | 21 | 109 |
+| `--seed 986406 --minutes 2 --nodes 20 --aim` | 8 | 37 | 9 | 0 | 18 | 2,203 |
+| `--seed 986407 --minutes 2 --nodes 50` | 15 | 19 | 5 | 0 | 40 | 1,278 |
+
+No byte was wrong or lost through these 109 faults. Of the 130 runs, 113 finished, 12 were cancelled on purpose, and 5 stopped with an error because their
+program had been destroyed, as P5 requires.
+
+Another auditor had just audited **`57fca26`**, whose runtime differs only in when a run that keeps filling nodes is failed. **Every promise held there too,** through 198 faults and 234 runs.
+The first five ran together and beside the simulator, at a load of 107 to 120.
+
+| Options of `scripts/audit` | Faults | Runs | Seen on one node | Seen lined up | Recoveries | Results |
+| --- | --- | --- | --- | --- | --- | --- |
+| `--seed 730101 --minutes 3.5` | 16 | 30 | 13 | 0 | 44 | 2,252 |
+| `--seed 730102 --minutes 3.5 --nodes 12 --direct-up-to 0` | 16 | 36 | 20 | 0 | 39 | 2,132 |
+| `--seed 730103 --minutes 3.5 --faults 'clock\|kill\|pause\|restart\|disk-(old\|empty)$\|cut-(one\|both)'`, under libfaketime | 20 | 20 | 6 | 0 | 66 | 1,444 |
+| `--seed 730104 --minutes 3.5 --nodes 20 --programs LIGHT --aim` | 10 | 11 | 6 | 0 | 17 | 1,344 |
+| `--seed 730105 --minutes 3.5 --nodes 20 --aim` | 14 | 20 | 8 | 0 | 52 | 2,442 |
+| `--seed 975301 --minutes 2.5 --programs SPREAD` | 16 | 8 | 0 | 8 | 53 | 408 |
+| `--seed 975302 --minutes 2.5 --nodes 12 --direct-up-to 0 --programs SPREAD` | 15 | 10 | 0 | 10 | 45 | 628 |
+| `--seed 975303 --minutes 2.5 --nodes 6` | 16 | 30 | 0 | 0 | 35 | 3,992 |
+| `--seed 975304 --minutes 2.5 --nodes 20 --runs 1 --programs SUDDEN --faults '^kill$\|^pause$'` | 32 | 5 | 4 | 0 | 26 | 247 |
+| `--seed 975305 --minutes 2.5 --nodes 50` | 11 | 24 | 13 | 0 | 43 | 1,456 |
+| `--seed 975306 --minutes 2.5 --nodes 12 --runs 1 --programs FLOODED --faults '^kill$\|^pause$'` | 30 | 2 | 0 | 2 | 33 | 408 |
+| `--seed 517004 --minutes 1.2 --nodes 50 --runs 5 --faults many` | 2 | 38 | 20 | 0 | 0 | 3,693 |
+
+**Seeds 730101, 730102 and 730104 had failed twice, on time alone,** in that same overloaded sitting: a ring did not end within 90 s while links stayed cut. [Two changes to placement](processions.md) mended that, and no limit was changed.
+Their lasting cuts now cleared in 20 to 81 s, so there is little to spare. The rings of the first two, and of 517004, now huddle, and then need no link between shards. So those seeds say little about
+detours; `--programs SPREAD` and `--nodes 6` keep runs spread.
+
+**In the simulator**, `aa975df` kept every promise in 4,400 new schedules (`SchedulesTest` with `-Didem.skip=71003 -Didem.schedules=200`). `57fca26` did in 22,800 (`SchedulesTest` with `-Didem.skip=92417 -Didem.schedules=1000`, and
+`RareSchedulesTest` with `-Didem.skip=23700 -Didem.schedules=200`).
+
+**By hand**, at `eb3084d`, since when neither the check nor the credentials have changed: of 29 new programs that try to be nondeterministic, 11 were refused, one was stopped when it tried to outlive a full
+heap, and 17 gave the same bytes on the reference in two unlike JVMs. A client written for the purpose got nowhere without TLS, with no
+certificate, a namesake's, one sent along with the cluster's, or TLS 1.2.
+
 ## Earlier audits on separate machines
 
 Each node had its own one-core VM, and the clients another. A power loss there drops the writes that were not synced.
-[docs/promises.md](../docs/promises.md#on-separate-machines) has the latest.
+[The latest](#at-eb3084d) is last.
 
 **The audit**, at **`7ab29ff`** on 16 nodes routed through the grid, with `--seed 90431 --minutes 6`: every promise that a
 client can check held. Of 56 runs, 51 finished and 5 were cancelled on purpose. They made 63 recoveries and saved 6,267
@@ -401,3 +458,48 @@ struck: 32 power losses, ten of them with an empty disk; a machine destroyed for
 lost power together twice, and had slow disks for 44 s, so that time is no benchmark. Faults came up to 9 s off their timetable, and
 victims were looked up 6 to 14 s ahead. A second client made 1,111 listings and 1,074 fetches meanwhile, and none lost a result or gave
 a wrong byte. The longest wait for a result was 41 s. All 42 were fetched again unchanged, and each was on at least three disks.
+
+### At `eb3084d`
+
+This audit was of **`eb3084d`**, by a reviewer who had written none of the code.
+Each of 16 nodes had its own one-core VM, and the
+clients one of two cores. Round trips took about 3 ms plus up to 3 ms of jitter. A power loss there drops the writes that were not synced.
+
+    ./idem cluster init --cluster a --direct-up-to 0 HOST:PORT...   # routed through the grid
+    scripts/audit --cluster a --seed 731905 --minutes 5 &
+    scripts/audit --cluster a --seed 731906 --minutes 5 --programs LIGHT --runs 2 --scale 2
+
+**Every promise that a client can check held.** Of 46 runs, 39 finished and 7 were cancelled on purpose, and 19 were seen huddled on
+one node. They made 89 recoveries and saved 2,839 results, in 5,876 listings and 10,108 fetches. These 26 faults struck:
+
+| Fault | Times | Whom it struck |
+| --- | --- | --- |
+| power loss | 4 | one node; five within 3 s, the leader among them; and twice all 16 within a second, once while their disks were slow |
+| slow disks | 1 | all 16 for 22 s, at 100 operations a second |
+| kill | 6 | the leader twice, and four nodes that each held a huddled run, three of them within a second |
+| pause | 4 | the leader, two nodes that held huddled runs, and five nodes at once, for 8 or 9 s |
+| cut both ways | 1 | half from half, for 9 s |
+| cut one way | 2 | half from half, and four nodes that could send but not hear, for 8 s |
+| resets | 2 | every connection of every node |
+| old, empty and corrupt disk | 3 | the leader's each time; the last had a byte changed in each of 116 files, and 30 cut short |
+| full disk | 1 | three nodes for 14 s; one was the leader, and a write to its log failed |
+| clocks set apart | 2 | all 16, each by its own amount, of up to a week at a time |
+
+- The longest wait for a new result of any run was 27 s, when all lost power with slow disks. The next was 23 s, when the five that
+  had lost power were restarting and five were paused, voters among both.
+- The last fault was a power loss of all. The clients stopped following results about 10 s later, so that wait was not measured.
+  Every run had ended within a minute of it.
+- Under 80 s after it, each of the 2,822 distinct results was on at least three disks, by their own contents.
+- Before the faults and after them, each node was tried without TLS, without a certificate, with another cluster's key or id,
+  and with noise. None answered, though all answered the same calls with the right credentials. They were also sent 4,160
+  malformed requests with those.
+
+**Not covered.**
+
+- It ran once. The scripts that dealt the faults depend on the VMs' provider, and are not in this repository.
+- `catloss` was not run. Its last check against these promises on separate machines was of `42831eb`, and is in the journal.
+- Copies were counted only at the end, so the two copies before each fault and the time of repair were not checked.
+- No drain, no loss of every checkpoint or of the initial state (P5), no cut of a single link, and no cut that lasted until runs
+  had ended. The clients were never cut off.
+- A machine that lost power refused connections at once, and none was destroyed. Only pauses and cuts were silent.
+- At that commit no run began to huddle on fewer than 16 nodes, so that could happen only while none was known to be down.
