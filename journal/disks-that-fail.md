@@ -82,6 +82,13 @@ With the hang fixed, every power cut and every step on `voters` or a snapshot wa
 passed and one was not reached. In the last, during founding, a node was never started again after its power cut. The cause was not
 recorded. The likeliest is that a thread it left behind wrote to its folder while the sweep was restoring that, which the sweep now prevents.
 
+On `45f468b` the whole sweep ran again, shared among 48 two-core VMs. Six trials failed and one share never began, each
+because a node could not listen on its port. Our first guess was a listener that a failed start had leaked. But those VMs
+draw outgoing ports from 16,384 up, all seven ports were even, as the kernel prefers for those, and one answered in Idem's
+protocol though its node had never started. A peer that keeps dialling a closed port of its own machine ends by connecting to itself.
+`FreePorts` had assumed the usual range, and now reads it. With that, the seven shares ran again, and of all
+**3,465 trials, 3,438 survived, 27 were not reached and none failed**.
+
 To see that the sweep can fail, fixes were taken out. Without the sync of a new segment's name, 3 of 3 power cuts lost the
 ledger. Without `Newcomer`, `TornTail` and `Promises`, 3 of 18 power cuts while one node became two left no leader.
 

@@ -61,3 +61,14 @@ On a node, 22 simultaneous pairs of `medium` took 1.7% more core-seconds, with a
 0.45%, was the check making a proxy by reflection for each edge. It now allocates them directly, and costs what it did
 before (3.0 core-seconds). A turn also notes its thread's id instead of the thread, on the reasoning that storing a reference
 gives the collector work. After both changes, 12 more pairs differed by 1.1%, with an error of 1.1, which settles nothing.
+
+On a machine of its own, with 8 nodes on 32 cores, three alternating runs of each gave these seconds and core-seconds.
+`d88b08c` has these rules and each object's own statics, but is older than the second attack's fixes.
+
+| | `bc2a405` | `d88b08c` |
+| --- | --- | --- |
+| `flood` | 37.8 and 812, 30.4 and 728, 27.8 and 680 | 31.9 and 749, 29.6 and 717, 29.9 and 740 |
+| `evening`, 2,000 samples | 34.5 and 994, 32.5 and 960, 30.1 and 877 | 32.7 and 956, 30.7 and 904, 29.3 and 864 |
+
+The medians of `flood` differ by under 2%, and `evening` is no slower. But the host grew quieter as the runs went on, and in the
+quietest pair `flood` took 8% longer, so a cost of that size is not ruled out.
