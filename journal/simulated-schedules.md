@@ -58,3 +58,7 @@ At `42831eb`, with the first watchdog and no excuse, **100,000 schedules passed*
 
     scripts/mvn -pl testkit -am test -Dtest=SchedulesTest -Dsurefire.failIfNoSpecifiedTests=false \
         -Didem.tangles=92 -Didem.schedules=1000 -Didem.skip=50000
+
+At `45f468b`, 100,800 new schedules of eight kinds of program ran on 48 VMs, and one failed: a recovery took along the shards of a node
+that was only in quarantine. `38b79c1` moves those separately, as it would have without the loss. They still start from a checkpoint, which
+`LocalRecovery` does not count. With that, **100,800 more passed**, and 576 of whole nodes.
