@@ -33,7 +33,13 @@ import picocli.CommandLine.ScopeType;
 @Command(
         name = "bench/run",
         description = "Runs a workload on new node processes, checks every byte, and prints its cost last.",
-        subcommands = {PlainCommand.class, InputCommand.class, CheckCommand.class, NeighboursCommand.class})
+        subcommands = {
+            PlainCommand.class,
+            ReferenceCommand.class,
+            InputCommand.class,
+            CheckCommand.class,
+            NeighboursCommand.class
+        })
 public final class Bench implements Callable<Integer> {
     @Option(
             names = "--direct-up-to",

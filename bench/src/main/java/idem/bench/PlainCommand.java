@@ -3,10 +3,10 @@ package idem.bench;
 import idem.bench.jobs.Answers;
 import idem.bench.jobs.Job;
 import idem.bench.jobs.Workload;
-import idem.bench.trial.Meter;
+import idem.bench.plain.Yardsticks;
+import idem.examples.catloss.CatLoss;
 import idem.workloads.Expected;
 import idem.workloads.PlainLoop;
-import idem.workloads.Size;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -19,15 +19,15 @@ import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
 /** {@code bench/run plain}. */
-@Command(name = "plain", description = "Time the main job in one plain loop, with no objects or messages.")
+@Command(name = "plain", description = "Time a workload in one plain loop, with no objects or messages.")
 final class PlainCommand implements Callable<Integer> {
-    @Parameters(paramLabel = "SIZE", description = "${COMPLETION-CANDIDATES}.")
-    private Size size = Size.SMALL;
+    @Parameters(paramLabel = "WORKLOAD", description = "${COMPLETION-CANDIDATES}.")
+    private Workload workload = Workload.SMALL;
 
     @Mixin
     private JobOptions input = new JobOptions();
 
-    @Option(names = "--parallel", description = "Spread the samples over the cores.")
+    @Option(names = "--parallel", description = "Spread the main job's samples over the cores.")
     private boolean parallel;
 
     @Option(names = "--out", paramLabel = "DIR", description = "Write the results here, untimed.")
@@ -37,24 +37,34 @@ final class PlainCommand implements Callable<Integer> {
     public Integer call() throws IOException {
         try (Workspace workspace = new Workspace()) {
             workspace.discard();
-            Job job = input.prepare(Workload.valueOf(size.name()), workspace.folder());
-            ProcessHandle self = ProcessHandle.current();
-            long startCpuNs = Meter.cpuNs(self);
-            long startNs = System.nanoTime();
-            PlainLoop.Answer answer = PlainLoop.run(job.input(), parallel);
-            double seconds = (System.nanoTime() - startNs) / 1e9;
-            Printout.line(
-                    "%s, seed %d: %d requests, SHA-256 %s",
-                    size, input.seed(), answer.requests(), Expected.sha256Of(answer.results()));
-            Printout.figures(seconds, (Meter.cpuNs(self) - startCpuNs) / 1e9, Meter.residentPeakMiB(self));
-            Answers.inUsersCache().keep(job.input(), answer);
+            Job job = input.prepare(workload, workspace.folder());
+            Map<String, byte[]> results = job.program() == CatLoss.class ? timeMainJob(job) : timeExample(job);
             if (out != null) {
                 Files.createDirectories(out);
-                for (Map.Entry<String, byte[]> result : answer.results().entrySet()) {
+                for (Map.Entry<String, byte[]> result : results.entrySet()) {
                     Files.write(out.resolve(result.getKey()), result.getValue());
                 }
             }
             return 0;
         }
+    }
+
+    private Map<String, byte[]> timeMainJob(Job job) throws IOException {
+        var watch = new Stopwatch();
+        PlainLoop.Answer answer = PlainLoop.run(job.input(), parallel);
+        Printout.line(
+                "%s, seed %d: %d requests, SHA-256 %s",
+                workload, input.seed(), answer.requests(), Expected.sha256Of(answer.results()));
+        watch.printFigures();
+        Answers.inUsersCache().keep(job.input(), answer);
+        return answer.results();
+    }
+
+    private Map<String, byte[]> timeExample(Job job) {
+        var watch = new Stopwatch();
+        Map<String, byte[]> results = Yardsticks.run(job);
+        Printout.line("%s: SHA-256 %s", workload, Expected.sha256Of(results));
+        watch.printFigures();
+        return results;
     }
 }

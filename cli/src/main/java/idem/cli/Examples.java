@@ -1,6 +1,7 @@
 package idem.cli;
 
 import idem.api.Program;
+import idem.examples.auction.Auction;
 import idem.examples.braid.Braid;
 import idem.examples.catloss.CatLoss;
 import idem.examples.catloss.EagerCatLoss;
@@ -13,6 +14,9 @@ import idem.examples.stencil.Stencil;
 import idem.examples.tally.Tally;
 import idem.examples.tangle.Tangle;
 import idem.examples.tree.Tree;
+import idem.examples.turns.Arbiter;
+import idem.examples.turns.Rally;
+import idem.examples.turns.Ring;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Locale;
@@ -30,6 +34,10 @@ final class Examples implements Iterable<String> {
             Stencil.class,
             Tree.class,
             Firehose.class,
+            Rally.class,
+            Ring.class,
+            Arbiter.class,
+            Auction.class,
             Tangle.class,
             Braid.class,
             Racy.class);

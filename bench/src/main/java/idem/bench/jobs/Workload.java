@@ -1,6 +1,7 @@
 package idem.bench.jobs;
 
 import idem.api.Program;
+import idem.examples.auction.Auction;
 import idem.examples.catloss.CatLoss;
 import idem.examples.fanout.Fanout;
 import idem.examples.firehose.Firehose;
@@ -8,6 +9,9 @@ import idem.examples.stencil.Stencil;
 import idem.examples.tally.Tally;
 import idem.examples.tangle.Tangle;
 import idem.examples.tree.Tree;
+import idem.examples.turns.Arbiter;
+import idem.examples.turns.Rally;
+import idem.examples.turns.Ring;
 import idem.workloads.Generator;
 import idem.workloads.Size;
 import java.io.IOException;
@@ -36,6 +40,10 @@ public enum Workload {
     TALLY(Tally.class, "till-0", "ledger", "senders,64", "requests,40000000", "state_mib,64", "reports,400"),
     FANOUT(Fanout.class, "origin", "source", "holders,50000", "forwarders,1000", "value_bytes,100000", "work,0"),
     FIREHOSE(Firehose.class, "producer", "consumer", "requests,10000000", "futures,10000000"),
+    RALLY(Rally.class, "callee", "caller", "rounds,5000000"),
+    RING(Ring.class, "station-0", "station-15", "stations,16", "rounds,625000"),
+    ARBITER(Arbiter.class, "client-0", "arbiter", "clients,8", "rounds,500000"),
+    AUCTION(Auction.class, "market-0", "auctioneer", "bidders,400", "markets,32", "rounds,3000"),
     /** A random program, which its setting {@code seed} draws. It is small, and there for faults rather than timing. */
     TANGLE(Tangle.class, "player-0", "player-1", "seed,1");
 
