@@ -23,8 +23,10 @@ public final class NodeJvm {
 
     private static final int LEAST_YOUNG_MIB = 192;
 
-    /** One core collects alone. Among hundreds of such nodes one is always collecting, so the pauses must be short. */
-    private static final List<String> ONE_CORE_HEAP = List.of("-Xms320m", "-Xmn40m", "-XX:+AlwaysPreTouch");
+    /** What a node with one core touches as it starts, if it has its machine to itself, and if it is one of several. */
+    private static final int OWN_TOUCHED_MIB = 1792;
+
+    private static final int LOCAL_TOUCHED_MIB = 320;
 
     private static final List<String> ALWAYS = List.of(
             "-XX:-OmitStackTraceInFastThrow",
@@ -79,11 +81,11 @@ public final class NodeJvm {
     public static void main(String[] chosen) {
         Runtime runtime = Runtime.getRuntime();
         int heapMiB = (int) (runtime.maxMemory() >> 20);
-        options(heapMiB, runtime.availableProcessors(), List.of(chosen)).forEach(System.out::println);
+        options(heapMiB, runtime.availableProcessors(), true, List.of(chosen)).forEach(System.out::println);
     }
 
     /** Returns the usual options, and then {@code chosen}, which override them. */
-    static List<String> options(int heapMiB, int cores, List<String> chosen) {
+    static List<String> options(int heapMiB, int cores, boolean ownMachine, List<String> chosen) {
         List<String> options = new ArrayList<>(ALWAYS);
         options.add("-Xmx" + heapMiB + "m");
         boolean ownCollector = chosen.stream().anyMatch(option -> option.matches("-XX:\\+Use\\w+GC"));
@@ -93,7 +95,7 @@ public final class NodeJvm {
         options.addAll(
                 heapMiB < ROOMY_HEAP_MIB || ownCollector
                         ? List.of("-Xms" + Math.min(heapMiB / 4, 256 * cores) + "m")
-                        : roomy(heapMiB, cores));
+                        : roomy(heapMiB, cores, ownMachine));
         if (Crowding.isCrowded(heapMiB)) {
             options.addAll(CROWDED);
         } else if (offersHugePages()) {
@@ -111,13 +113,23 @@ public final class NodeJvm {
     }
 
     /** A heap that starts small grows by full collections, and a pause on one node soon holds up all the others. */
-    private static List<String> roomy(int heapMiB, int cores) {
-        List<String> options = new ArrayList<>(cores == 1 ? ONE_CORE_HEAP : sharedHeap(heapMiB, cores));
+    private static List<String> roomy(int heapMiB, int cores, boolean ownMachine) {
+        List<String> options =
+                new ArrayList<>(cores == 1 ? oneCoreHeap(heapMiB, ownMachine) : sharedHeap(heapMiB, cores));
         options.addAll(List.of(
                 "-XX:-UseAdaptiveSizePolicy",
                 // What survives twice is state, or an array that will be used again.
                 "-XX:MaxTenuringThreshold=2"));
         return options;
+    }
+
+    /**
+     * One core collects alone. Among hundreds of such nodes one is always collecting, so the pauses must be short. Nearly
+     * all of a long one goes on touching the memory that the heap grows by.
+     */
+    private static List<String> oneCoreHeap(int heapMiB, boolean ownMachine) {
+        int touchedMiB = ownMachine ? Math.min(heapMiB / 3 * 2, OWN_TOUCHED_MIB) : LOCAL_TOUCHED_MIB;
+        return List.of("-Xms" + touchedMiB + "m", "-Xmn40m", "-XX:+AlwaysPreTouch", "-XX:MinHeapFreeRatio=10");
     }
 
     private static List<String> sharedHeap(int heapMiB, int cores) {

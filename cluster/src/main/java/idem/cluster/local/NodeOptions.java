@@ -64,7 +64,7 @@ public record NodeOptions(int heapMiB, int cores, @Nullable Faults faults, List<
                 "-XX:ActiveProcessorCount=" + cores,
                 // A killed JVM would leave its statistics behind in the temporary folder.
                 "-XX:-UsePerfData"));
-        command.addAll(NodeJvm.options(heapMiB, cores, jvmOptions));
+        command.addAll(NodeJvm.options(heapMiB, cores, false, jvmOptions));
         return command;
     }
 }

@@ -1,5 +1,6 @@
 package idem.cluster.node;
 
+import com.sun.management.HotSpotDiagnosticMXBean;
 import java.lang.management.ManagementFactory;
 import java.lang.management.MemoryPoolMXBean;
 import java.lang.management.MemoryType;
@@ -35,6 +36,11 @@ final class Heap {
             .filter(pool -> pool.getType() == MemoryType.HEAP && pool.isUsageThresholdSupported())
             .toList();
 
+    /** What the JVM touched of them as it started. Garbage costs nothing there. */
+    private final long touchedOldBytes = isPreTouched()
+            ? oldPools.stream().mapToLong(pool -> pool.getUsage().getInit()).sum()
+            : 0;
+
     private final ReferenceQueue<byte[][]> spent = new ReferenceQueue<>();
     private @Nullable SoftReference<byte[][]> reserve;
     private long tidiedBytes;
@@ -65,7 +71,7 @@ final class Heap {
     void tidy() {
         boolean due = Crowding.isCrowded()
                 ? usedBytes() > tidiedBytes + Math.max(tidiedBytes / 2, CROWDED_GARBAGE_BYTES)
-                : oldBytes() > tidiedBytes + Math.max(tidiedBytes, ROOMY_GARBAGE_BYTES);
+                : oldBytes() > Math.max(touchedOldBytes, tidiedBytes + Math.max(tidiedBytes, ROOMY_GARBAGE_BYTES));
         if (due) {
             tidiedBytes = liveBytes();
         }
@@ -89,6 +95,12 @@ final class Heap {
     long liveBytes() {
         System.gc();
         return usedBytes();
+    }
+
+    private static boolean isPreTouched() {
+        return Boolean.parseBoolean(ManagementFactory.getPlatformMXBean(HotSpotDiagnosticMXBean.class)
+                .getVMOption("AlwaysPreTouch")
+                .getValue());
     }
 
     private static long usedBytes() {

@@ -1,0 +1,15 @@
+package idem.cluster.local;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class NodeJvmTest {
+    @Test
+    void aOneCoreMachineTouchesItsHeapBeforehandButALocalNodeStaysSmall() {
+        assertThat(NodeJvm.options(2800, 1, true, List.of())).contains("-Xms1792m", "-XX:+AlwaysPreTouch");
+        assertThat(NodeJvm.options(1200, 1, true, List.of())).contains("-Xms800m");
+        assertThat(NodeJvm.options(2800, 1, false, List.of())).contains("-Xms320m");
+    }
+}
