@@ -1,5 +1,6 @@
 package idem.cli;
 
+import idem.cluster.node.Crowding;
 import idem.cluster.node.Node;
 import idem.cluster.node.NodeRunner;
 import idem.cluster.node.NodeSettings;
@@ -9,6 +10,7 @@ import idem.cluster.transport.Reach;
 import idem.cluster.transport.TurnedAwayException;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -52,6 +54,12 @@ final class NodeCommand extends Subcommand {
                     "Begin the cluster. Only for the first start of a node that init named, never after a disk is lost.")
     private boolean found;
 
+    @Option(
+            names = "--warm-up",
+            paramLabel = "SECONDS",
+            description = "Once joined, exercise the runtime for so long, or until a run comes (default: 20).")
+    private int warmUpS = Crowding.isCrowded() ? 0 : 20;
+
     @Option(names = "--allow-faults", description = "Let a test inject faults into this node's links.")
     private boolean allowFaults;
 
@@ -60,6 +68,7 @@ final class NodeCommand extends Subcommand {
         ClusterConfig config = cluster.load();
         try (NodeRunner node = Setup.attempt(() -> start(config))) {
             stderr().println("listening on " + address);
+            node.warmUp(Duration.ofSeconds(warmUpS));
             CompletableFuture<String> refusal = node.refusal();
             Thread.startVirtualThread(() -> stopIfTurnedAway(config, refusal));
             throw CommandException.badUsage(refusal.join());

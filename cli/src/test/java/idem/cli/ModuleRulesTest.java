@@ -107,6 +107,8 @@ class ModuleRulesTest {
                         "DataFolder",
                         "Node",
                         "NodeRunner",
+                        "WarmUp",
+                        "Rehearsal",
                         "Workers",
                         "FairPool",
                         "MemoryGuard",

@@ -10,7 +10,7 @@ public final class Crowding {
         return heapMiB < TINY_HEAP_MIB;
     }
 
-    static boolean isCrowded() {
+    public static boolean isCrowded() {
         return isCrowded(Runtime.getRuntime().maxMemory() >> 20);
     }
 }

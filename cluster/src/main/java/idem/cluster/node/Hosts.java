@@ -52,7 +52,9 @@ final class Hosts implements AutoCloseable {
     }
 
     RunPorts.Ports ports(long run) {
-        return new RunPorts.Ports(new RunNetwork(run, node, transport, membership), store.forRun(run));
+        return new RunPorts.Ports(
+                new RunNetwork(run, node, transport, membership.directory(), membership::lastLeader),
+                store.forRun(run));
     }
 
     /** Starts and stops hosts to match the leader's view. */

@@ -28,6 +28,7 @@ import idem.verifier.JvmSettings;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -44,6 +45,7 @@ public final class Node implements AutoCloseable {
     private final Workers workers;
     private final ClusterMember member;
     private final Watchdog watchdog;
+    private final WarmUp warmUp;
     private final CompletableFuture<Era> laterEra = new CompletableFuture<>();
 
     /**
@@ -92,6 +94,8 @@ public final class Node implements AutoCloseable {
         member = new ClusterMember(settings.config(), who, transport, machine);
         watchdog =
                 new Watchdog(settings, data.probe(), transport, this::breakdown, workers.suspects(), System::nanoTime);
+        warmUp = new WarmUp(settings.config(), member, this::newHost);
+
         transport.addListener(machine);
         member.start();
         watchdog.start();
@@ -102,6 +106,11 @@ public final class Node implements AutoCloseable {
         return member.refusal();
     }
 
+    /** See {@link WarmUp#start}. */
+    CompletableFuture<Integer> warmUp(Duration length) {
+        return warmUp.start(length);
+    }
+
     /** Completes when the node hears that the cluster has been recovered without it. It should then be closed. */
     CompletableFuture<Era> laterEra() {
         return laterEra;
@@ -109,11 +118,21 @@ public final class Node implements AutoCloseable {
 
     @Override
     public void close() throws IOException {
+        warmUp.close();
         watchdog.close();
         transport.close();
         member.close();
         workers.close();
         data.close();
+    }
+
+    private Machine.Hosted newHost(long run, int node, BlobRef plan, Network network, Blobs blobs) {
+        RunWorkers share = workers.share();
+        HostSettings limits =
+                HostSettings.of(workers.cores(), Runtime.getRuntime().maxMemory());
+        RunHost host = new RunHost(node, plan, network, blobs, share, System::nanoTime, limits);
+        workers.watch(run, share, host::tick, host::outOfMemory);
+        return new Machine.Hosted(host, () -> workers.forget(run, share));
     }
 
     private Reply inspect(List<Long> runs) {
@@ -192,12 +211,8 @@ public final class Node implements AutoCloseable {
 
         @Override
         public Hosted host(long run, int node, BlobRef plan, Network network, Blobs blobs) {
-            RunWorkers share = workers.share();
-            HostSettings limits =
-                    HostSettings.of(workers.cores(), Runtime.getRuntime().maxMemory());
-            RunHost host = new RunHost(node, plan, network, blobs, share, System::nanoTime, limits);
-            workers.watch(run, share, host::tick, host::outOfMemory);
-            return new Hosted(host, () -> workers.forget(run, share));
+            warmUp.close();
+            return newHost(run, node, plan, network, blobs);
         }
 
         /** What waits for shards, or asks the file system, leaves the network's thread. */

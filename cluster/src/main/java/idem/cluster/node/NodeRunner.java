@@ -2,6 +2,8 @@ package idem.cluster.node;
 
 import idem.cluster.transport.Era;
 import java.io.IOException;
+import java.time.Duration;
+import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -27,6 +29,19 @@ public final class NodeRunner implements AutoCloseable {
         NodeRunner runner = new NodeRunner(settings);
         runner.startNode();
         return runner;
+    }
+
+    /** Spends so long on having the runtime compiled, once the node has joined, unless a run comes first. */
+    public synchronized void warmUp(Duration length) {
+        if (node != null && length.isPositive()) {
+            var _ = node.warmUp(length).whenComplete((results, failure) -> {
+                if (failure == null) {
+                    LOG.info("warmed up, on {} rounds of its own program", results);
+                } else if (!(failure instanceof CancellationException)) {
+                    LOG.warn("could not warm up, so the first run will be slower: {}", failure.toString());
+                }
+            });
+        }
     }
 
     /** Completes, with the reason, if the node can't go on. Its process should then stop. */

@@ -1,6 +1,6 @@
 package idem.cluster.node;
 
-import idem.cluster.membership.Membership;
+import idem.cluster.membership.Directory;
 import idem.cluster.protocol.Leader;
 import idem.cluster.transport.Address;
 import idem.cluster.transport.Label;
@@ -8,6 +8,8 @@ import idem.cluster.transport.Linger;
 import idem.cluster.transport.Service;
 import idem.cluster.transport.Transport;
 import idem.engine.ports.Network;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /** One run's packets, from one node. They go straight to the transport, with a label beside them. */
 final class RunNetwork implements Network {
@@ -15,14 +17,16 @@ final class RunNetwork implements Network {
     private final int self;
 
     private final Transport transport;
-    private final Membership membership;
+    private final Directory directory;
+    private final Supplier<@Nullable Leader> lastLeader;
 
-    RunNetwork(long run, int self, Transport transport, Membership membership) {
+    RunNetwork(long run, int self, Transport transport, Directory directory, Supplier<@Nullable Leader> lastLeader) {
         this.run = run;
         this.self = self;
 
         this.transport = transport;
-        this.membership = membership;
+        this.directory = directory;
+        this.lastLeader = lastLeader;
     }
 
     @Override
@@ -32,7 +36,7 @@ final class RunNetwork implements Network {
 
     @Override
     public void toHostLingering(int node, byte[] packet, long lingerNs) {
-        Address address = membership.directory().addressOf(node);
+        Address address = directory.addressOf(node);
         if (address != null) {
             transport.send(address, Service.HOST, new Label(run, self, node), packet, Linger.upTo(lingerNs));
         }
@@ -45,7 +49,7 @@ final class RunNetwork implements Network {
 
     @Override
     public void toCoordinator(byte[] packet) {
-        Leader leader = membership.lastLeader();
+        Leader leader = lastLeader.get();
         if (leader != null) {
             transport.send(leader.address(), Service.COORDINATOR, new Label(run, self, 0), packet);
         }

@@ -1,0 +1,87 @@
+package idem.cluster.node;
+
+import idem.cluster.transport.ClusterConfig;
+import idem.cluster.warmup.Exercise;
+import idem.engine.plan.Submission;
+import idem.verifier.MemoryInput;
+import idem.verifier.ProgramSource;
+import idem.verifier.Verifier;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.concurrent.CancellationException;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * Has the JIT compile the runtime while a new node has nothing to do. On one core that takes many seconds, which the
+ * first run would otherwise pay for, at the pace of its slowest node. Nothing depends on it, and it ends as soon as a
+ * real run comes.
+ */
+final class WarmUp implements AutoCloseable {
+    /** Each loads the program's classes anew, so the JIT learns not to count on any one program's. */
+    private static final int REHEARSALS = 4;
+
+    private static final int SHARDS = 72;
+    private static final Duration POLL = Duration.ofMillis(250);
+
+    /** A voter has joins to serve, so it waits until there has been none for this long. */
+    private static final Duration VOTERS_CALM = Duration.ofSeconds(2);
+
+    private final ClusterConfig config;
+    private final ClusterMember member;
+    private final Rehearsal.HostFactory hosts;
+    private final CompletableFuture<Integer> done = new CompletableFuture<>();
+
+    WarmUp(ClusterConfig config, ClusterMember member, Rehearsal.HostFactory hosts) {
+        this.config = config;
+        this.member = member;
+        this.hosts = hosts;
+    }
+
+    /** Begins once the node has joined. The future counts the results that were saved, or is cancelled by a run. */
+    CompletableFuture<Integer> start(Duration length) {
+        Thread thread = Thread.ofPlatform().name("warm-up").daemon().start(() -> run(length));
+        var _ = done.whenComplete((_, _) -> thread.interrupt());
+        return done;
+    }
+
+    /** Ends it for good, and does not wait. */
+    @Override
+    public void close() {
+        done.cancel(false);
+    }
+
+    private void run(Duration length) {
+        try {
+            awaitCalm();
+            var submission = Submission.inShards(
+                    Verifier.check(ProgramSource.ofClass(Exercise.class), MemoryInput.EMPTY), SHARDS);
+            int results = 0;
+            try (var stage = new Stage(config)) {
+                for (int i = 0; i < REHEARSALS; i++) {
+                    results += new Rehearsal(stage, hosts, submission, i).run(length.dividedBy(REHEARSALS));
+                }
+            }
+            done.complete(results);
+        } catch (InterruptedException | CancellationException _) {
+            close();
+        } catch (IOException | RuntimeException e) {
+            done.completeExceptionally(e);
+        }
+    }
+
+    private void awaitCalm() throws InterruptedException {
+        while (member.hosts().isEmpty()) {
+            Thread.sleep(POLL);
+        }
+        // A run that is under way is heard of just after joining.
+        Thread.sleep(POLL);
+        for (int before = 0; !member.seats().held().isEmpty() && before < liveNodes(); ) {
+            before = liveNodes();
+            Thread.sleep(VOTERS_CALM);
+        }
+    }
+
+    private int liveNodes() {
+        return member.membership().directory().live().size();
+    }
+}

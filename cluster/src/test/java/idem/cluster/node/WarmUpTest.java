@@ -1,0 +1,74 @@
+package idem.cluster.node;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import idem.cluster.client.ClusterClient;
+import idem.cluster.transport.ClusterConfig;
+import idem.cluster.transport.FreePorts;
+import idem.cluster.warmup.Exercise;
+import idem.verifier.MemoryInput;
+import idem.verifier.ProgramSource;
+import idem.verifier.Verifier;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+@Timeout(120)
+class WarmUpTest {
+    @TempDir
+    Path folder;
+
+    @Test
+    void itsProgramMakesProgressOverTlsAndTheClusterNeverHearsOfIt() throws Exception {
+        ClusterConfig config = ClusterConfig.create(folder.resolve("cluster"), FreePorts.onLoopback(1), true);
+        try (Node node = found(config);
+                ClusterClient client = ClusterClient.connect(config)) {
+            assertThat(node.warmUp(Duration.ofSeconds(8)).get()).isPositive();
+
+            assertThat(client.status().lastRun()).isZero();
+            assertThat(client.status().nodes()).hasSize(1);
+        }
+    }
+
+    @Test
+    void itEndsWhenARunComes() throws Exception {
+        ClusterConfig config = ClusterConfig.onLoopback(FreePorts.onLoopback(1));
+        try (Node node = found(config);
+                ClusterClient client = ClusterClient.connect(config)) {
+            CompletableFuture<Integer> warmUp = node.warmUp(Duration.ofHours(1));
+            awaitRehearsing(true);
+
+            var program = Verifier.check(ProgramSource.ofClass(Exercise.class), MemoryInput.EMPTY);
+            long run = client.submit("exercise", program, new byte[0], Map.of());
+
+            while (client.watch(run, 0, Duration.ofSeconds(1)).results().isEmpty()) {
+                assertThat(client.watch(run, 0, Duration.ZERO).status().error()).isEmpty();
+            }
+            assertThat(warmUp).isCancelled();
+            awaitRehearsing(false);
+        }
+    }
+
+    private Node found(ClusterConfig config) throws IOException {
+        var settings =
+                new NodeSettings(config, config.founders().getFirst(), "here", folder.resolve("data"), 1, false, false);
+        Node.format(config, settings.address(), settings.data());
+        return Node.start(settings);
+    }
+
+    private static void awaitRehearsing(boolean wanted) throws InterruptedException {
+        while (wanted
+                != Thread.getAllStackTraces().values().stream()
+                        .flatMap(Arrays::stream)
+                        .anyMatch(frame -> frame.getClassName().equals(Rehearsal.class.getName()))) {
+            TimeUnit.MILLISECONDS.sleep(50);
+        }
+    }
+}
