@@ -1,13 +1,14 @@
 package idem.cli;
 
 import idem.cluster.local.StartCache;
+import java.nio.file.Path;
 import picocli.CommandLine.Command;
 
 /** {@code idem cluster train}. */
 @Command(
         name = "train",
         description = {
-            "Make a cache of classes beside Idem's jars, with which nodes start and warm up sooner.",
+            "Make caches of classes beside Idem's jars, with which nodes and `idem submit` start sooner.",
             "Do this before copying the jars to other machines."
         })
 final class ClusterTrainCommand extends Subcommand {
@@ -16,11 +17,13 @@ final class ClusterTrainCommand extends Subcommand {
         StartCache cache = StartCache.ofThisBuild()
                 .orElseThrow(
                         () -> CommandException.badUsage("Idem is not running from its jars; start it with ./idem"));
+        String named = System.getenv("IDEM_CLIENT_CACHE");
+        Path clientCache = named == null ? null : Path.of(named);
         Setup.attempt(() -> {
-            Training.make(cache, true);
+            Training.make(cache, true, clientCache);
             return cache;
         });
-        stdout().println("wrote " + cache.file());
+        stdout().println("wrote " + cache.file() + (clientCache == null ? "" : " and " + clientCache));
         return ExitCode.DONE;
     }
 }

@@ -14,7 +14,13 @@ import picocli.CommandLine.Option;
 
 /** {@code idem submit}. */
 @Command(name = "submit", description = "Run a program on a cluster that is up. Ctrl-C stops the waiting, not the run.")
-final class SubmitCommand extends ClientCommand {
+final class SubmitCommand extends Subcommand {
+    @Mixin
+    private ClusterOption cluster = new ClusterOption();
+
+    @Mixin
+    private JsonOption json = new JsonOption();
+
     @Mixin
     private ProgramOptions program = new ProgramOptions();
 
@@ -28,12 +34,20 @@ final class SubmitCommand extends ClientCommand {
     private boolean detach;
 
     @Override
-    int call(ClusterClient client) throws IOException {
+    public Integer call() throws IOException, InterruptedException {
         if (detach && (out != null || manifest.isNamed())) {
             throw CommandException.badUsage(
                     "--detach does not wait for results; fetch them later with `idem results` and its --out and --manifest");
         }
-        Candidate candidate = Candidate.of(program);
+        // The check takes a second or more, and so does finding the leader of a large cluster.
+        try (var check = new Background<>("check", () -> Candidate.of(program));
+                ClusterClient client = cluster.connect(ClusterClient.USUAL_PATIENCE);
+                var _ = new Background<>("find-leader", client::status)) {
+            return submit(check.join(), client);
+        }
+    }
+
+    private int submit(Candidate candidate, ClusterClient client) throws IOException {
         manifest.prepare(out);
         if (out != null) {
             out.prepare();

@@ -10,11 +10,14 @@ import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.StringWriter;
 import java.io.Writer;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 
 /** Makes the {@link StartCache}, by recording a node that has no seat while it runs some of the examples. */
 public final class Training {
@@ -34,14 +37,16 @@ public final class Training {
         StartCache cache = StartCache.ofThisBuild().orElse(null);
         if (nodes >= CROWD && cache != null && !cache.exists()) {
             try {
-                make(cache, false);
+                make(cache, false, null);
             } catch (IOException e) {
                 System.err.println("idem: the nodes start without a cache of classes: " + e.getMessage());
             }
         }
     }
 
-    static void make(StartCache cache, boolean tls) throws IOException, InterruptedException {
+    /** Makes the cache for nodes, and one for {@code idem submit} too if that is given a place. */
+    static void make(StartCache cache, boolean tls, @Nullable Path clientCache)
+            throws IOException, InterruptedException {
         Path draft = Files.createTempFile(cache.file().getParent(), "draft-", ".aot");
         NodeOptions recorded = SMALL.withJvmOptions(cache.optionsToRecord(draft));
         try (LocalCluster cluster = LocalCluster.start(Seat.MOST + 1, SMALL, tls)) {
@@ -49,6 +54,9 @@ public final class Training {
             try (LocalCluster again = LocalCluster.start(cluster.folder(), recorded, Lifetime.TIED)) {
                 for (String program : PROGRAMS) {
                     run(program, cluster.folder());
+                }
+                if (clientCache != null) {
+                    recordClient(cache, clientCache, cluster.folder());
                 }
                 end(again.node(Seat.MOST), draft);
             }
@@ -70,6 +78,30 @@ public final class Training {
         if (exitCode != ExitCode.DONE) {
             throw new IOException(
                     "training on " + program + " failed: " + errors.toString().strip());
+        }
+    }
+
+    /** The program has many objects, since the time that a client takes grows with those. */
+    private static void recordClient(StartCache cache, Path file, Path cluster)
+            throws IOException, InterruptedException {
+        Path draft = Files.createTempFile(file.getParent(), "draft-", ".aot");
+        try {
+            List<String> command = new ArrayList<>(cache.javaToRecordClient(draft));
+            command.addAll(List.of(IdemCommand.class.getName(), "submit", "fanout", "--set", "holders=20000"));
+            command.addAll(List.of(
+                    "--cluster",
+                    cluster.toString(),
+                    "--out",
+                    cluster.resolve("results").toString()));
+            Process client =
+                    new ProcessBuilder(command).redirectErrorStream(true).start();
+            String said = new String(client.getInputStream().readAllBytes(), StandardCharsets.UTF_8);
+            if (client.waitFor() != 0 || Files.size(draft) == 0) {
+                throw new IOException("training a client failed: " + said.strip());
+            }
+            Files.move(draft, file, StandardCopyOption.ATOMIC_MOVE);
+        } finally {
+            Files.deleteIfExists(draft);
         }
     }
 

@@ -26,6 +26,8 @@ import idem.verifier.program.CheckedProgram;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
+import java.util.IdentityHashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -115,17 +117,18 @@ public final class ClusterClient implements AutoCloseable {
         CompletableFuture<BlobRef> storedJar = blobs.putLasting(jar);
         byte[] inputs = InputHashes.CODEC.encode(new InputHashes(new TreeMap<>(inputHashes)));
         CompletableFuture<BlobRef> storedInputs = blobs.putLasting(inputs);
+        Map<byte[], CompletableFuture<BlobRef>> uploads = Collections.synchronizedMap(new IdentityHashMap<>());
+        Consumer<byte[]> upload = content -> uploads.put(content, blobs.putLasting(content));
         Submission submission =
-                Submission.of(program, cores.length, IntStream.of(cores).sum());
+                Submission.of(program, cores.length, IntStream.of(cores).sum(), upload);
+        upload.accept(submission.plan());
         List<byte[]> contents = Stream.concat(Stream.of(submission.plan()), submission.packs().stream())
                 .toList();
         long bytes = (long) jar.length
                 + inputs.length
                 + contents.stream().mapToLong(content -> content.length).sum();
-        List<CompletableFuture<BlobRef>> uploads =
-                contents.stream().map(blobs::putLasting).toList();
-        List<BlobRef> stored = uploads.stream()
-                .map(upload -> transfer(upload, bytes, "store the program"))
+        List<BlobRef> stored = contents.stream()
+                .map(content -> transfer(Objects.requireNonNull(uploads.get(content)), bytes, "store the program"))
                 .toList();
         Origin origin = new Origin(
                 name,

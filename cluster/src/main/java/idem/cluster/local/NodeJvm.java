@@ -28,10 +28,13 @@ public final class NodeJvm {
 
     private static final int LOCAL_TOUCHED_MIB = 320;
 
-    private static final List<String> ALWAYS = List.of(
+    /** What the launcher gives every JVM. */
+    static final List<String> LAUNCHER = List.of(
             "-XX:-OmitStackTraceInFastThrow",
             "--sun-misc-unsafe-memory-access=allow",
-            "--enable-native-access=ALL-UNNAMED",
+            "--enable-native-access=ALL-UNNAMED");
+
+    private static final List<String> ALWAYS = List.of(
             // Making a method suspendable can take it over the size at which the JIT gives up.
             "-XX:-DontCompileHugeMethods",
             // Only optimized callers use the processor's SHA instructions, and these two are quick to compile.
@@ -47,6 +50,8 @@ public final class NodeJvm {
             "-XX:CompileCommand=dontinline,idem.engine.channels.BatchWriter::end",
             "-XX:CompileCommand=dontinline,idem.engine.snapshot.StreamWriter::makeRoom",
             "-XX:CompileCommand=dontinline,idem.engine.snapshot.ChunkName::of",
+            "-XX:CompileCommand=dontinline,idem.engine.trace.Chain::*",
+            "-XX:CompileCommand=dontinline,idem.engine.trace.TimeSheet::add*",
             // Twice the usual. A program's loops are inlined among its sends, and reload what no longer fits in
             // registers.
             "-XX:LoopUnrollLimit=120",
@@ -86,7 +91,8 @@ public final class NodeJvm {
 
     /** Returns the usual options, and then {@code chosen}, which override them. */
     static List<String> options(int heapMiB, int cores, boolean ownMachine, List<String> chosen) {
-        List<String> options = new ArrayList<>(ALWAYS);
+        List<String> options = new ArrayList<>(LAUNCHER);
+        options.addAll(ALWAYS);
         options.add("-Xmx" + heapMiB + "m");
         boolean ownCollector = chosen.stream().anyMatch(option -> option.matches("-XX:\\+Use\\w+GC"));
         if (!ownCollector) {

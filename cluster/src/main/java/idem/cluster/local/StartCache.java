@@ -8,6 +8,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.FileTime;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.Collectors;
@@ -27,10 +28,10 @@ public final class StartCache {
     private static final List<String> PORTABLE = List.of(
             "-XX:+UnlockDiagnosticVMOptions",
             // These are machine code, and the cache may be copied to another kind of processor.
-            "-XX:-AOTAdapterCaching",
-            // Replaying profiles costs about as much in compiling as it saves.
-            "-XX:-AOTRecordTraining",
-            "-XX:-AOTReplayTraining");
+            "-XX:-AOTAdapterCaching");
+
+    /** On a node, replaying profiles costs about as much in compiling as it saves. */
+    private static final List<String> NO_PROFILES = List.of("-XX:-AOTRecordTraining", "-XX:-AOTReplayTraining");
 
     private static final Optional<StartCache> OF_THIS_BUILD = find();
 
@@ -57,11 +58,23 @@ public final class StartCache {
 
     /** Returns the options with which a node writes a cache to {@code draft} when it is asked to end. */
     public List<String> optionsToRecord(Path draft) {
-        return portable("-XX:AOTCacheOutput=" + draft);
+        return portable(NO_PROFILES, "-XX:AOTCacheOutput=" + draft);
+    }
+
+    /**
+     * Returns the command of a JVM that writes a cache for clients to {@code draft} when it ends. That one holds method
+     * profiles too, since a client has cores to compile on, and little time to gather any.
+     */
+    public List<String> javaToRecordClient(Path draft) {
+        List<String> command = new ArrayList<>(
+                List.of(Path.of(System.getProperty("java.home"), "bin", "java").toString(), "-cp", classPath()));
+        command.addAll(NodeJvm.LAUNCHER);
+        command.addAll(portable(List.of(), "-XX:AOTCacheOutput=" + draft));
+        return command;
     }
 
     List<String> optionsToUse() {
-        return portable("-XX:AOTCache=" + file);
+        return portable(NO_PROFILES, "-XX:AOTCache=" + file);
     }
 
     /** Lists the jars as the launcher does. */
@@ -86,7 +99,7 @@ public final class StartCache {
         return new StartCache(jars, folder.resolve("node-" + Long.toHexString(build.getValue()) + ".aot"));
     }
 
-    private List<String> portable(String option) {
+    private List<String> portable(List<String> profiles, String option) {
         try {
             for (Path jar : jars) {
                 if (!Files.getLastModifiedTime(jar).equals(JAR_TIME)) {
@@ -96,7 +109,9 @@ public final class StartCache {
         } catch (IOException readOnly) {
             return List.of();
         }
-        return Stream.concat(PORTABLE.stream(), Stream.of(option)).toList();
+        return Stream.of(PORTABLE, profiles, List.of(option))
+                .flatMap(List::stream)
+                .toList();
     }
 
     private static Optional<StartCache> find() {

@@ -8,11 +8,14 @@ import java.util.concurrent.CompletableFuture;
 /** Stores and fetches lasting blobs from a process that has no disk in the cluster. It keeps trying, as {@link Blobs} does. */
 public final class BlobClient implements AutoCloseable {
     /** Bounds the pieces that wait in memory when a program has hundreds of packs. */
-    private static final int PUTS_AT_ONCE = 16;
+    private static final int BYTES_AT_ONCE = 16 * BlobRequest.PIECE_BYTES;
+
+    /** A small blob's time goes on connecting and syncing, so more of those go at once, but not so many as to swamp a disk. */
+    private static final int LEAST_BYTES_PER_PUT = BlobRequest.PIECE_BYTES / 4;
 
     private final Disks disks;
     private final Operations operations;
-    private final Turns puts = new Turns(PUTS_AT_ONCE);
+    private final Turns puts = new Turns(BYTES_AT_ONCE);
 
     public BlobClient(Transport transport, DiskDirectory directory) {
         disks = new Disks(transport, directory, transport.loop());
@@ -25,6 +28,7 @@ public final class BlobClient implements AutoCloseable {
                 disks.loop().offload(() -> Content.of(new Shelf.Lasting(), bytes)),
                 content -> puts.admit(
                         put,
+                        Math.clamp(bytes.length, LEAST_BYTES_PER_PUT, BlobRequest.PIECE_BYTES),
                         () -> new Put(
                                 put,
                                 disks,

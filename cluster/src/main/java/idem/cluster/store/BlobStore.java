@@ -121,7 +121,7 @@ public final class BlobStore implements AutoCloseable {
         public CompletableFuture<BlobRef> putCheckpoint(int epoch, byte[] content) {
             return underWay.start(put -> put.when(
                     disks.loop().offload(() -> Content.of(new Shelf.Checkpoint(run, epoch), content)),
-                    hashed -> checkpointTurns.admit(put, () -> {
+                    hashed -> checkpointTurns.admit(put, 1, () -> {
                         var _ = put(put, hashed).fullyHeld().thenAcceptBoth(put.result, this::noteCopies);
                     })));
         }

@@ -40,8 +40,8 @@ final class Turns {
     }
 
     /** Takes a step in its turn, which lasts until the operation ends. */
-    void admit(Operation<?> operation, Runnable step) {
-        Turn turn = take(1);
+    void admit(Operation<?> operation, int permits, Runnable step) {
+        Turn turn = take(permits);
         operation.atEnd(turn::end);
         operation.when(turn.granted, _ -> step.run());
     }

@@ -5,6 +5,15 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.function.IntFunction;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
 
 /**
  * The shards' initial images, as encoded {@link Pack}s. Small images share one. A large image has packs to itself, so that
@@ -20,47 +29,62 @@ record Packing(List<byte[]> packs, int[] firstPack, int[] lastPack) {
     /** Every node is told of every pack, so there must not be too many. */
     private static final int MOST_PARTS = 16;
 
-    static Packing of(List<byte[]> images) {
-        List<Map<Integer, byte[]>> packs = new ArrayList<>();
-        int[] firstPack = new int[images.size()];
-        int[] lastPack = new int[images.size()];
-        int open = -1;
-        long openBytes = 0;
-        for (int shard = 0; shard < images.size(); shard++) {
-            byte[] image = images.get(shard);
-            if (image.length >= LEAST_PACK_BYTES) {
+    /** Writes and packs the images on all cores, and hands each pack to {@code onPack} as soon as it is made. */
+    static Packing of(int shards, IntFunction<byte[]> imageOf, Consumer<byte[]> onPack) {
+        Function<Map<Integer, byte[]>, byte[]> seal = images -> {
+            byte[] pack = Pack.CODEC.encode(Pack.of(images));
+            onPack.accept(pack);
+            return pack;
+        };
+        // Hubs are the last shards, and the likeliest to be large, so they go first.
+        byte[][] smallImages = new byte[shards][];
+        Map<Integer, List<byte[]>> parts = new ConcurrentHashMap<>();
+        var next = new AtomicInteger(shards);
+        IntStream.range(0, shards).parallel().forEach(_ -> {
+            int shard = next.decrementAndGet();
+            byte[] image = imageOf.apply(shard);
+            if (image.length < LEAST_PACK_BYTES) {
+                smallImages[shard] = image;
+            } else {
+                parts.put(
+                        shard,
+                        cut(image).map(part -> seal.apply(Map.of(shard, part))).toList());
+            }
+        });
+
+        List<Supplier<byte[]>> packs = new ArrayList<>();
+        int[] firstPack = new int[shards];
+        int[] lastPack = new int[shards];
+        Map<Integer, byte[]> open = Map.of();
+        int openPack = 0;
+        long openBytes = LEAST_PACK_BYTES;
+        for (int shard = 0; shard < shards; shard++) {
+            List<byte[]> own = parts.get(shard);
+            if (own != null) {
                 firstPack[shard] = packs.size();
-                for (byte[] part : cut(image)) {
-                    packs.add(Map.of(shard, part));
-                }
+                own.forEach(part -> packs.add(() -> part));
                 lastPack[shard] = packs.size() - 1;
                 continue;
             }
-            if (open < 0 || openBytes >= LEAST_PACK_BYTES) {
-                open = packs.size();
+            if (openBytes >= LEAST_PACK_BYTES) {
+                Map<Integer, byte[]> images = new TreeMap<>();
+                open = images;
+                openPack = packs.size();
                 openBytes = 0;
-                packs.add(new TreeMap<>());
+                packs.add(() -> seal.apply(images));
             }
-            firstPack[shard] = open;
-            lastPack[shard] = open;
-            packs.get(open).put(shard, image);
-            openBytes += image.length;
+            firstPack[shard] = openPack;
+            lastPack[shard] = openPack;
+            open.put(shard, smallImages[shard]);
+            openBytes += smallImages[shard].length;
         }
-        return new Packing(
-                packs.parallelStream()
-                        .map(pack -> Pack.CODEC.encode(Pack.of(pack)))
-                        .toList(),
-                firstPack,
-                lastPack);
+        return new Packing(packs.parallelStream().map(Supplier::get).toList(), firstPack, lastPack);
     }
 
-    private static List<byte[]> cut(byte[] image) {
+    private static Stream<byte[]> cut(byte[] image) {
         int count = Math.clamp(image.length / LEAST_PART_BYTES, 1, MOST_PARTS);
-        List<byte[]> parts = new ArrayList<>();
-        for (long part = 0; part < count; part++) {
-            parts.add(Arrays.copyOfRange(
-                    image, (int) (part * image.length / count), (int) ((part + 1) * image.length / count)));
-        }
-        return parts;
+        return LongStream.range(0, count)
+                .mapToObj(part -> Arrays.copyOfRange(
+                        image, (int) (part * image.length / count), (int) ((part + 1) * image.length / count)));
     }
 }

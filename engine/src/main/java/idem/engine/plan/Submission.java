@@ -10,7 +10,7 @@ import java.util.List;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
-import java.util.stream.IntStream;
+import java.util.function.Consumer;
 
 /**
  * A checked program as the blobs that a run starts from. Its input is not among them: whatever the wiring kept of it is
@@ -23,27 +23,26 @@ public record Submission(byte[] plan, List<byte[]> packs, int shards, Line line)
     /** Whoever takes over one of a lost node's shards then has only a third more to do. */
     private static final int LEAST_SHARDS_PER_NODE = 3;
 
-    /** Prepares a program for a cluster of {@code nodes}, which have {@code cores} in all. */
-    public static Submission of(CheckedProgram program, int nodes, int cores) {
+    /** Prepares a program for a cluster of {@code nodes}, which have {@code cores} in all.
+     *
+     * @param onPack is given each of the packs as soon as it is made, on any thread, so that storing it can begin
+     */
+    public static Submission of(CheckedProgram program, int nodes, int cores, Consumer<byte[]> onPack) {
         int many = Math.multiplyExact(Math.max(cores, 1), SHARDS_PER_CORE);
         int few = Math.max(cores, Math.max(nodes, 1) * LEAST_SHARDS_PER_NODE);
-        return inShards(program, Grain.choose(sendersIn(program), few, many), nodes);
+        return inShards(program, Grain.choose(sendersIn(program), few, many), nodes, onPack);
     }
 
     /** Prepares a program with about {@code wantedShards}; busy objects may get a few more of their own. */
     public static Submission inShards(CheckedProgram program, int wantedShards) {
-        return inShards(program, wantedShards, wantedShards);
+        return inShards(program, wantedShards, wantedShards, _ -> {});
     }
 
-    private static Submission inShards(CheckedProgram program, int wantedShards, int nodes) {
+    private static Submission inShards(CheckedProgram program, int wantedShards, int nodes, Consumer<byte[]> onPack) {
         var runnable = CompletableFuture.supplyAsync(() -> runnableClasses(program));
         Partition partition = Partition.of(sendersIn(program), wantedShards, nodes);
         var writer = new InitialImages(program, partition);
-        List<byte[]> images = IntStream.range(0, partition.shards())
-                .parallel()
-                .mapToObj(writer::imageOf)
-                .toList();
-        Packing packing = Packing.of(images);
+        Packing packing = Packing.of(partition.shards(), writer::imageOf, onPack);
         Names names = Names.of(program.objects().stream().map(WiredObject::name).toList());
         var plan = new Plan(
                 program.classes(),

@@ -4,7 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Queue;
 import java.util.Random;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import org.junit.jupiter.api.Test;
 
 class PackingTest {
@@ -21,7 +23,9 @@ class PackingTest {
             random.nextBytes(images.getLast());
         }
 
-        Packing packing = Packing.of(images);
+        Queue<byte[]> handedOver = new ConcurrentLinkedQueue<>();
+        Packing packing = Packing.of(images.size(), images::get, handedOver::add);
+        assertThat(handedOver).containsExactlyInAnyOrderElementsOf(packing.packs());
         for (int shard = 0; shard < sizes.length; shard++) {
             List<byte[]> own = packing.packs().subList(packing.firstPack()[shard], packing.lastPack()[shard] + 1);
             assertThat(own.size()).isEqualTo(packs[shard]);
