@@ -100,18 +100,32 @@ final class Sockets implements AutoCloseable {
         Executor resolver = address.isLoopback() ? Runnable::run : lookUps;
         resolver.execute(() -> {
             try {
-                bootstrap.connect(resolve(address)).addListener(attempt -> {
+                bootstrap.connect(resolve(address)).addListener((ChannelFuture attempt) -> {
                     if (!attempt.isSuccess()) {
                         connection.fail(
                                 attempt.cause() instanceof IOException known
                                         ? known
                                         : new IOException(attempt.cause()));
+                    } else {
+                        refuseIfSelf(attempt.channel(), connection);
                     }
                 });
             } catch (UnknownHostException e) {
                 connection.reset(String.valueOf(e.getMessage()));
             }
         });
+    }
+
+    /**
+     * If nothing listens on a port of this machine, the system may pick that very port to call it from, and the socket then
+     * answers itself. It is reset rather than closed, so that the port is free at once for the node that it belongs to.
+     */
+    private static void refuseIfSelf(Channel channel, Connection connection) {
+        if (channel.localAddress().equals(channel.remoteAddress())) {
+            channel.config().setOption(ChannelOption.SO_LINGER, 0);
+            var _ = channel.close();
+            connection.fail(new ConnectException("Connection refused: the socket reached only itself"));
+        }
     }
 
     /** Tells a machine that answered "nothing listens here" from one that did not answer. */

@@ -1,0 +1,53 @@
+package idem.cluster.transport;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.abort;
+
+import io.netty.channel.EventLoop;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.net.Socket;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
+import org.junit.jupiter.api.Test;
+
+class SocketsTest {
+    private static final long HEAP_BYTES = 1 << 30;
+    private static final Duration PATIENCE = Duration.ofSeconds(10);
+
+    /** The system goes through its ports for outgoing connections, and so comes to the one that is being called. */
+    @Test
+    void aSocketThatReachesItselfIsRefusedAndLeavesThePortFree() throws IOException {
+        Address down = Address.loopback(portOfAnOutgoingConnection());
+        try (var links = new TcpLinks(ClusterConfig.onLoopback(List.of(down)), null, 1, HEAP_BYTES);
+                var sockets = new Sockets(null, 1)) {
+            for (long startNs = System.nanoTime(); System.nanoTime() - startNs < PATIENCE.toNanos(); ) {
+                EventLoop loop = sockets.nextLoop();
+                var connection = new Connection(links, loop, null, new Outbox(new AtomicLong(), HEAP_BYTES));
+                var answer = new CompletableFuture<byte[]>();
+                connection.call(Service.RAFT, new byte[0], answer);
+                sockets.dial(down, loop, connection);
+
+                String failure =
+                        answer.handle((_, thrown) -> String.valueOf(thrown)).join();
+                assertThat(failure).contains("refused");
+                if (failure.contains("itself")) {
+                    sockets.listen(down, _ -> connection);
+                    return;
+                }
+            }
+        }
+        abort("this system never called a port from itself");
+    }
+
+    private static int portOfAnOutgoingConnection() throws IOException {
+        try (var server = new ServerSocket(0, 1, InetAddress.getLoopbackAddress());
+                var socket = new Socket(server.getInetAddress(), server.getLocalPort())) {
+            socket.setSoLinger(true, 0);
+            return socket.getLocalPort();
+        }
+    }
+}
