@@ -25,6 +25,20 @@ every commit still needed three real copies. The harm was hidden: a group that s
 way of losing a sender. Rejected by reasoning: a sender of our own, which means copying Ratis's, and trimming less, which
 only makes the race rarer. In the trial above, both leaders stepped down within 3 s, and the next offers succeeded.
 
+## An empty log is a witness
+
+Within those 3 s, the simulator wiped another of three voters and restarted the rest, and the group stayed down. We first took that for two
+lost disks, and stopped drawing it. That was wrong. Every commit had needed both of the old voters, so the one that was left held them all,
+and the empty seat could have said so. `Survey` passed over every empty log, because a founder that has been formatted again looks like one.
+
+A seat that a leader made has a random name, and nothing makes it a second time. Its log is empty only if it was sent nothing, or if its disk is
+stale, which the survey's counting allows for already. So it now counts as any short log does, and the simulator draws the case again (`SeatsTest`).
+
+Rejected by reasoning: keeping the seat from counting until it has the log, by adding it as a listener first, or by keeping its dead sender in
+Ratis's list. The first doubles the changes of configuration, and the second leans on more of Ratis's internals. Neither is needed, since
+Raft is safe with a voter that is behind. A founder that was never sent the first entry still counts as lost when it restarts: its disk is, byte for
+byte, one that was formatted again, and that one may have held the only other copy of an entry.
+
 ## The worse bug
 
 Reading the follower's side showed that Ratis knows an append that is under way only by its first index. If a new leader's

@@ -20,7 +20,7 @@ real network thread goes round its sockets, and reads all that each has. The mod
 | found by | what happened | now |
 | --- | --- | --- |
 | 4 of the first 2,000 schedules, of which we read three | A group grew from one seat to two, the new one was sent nothing, and both restarted. The founder needed its vote, and its empty log named nobody to survey. | A seat also surveys those that ask it (`SeatsTest`). |
-| 11 of the next 10,100, of which we read six | Four were the model's fault: a leader that could not commit its first entry never stepped down, which an idle Ratis does. In one, only seats that were current knew of the empty one, and they asked nobody. In one, a disk was wiped while another of three voters had been sent nothing. | The model steps down. A current seat without a leader makes itself known. The last is beyond what the group survives, so it is documented, and no longer drawn. |
+| 11 of the next 10,100, of which we read six | Four were the model's fault: a leader that could not commit its first entry never stepped down, which an idle Ratis does. In one, only seats that were current knew of the empty one, and they asked nobody. In one, a disk was wiped while another of three voters had been sent nothing. | The model steps down. A current seat without a leader makes itself known. For the last, [an empty log now counts as a witness](a-seat-that-logged-nothing.md#an-empty-log-is-a-witness). |
 | counting peers | Nodes that had just joined knew themselves, but not those before them, and all took the same place in the grid. One node had 174 peers of 200, for good. | A node has no place until a view gives it one, and idle connections that leave the grid are closed. |
 | an overload | [Healthy nodes were suspected](judged-by-neighbours.md#an-overload). | |
 

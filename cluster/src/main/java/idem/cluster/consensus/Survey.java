@@ -81,13 +81,21 @@ final class Survey {
             return !seats.isEmpty() && heard.size() == seats.size();
         }
         long current = heard.stream().filter(SeatReport::current).count();
-        long witnesses = heard.stream()
-                .filter(report -> report.current() || !report.log().equals(LogPosition.EMPTY))
-                .count();
+        long witnesses = seats.stream().filter(this::isWitness).count();
         long missing = seats.stream().filter(seat -> lost.contains(seat.id())).count();
         int minority = (seats.size() - 1) / 2;
         boolean nobodyLeftToAsk = heard.size() + missing == seats.size();
         return current > minority || (nobodyLeftToAsk && witnesses > minority) || (waited && witnesses > minority + 1);
+    }
+
+    /**
+     * A seat that a leader made is made only once, so its empty log is merely a short one. That of a founder may be a lost
+     * disk that was formatted again.
+     */
+    private boolean isWitness(Seat seat) {
+        SeatReport report = reports.get(seat.id());
+        return report != null
+                && (report.current() || !report.log().equals(LogPosition.EMPTY) || Seat.termOf(seat.id()) > 0);
     }
 
     private SeatReport mostAdvanced() {

@@ -72,6 +72,12 @@ class SurveyTest {
     }
 
     @Test
+    void anEmptyLogIsAWitnessUnlessItsSeatCouldHaveBeenFormattedAgain() {
+        assertThat(floorWithOneLostSeatAndAnEmpty("1-a")).contains(new Fence.Floor(2, COMMITTED));
+        assertThat(floorWithOneLostSeatAndAnEmpty("0-2")).isEmpty();
+    }
+
+    @Test
     void fourOfFiveSufficeOnlyAfterTheFifthHasHadItsTime() {
         Seating seating = new Seating(seats(0, 5), List.of());
         Survey survey = survey(
@@ -105,6 +111,15 @@ class SurveyTest {
         assertThat(fence.admitsCandidate(3, COMMITTED, false)).isTrue();
         assertThat(fence.isCurrent(COMMITTED)).isFalse();
         assertThat(fence.isCurrent(new LogPosition(3, 12))).isTrue();
+    }
+
+    private static Optional<Fence.Floor> floorWithOneLostSeatAndAnEmpty(String id) {
+        List<Seat> seats = Stream.concat(seats(0, 2).stream(), Stream.of(new Seat(id, Address.loopback(2000))))
+                .toList();
+        Survey survey = new Survey("0-0", new SeatReport(2, COMMITTED, new Seating(seats, List.of()), false));
+        survey.add("0-1", null);
+        survey.add(id, new SeatReport(0, LogPosition.EMPTY, new Seating(List.of(), List.of()), false));
+        return survey.floor(true);
     }
 
     private static Survey survey(Seating seating, int holders, List<Fate> fates) {

@@ -163,7 +163,6 @@ final class RandomFaults {
         List<Seat> seats = world.history.seats();
         boolean bearable = seats.size() >= 3
                 && seats.stream().noneMatch(seat -> spoiltSeats.contains(seat.id()))
-                && leavesEnoughLogs(seats, server)
                 && server.disk.blobs.keySet().stream()
                         .noneMatch(copy -> copy.shelf() instanceof Shelf.Lasting && world.copiesOf(copy.sha256()) < 2);
         if (bearable) {
@@ -174,23 +173,6 @@ final class RandomFaults {
             server.disk =
                     wiped ? world.newDisk() : Objects.requireNonNull(backup).copy();
         }
-    }
-
-    /** A voter that was sent nothing is as good as a lost one, and a group reopens only on more logs than a minority. */
-    private boolean leavesEnoughLogs(List<Seat> seats, Server spoilt) {
-        long logs = seats.stream()
-                .filter(seat -> !seat.address().equals(spoilt.address) && !isEmpty(seat))
-                .count();
-        return logs > (seats.size() - 1) / 2;
-    }
-
-    private boolean isEmpty(Seat seat) {
-        return world.serverAt(seat.address())
-                        .disk
-                        .seats
-                        .getOrDefault(seat.id(), SeatState.BLANK)
-                        .last()
-                == null;
     }
 
     private List<Server> some() {

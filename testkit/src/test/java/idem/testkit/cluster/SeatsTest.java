@@ -1,6 +1,9 @@
 package idem.testkit.cluster;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import java.util.List;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -19,6 +22,25 @@ class SeatsTest {
 
         (ofBoth ? world.servers : List.of(newcomer)).forEach(server -> world.kill(server, false));
         scene.pass(10);
+        world.servers.forEach(world::boot);
+
+        scene.finish();
+    }
+
+    /** Only one of the three disks then holds anything, but the empty one shows that no entry did without it. */
+    @Test
+    void aGroupOfThreeOutlastsAWipedDiskBeforeItsNewSeatHasLoggedAnything() {
+        var scene = new Scene(Periods.on(2, 2), 2, 1);
+        World world = scene.world;
+        Server wiped = scene.followers().getFirst();
+        world.doomedSenders = 1;
+        Server newcomer = world.addServer();
+        world.boot(newcomer);
+        scene.await("the third voter", 10, () -> scene.voters().contains(newcomer));
+        assertThat(newcomer.disk.seats.values()).containsExactly(SeatState.BLANK);
+
+        world.servers.forEach(server -> world.kill(server, false));
+        wiped.disk = world.newDisk();
         world.servers.forEach(world::boot);
 
         scene.finish();
