@@ -51,3 +51,21 @@ A huddled run counted its allocations, and a node that it filled all the same wi
 - **Replace the host, and deal again.** The deal is a function of the graph and the members, so any leader can tell whether the placer was to blame, and nothing is counted or remembered.
 
 The price is that an object which fits nowhere may fill two or three nodes before its run fails, and that a gathered run now fills its node without warning.
+
+## Ties that are only chance
+
+An audit of 50 nodes on an overloaded machine failed, because a ring whose stations spawn children had saved 8 of 144 results after 90 s. Its record showed the ring
+partly gathered all that time, so we first looked for a cause in the cut links. But the simulator showed the same without any fault: on 50 nodes, 40 ms apart, such a ring
+(`Errands`) took 1,162 s, against 2 s on one.
+
+Children are spread over all shards. A run that makes 40 hops a second shows 40 of its thousands of ties in each measurement, and different ones the next time. The search joined
+those pairs, forecast that nothing would cross any more, and did so again two seconds later. The slower the run, the less it showed, so it never got out.
+
+| tried | 12 nodes | 50 nodes |
+| --- | --- | --- |
+| As it was | 85 s | 1,162 s |
+| Also weigh all shards on one node | gathered after 16 s | 1,162 s: the chance pairs still seemed cheaper |
+| That, and a receiver is listed only once it has had a second batch (`TrafficCounter`) | 4 s | 3 s |
+
+Batches for receivers that are not listed still count as crossing, and only gathering everything is forecast to end them. At 10 ms a shard, that is never worth it for more
+than about 900 shards, so such a run stays slow on more than 150 nodes (reasoning only). It would need children to start near their parents.

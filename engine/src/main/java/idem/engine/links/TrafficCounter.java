@@ -5,35 +5,46 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.IntPredicate;
+import java.util.function.LongUnaryOperator;
 
 /** Counts a shard's batches by receiver. */
 final class TrafficCounter {
     /** Every report carries them, and a shard with more can't be near them all anyway. */
     private static final int MOST_RECEIVERS = 12;
 
-    private final Map<Integer, Long> counts = new HashMap<>();
+    private Map<Integer, Long> counts = new HashMap<>();
+    /** Those of the last stretch in which anything was sent. */
+    private Set<Integer> earlierReceivers = Set.of();
 
     void count(int receiver) {
         counts.merge(receiver, 1L, Long::sum);
     }
 
-    /** Sums up the last {@code elapsedNs}, and starts again. */
+    /**
+     * Sums up the last {@code elapsedNs}, and starts again. A receiver that has had only one batch is not listed: that says
+     * nothing of the next, and a placer that followed such chances would move shards for ever.
+     */
     Traffic take(long elapsedNs, IntPredicate isRemote) {
-        counts.replaceAll((_, count) -> Math.round((double) count * Traffic.SECONDS * 1e9 / (double) elapsedNs));
-        List<Map.Entry<Integer, Long>> mostFirst = counts.entrySet().stream()
+        LongUnaryOperator rate = count -> Math.round((double) count * Traffic.SECONDS * 1e9 / (double) elapsedNs);
+        List<Integer> listed = counts.entrySet().stream()
+                .filter(receiver -> receiver.getValue() > 1 || earlierReceivers.contains(receiver.getKey()))
                 .sorted(Map.Entry.comparingByValue(Comparator.reverseOrder()))
+                .limit(MOST_RECEIVERS)
+                .map(Map.Entry::getKey)
                 .toList();
-        List<Map.Entry<Integer, Long>> listed = mostFirst.subList(0, Math.min(MOST_RECEIVERS, mostFirst.size()));
         var traffic = new Traffic(
-                listed.stream().mapToInt(Map.Entry::getKey).toArray(),
-                listed.stream().mapToLong(Map.Entry::getValue).toArray(),
-                mostFirst.stream()
-                        .skip(MOST_RECEIVERS)
-                        .filter(other -> isRemote.test(other.getKey()))
+                listed.stream().mapToInt(receiver -> receiver).toArray(),
+                listed.stream().mapToLong(counts::get).map(rate).toArray(),
+                rate.applyAsLong(counts.entrySet().stream()
+                        .filter(other -> !listed.contains(other.getKey()) && isRemote.test(other.getKey()))
                         .mapToLong(Map.Entry::getValue)
-                        .sum());
-        counts.clear();
+                        .sum()));
+        if (!counts.isEmpty()) {
+            earlierReceivers = counts.keySet();
+            counts = new HashMap<>();
+        }
         return traffic;
     }
 }

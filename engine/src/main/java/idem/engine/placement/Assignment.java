@@ -3,12 +3,14 @@ package idem.engine.placement;
 import static idem.engine.placement.Forecast.NOWHERE;
 
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 
 /**
@@ -114,6 +116,24 @@ final class Assignment {
         work[node] += forecast.shards().get(shard).work();
         heaviest[node] = Math.max(heaviest[node], forecast.shards().get(shard).cores());
         bytes[node] += forecast.shards().get(shard).bytes();
+    }
+
+    /** Moves every shard to the node that has most of the work. Says whether they fit there, and would be worth weighing. */
+    boolean gather() {
+        int to = IntStream.range(0, work.length)
+                .boxed()
+                .max(Comparator.comparingDouble(node -> work[node]))
+                .orElseThrow();
+        if (crossing == 0 || !hasRoom(to, LongStream.of(bytes).sum() - bytes[to])) {
+            return false;
+        }
+        for (int from = 0; from < work.length; from++) {
+            if (from != to && !shardsOn(from).isEmpty()) {
+                new Departure(List.copyOf(shardsOn(from))).moveTo(to);
+            }
+        }
+        crossing = 0;
+        return true;
     }
 
     /** Divides a node's shards into the groups that exchange batches, each listed outwards from one of its shards. */

@@ -108,6 +108,11 @@ final class Placer {
         double costBefore = assignment.cost();
         double timeBefore = assignment.peak() + assignment.waiting();
         placer.search();
+        // Shards that seldom meet twice show few of their ties, so no small step leads to where none of them crosses.
+        if (placer.waits) {
+            var together = new Assignment(forecast);
+            assignment = together.gather() && together.cost() < assignment.cost() ? together : assignment;
+        }
         // Among hundreds of nodes, relieving the one that the run waits for hardly shows in the norm.
         double gain = Math.max(
                 (costBefore - assignment.cost()) / Math.max(1, costBefore),

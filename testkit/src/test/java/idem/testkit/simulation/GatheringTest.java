@@ -46,6 +46,22 @@ class GatheringTest {
         assertThat(script.cluster.timeline.nowNs()).isLessThan(alone.cluster.timeline.nowNs() + 5 * SECOND);
     }
 
+    /** The slower such a run is, the fewer of its shards' ties show in any one second. */
+    @ParameterizedTest
+    @ValueSource(ints = {12, 50})
+    void soDoesOneWhoseShardsSeldomMeetTwice(int machines) {
+        assertThat(secondsOfErrands(machines, 6 * machines)).isLessThan(secondsOfErrands(1, 6 * machines) + 10);
+    }
+
+    private static long secondsOfErrands(int machines, int shards) {
+        var settings = new HostSettings(1, 1 << 30, Script.TUNING);
+        var script = new Script(
+                Workload.sized(Errands.class),
+                new Conditions(machines, shards, settings, MS / 500, MS / 50, 40 * MS, MS, SECOND, 0, 0));
+        assertFinishes(script);
+        return script.cluster.timeline.nowNs() / SECOND;
+    }
+
     @Test
     void itSurvivesTheLossOfThatNodeAndGathersOnAnother() {
         Script script = script(20_000, 20, 1 << 30, 0);
