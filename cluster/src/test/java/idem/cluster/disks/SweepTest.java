@@ -4,10 +4,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.nio.file.Path;
 import java.util.ArrayList;
-import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
-import java.util.Random;
+import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ExecutionException;
@@ -24,7 +24,8 @@ import org.junit.jupiter.api.io.TempDir;
 
 /**
  * Fails each call that a node makes to its disk in turn, damages each kind of file in turn, and then fetches every saved
- * result. It tries a sample, unless {@code -Didem.sweep} gives a pattern for the trials' names: {@code .} is all of them.
+ * result. It tries a sample, which {@code -Didem.seed} chooses, unless
+ * {@code -Didem.sweep} gives a pattern for the trials' names: {@code .} is all of them.
  */
 @EnabledOnOs(OS.LINUX)
 public class SweepTest {
@@ -53,11 +54,12 @@ public class SweepTest {
     @Test
     @Timeout(value = 3, unit = TimeUnit.HOURS)
     void everySavedResultOutlastsAnyOneFault(@TempDir Path folder) throws Exception {
-        System.out.print(Shim.run(folder, SweepTest.class, System.getProperty("idem.sweep", "")));
+        System.out.print(Shim.run(
+                folder, SweepTest.class, System.getProperty("idem.sweep", ""), System.getProperty("idem.seed", "1")));
     }
 
     public static void main(String[] arguments) throws Exception {
-        List<Trial> trials = choose(allTrials(), arguments[0]);
+        List<Trial> trials = choose(allTrials(), arguments[0], Long.parseLong(arguments[1]));
         System.out.println(trials.size() + " trials");
         Map<String, Map<Outcome, Integer>> counts = new TreeMap<>();
         // A trial mostly waits for timeouts.
@@ -104,8 +106,10 @@ public class SweepTest {
         return step.nth() > REPEATS && (pads || step.file().matches(".*/(reserve|probe)"));
     }
 
-    private static List<Trial> choose(List<Trial> trials, String pattern) {
-        Collections.shuffle(trials, new Random());
+    private static List<Trial> choose(List<Trial> trials, String pattern, long seed) {
+        // The list of steps depends on races, so a trial's place in the order follows from its name alone.
+        trials.sort(Comparator.comparingLong(
+                trial -> new SplittableRandom(31 * seed + trial.name().hashCode()).nextLong()));
         return pattern.isEmpty()
                 ? trials.subList(0, SAMPLE)
                 : trials.stream()
