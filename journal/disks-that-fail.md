@@ -17,8 +17,8 @@ The options were weighed by reasoning, and only the chosen one was built.
   by all voters at once, and that term could have two leaders.
 - *Copy `raft-meta` after Ratis has written it.* It uses only public calls, but it must be done on each path by which a term
   leaves the seat, a vote still needs a free block, and Ratis does not tell us when its write has failed.
-- *Chosen: `VoteFile` takes its place,* by one private field. It is a `MirroredFile`: two checksummed copies, written over
-  in turn. That is two syncs for a vote instead of one, and needs no free space. The configuration is kept likewise, and
+- *Chosen: a `VoteFile` of our own,* which at first took its place by a private field, and is [now written from the calls](leaning-on-ratis.md). It is a `MirroredFile`: two checksummed copies, written over
+  in turn, which needs no free space. The configuration is kept likewise, and
   whatever else Ratis wants to find is made from these at each opening.
 
 A temporary file and a rename would do for a torn write, but not for a flipped bit or a full disk. Two records in one file

@@ -17,8 +17,12 @@ Ratis has no hook at that point, so the need stays. `RatisAssumptionsTest` calls
 wait for that monitor, that an append changes the log in its caller's thread, and that neither the answer nor the flushed index
 comes before the write. It also names the version, since the races were found by reading, and a new one needs reading again.
 
-**`VoteFile`** is the one place that still reaches into a private field, to put itself where `raft-meta` was. It could instead copy
-the term after Ratis has written it, before any message leaves. But a seat could then log a term that it had not recorded, unless
-Ratis called its listeners in a certain order, which is no more promised than the field; and every election would sync both files.
-A missing field stops the seat from opening, and the same test checks that a vote is in our file before it is given.
-`ModuleRulesTest` allows no second such class.
+**`VoteFile`** used to put itself where `raft-meta` was, through a private field. Copying the term after Ratis had written it seemed no better,
+since a seat could then log a term that it had not recorded. But every call passes through `CarriedRpc`, and says itself what the seat is about to promise. So
+the file is now written from the calls: a leader's term before Ratis sees its call, and a vote before it leaves. `raft-meta` is made from it when the seat opens.
+`ModuleRulesTest` allows no class to reach into a library's fields.
+
+What is left to lean on is pinned by `VoteFileTest`: the format of `raft-meta`, and that a seat which elects itself without any call is told so before it logs.
+The price is a third sync in each election, and that Ratis needs a free block for its own file. So when a call fails, `Voter` compares
+the term that Ratis holds with the one that it has written, and closes the seat, which then gets room from the reserve. At first we compared them all the time, under
+Ratis's monitor, and closed healthy seats: a candidate raises its term under another lock.

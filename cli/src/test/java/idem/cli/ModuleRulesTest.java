@@ -70,14 +70,11 @@ class ModuleRulesTest {
                 .check(IDEM);
     }
 
-    /** The one exception is pinned by {@code RatisAssumptionsTest}. */
     @Test
     void theClusterReachesIntoNoLibrarysFields() {
         noClasses()
                 .that()
                 .resideInAPackage("idem.cluster..")
-                .and()
-                .doNotHaveSimpleName("VoteFile")
                 .should()
                 .dependOnClassesThat()
                 .belongToAnyOf(Field.class)

@@ -39,7 +39,10 @@ import org.apache.ratis.server.RaftServerRpc;
 import org.apache.ratis.server.ServerFactory;
 import org.apache.ratis.thirdparty.com.google.protobuf.MessageLite;
 
-/** Carries one seat's Raft calls over the node's transport, in both directions, as far as its {@link Fence} allows. */
+/**
+ * Carries one seat's Raft calls over the node's transport, in both directions, as far as its {@link Fence} allows. Whatever
+ * a call commits the seat to is in its {@link VoteFile} first.
+ */
 final class CarriedRpc implements RaftServerRpc, ServerFactory {
     /** Ratis makes this by reflection, from its name, and then hands it the parameters. */
     static final class Type implements RpcType {
@@ -57,15 +60,17 @@ final class CarriedRpc implements RaftServerRpc, ServerFactory {
     private final Seat seat;
     private final Calls calls;
     private final Fence fence;
+    private final VoteFile vote;
     private final Intake intake = new Intake();
     private final Function<RaftPeerId, Optional<Address>> configured;
     /** Ratis names a seat here before it joins the configuration. */
     private final Map<RaftPeerId, Address> introduced = new ConcurrentHashMap<>();
 
-    CarriedRpc(Seat seat, Calls calls, Fence fence, Function<RaftPeerId, Optional<Address>> configured) {
+    CarriedRpc(Seat seat, Calls calls, Fence fence, VoteFile vote, Function<RaftPeerId, Optional<Address>> configured) {
         this.seat = seat;
         this.calls = calls;
         this.fence = fence;
+        this.vote = vote;
         this.configured = configured;
     }
 
@@ -82,16 +87,20 @@ final class CarriedRpc implements RaftServerRpc, ServerFactory {
                 RequestVoteRequestProto request = RequestVoteRequestProto.parseFrom(call.body());
                 require(admits(request));
                 Newcomer.wakeFor(request, server);
-                yield server.requestVote(request);
+                RequestVoteReplyProto answer = server.requestVote(request);
+                if (answer.getServerReply().getSuccess()) {
+                    recordVoteFor(request);
+                }
+                yield answer;
             }
             case APPEND -> {
                 AppendEntriesRequestProto request = AppendEntriesRequestProto.parseFrom(call.body());
-                require(fence.admitsLeader(request.getLeaderTerm()));
+                follow(request.getLeaderTerm());
                 yield intake.append(request, server);
             }
             case SNAPSHOT -> {
                 InstallSnapshotRequestProto request = InstallSnapshotRequestProto.parseFrom(call.body());
-                require(fence.admitsLeader(request.getLeaderTerm()));
+                follow(request.getLeaderTerm());
                 yield intake.install(request, server);
             }
             case ELECTION -> server.startLeaderElection(StartLeaderElectionRequestProto.parseFrom(call.body()));
@@ -107,6 +116,7 @@ final class CarriedRpc implements RaftServerRpc, ServerFactory {
     @Override
     public RequestVoteReplyProto requestVote(RequestVoteRequestProto request) throws IOException {
         require(admits(request) && fence.mayCampaign());
+        recordVoteFor(request);
         return RequestVoteReplyProto.parseFrom(call(request.getServerRequest(), Request.Raft.Kind.VOTE, request));
     }
 
@@ -165,6 +175,18 @@ final class CarriedRpc implements RaftServerRpc, ServerFactory {
 
     @Override
     public void close() {}
+
+    private void follow(long leaderTerm) throws IOException {
+        require(fence.admitsLeader(leaderTerm));
+        vote.record(leaderTerm, VoteFile.NOBODY);
+    }
+
+    private void recordVoteFor(RequestVoteRequestProto request) throws IOException {
+        String candidate = request.getServerRequest().getRequestorId().toStringUtf8();
+        if (!request.getPreVote() && !vote.record(request.getCandidateTerm(), candidate)) {
+            throw new IOException("seat " + seat.id() + " has voted otherwise, or has gone on to a later term");
+        }
+    }
 
     private boolean admits(RequestVoteRequestProto request) {
         TermIndexProto last = request.getCandidateLastEntry();

@@ -5,6 +5,7 @@ import idem.cluster.ledger.Ledger;
 import idem.engine.wire.RecordCodec;
 import java.io.File;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import org.apache.ratis.io.MD5Hash;
@@ -12,6 +13,9 @@ import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 import org.apache.ratis.proto.RaftProtos.RaftConfigurationProto;
 import org.apache.ratis.protocol.Message;
 import org.apache.ratis.protocol.RaftGroupId;
+import org.apache.ratis.protocol.RaftGroupMemberId;
+import org.apache.ratis.protocol.RaftPeerId;
+import org.apache.ratis.server.DivisionInfo;
 import org.apache.ratis.server.RaftServer;
 import org.apache.ratis.server.protocol.TermIndex;
 import org.apache.ratis.server.storage.FileInfo;
@@ -64,7 +68,6 @@ final class LedgerMachine extends BaseStateMachine {
     @Override
     public void initialize(RaftServer server, RaftGroupId group, RaftStorage storage) throws IOException {
         super.initialize(server, group, storage);
-        files.attachTo(storage);
         snapshots.init(storage);
         reinitialize();
     }
@@ -141,6 +144,20 @@ final class LedgerMachine extends BaseStateMachine {
             files.keepVoters(term, index, configuration);
         } catch (IOException e) {
             files.failed(e);
+        }
+    }
+
+    /** A seat that is its whole group is elected without a call. Ratis tells of it before it logs anything in that term. */
+    @Override
+    public void notifyLeaderChanged(RaftGroupMemberId seat, @Nullable RaftPeerId leader) {
+        if (seat.getPeerId().equals(leader)) {
+            try {
+                DivisionInfo info =
+                        getServer().join().getDivision(seat.getGroupId()).getInfo();
+                files.vote().record(info.getCurrentTerm(), seat.getPeerId().toString());
+            } catch (IOException e) {
+                throw new UncheckedIOException(e);
+            }
         }
     }
 

@@ -12,7 +12,6 @@ import java.util.stream.Stream;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 import org.apache.ratis.proto.RaftProtos.RaftConfigurationProto;
 import org.apache.ratis.protocol.RaftGroupId;
-import org.apache.ratis.server.storage.RaftStorage;
 import org.apache.ratis.statemachine.impl.SimpleStateMachineStorage;
 import org.apache.ratis.util.MD5FileUtil;
 import org.jspecify.annotations.Nullable;
@@ -31,8 +30,6 @@ import org.jspecify.annotations.Nullable;
  * notice a flipped bit, so they are made anew from the files above whenever the seat opens.
  */
 final class SeatStorage {
-    private static final byte[] BLANK_META = "term=0\nvotedFor=\n".getBytes(StandardCharsets.UTF_8);
-
     private final Path voters;
     private final Path group;
     private final Path log;
@@ -51,7 +48,7 @@ final class SeatStorage {
         this.snapshots = Files.createDirectories(group.resolve("sm"));
         this.vote = new VoteFile(
                 folder.resolve("vote"), !segments().isEmpty() || !snapshots().isEmpty(), this::failed);
-        replace(log.resolve("raft-meta"), BLANK_META);
+        restoreVote();
         restoreVoters();
         for (Path snapshot : snapshots()) {
             restoreDigest(snapshot);
@@ -68,12 +65,8 @@ final class SeatStorage {
         SealedFile.sync(folder);
     }
 
-    void attachTo(RaftStorage storage) {
-        vote.installIn(storage);
-    }
-
-    long term() {
-        return vote.getMetadata().getTerm();
+    VoteFile vote() {
+        return vote;
     }
 
     /** Takes note of a write that failed. Ratis carries on after most of them, with more in memory than on the disk. */
@@ -116,6 +109,12 @@ final class SeatStorage {
         }
         SealedFile.sync(snapshots);
         SealedFile.sync(group);
+    }
+
+    private void restoreVote() throws IOException {
+        VoteFile.Vote kept = vote.current();
+        String properties = "term=" + kept.term() + "\nvotedFor=" + kept.candidate() + "\n";
+        replace(log.resolve("raft-meta"), properties.getBytes(StandardCharsets.UTF_8));
     }
 
     private synchronized void restoreVoters() throws IOException {

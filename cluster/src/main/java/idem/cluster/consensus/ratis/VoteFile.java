@@ -2,28 +2,26 @@ package idem.cluster.consensus.ratis;
 
 import idem.engine.wire.RecordCodec;
 import java.io.IOException;
-import java.lang.reflect.Field;
 import java.nio.file.Path;
 import java.util.Optional;
-import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
-import org.apache.ratis.protocol.RaftPeerId;
-import org.apache.ratis.server.storage.RaftStorage;
-import org.apache.ratis.server.storage.RaftStorageMetadata;
-import org.apache.ratis.server.storage.RaftStorageMetadataFile;
 
 /**
- * A seat's term and vote. It takes the place of Ratis's {@code raft-meta}, which has no checksum, and is replaced by an
- * empty file if a write finds the disk full.
+ * The latest term in which a seat has followed or voted, and its vote. Ratis's own {@code raft-meta} has no checksum, and
+ * is replaced by an empty file if a write finds the disk full, so it is made from this one whenever the seat opens.
+ *
+ * <p>A term that the seat has only heard of is not kept, since it has promised nothing in it. It is thread-safe.
  */
-final class VoteFile implements RaftStorageMetadataFile {
-    private record Vote(long term, String candidate) {}
+final class VoteFile {
+    static final String NOBODY = "";
+
+    record Vote(long term, String candidate) {}
 
     private static final RecordCodec<Vote> VOTES = RecordCodec.of(Vote.class);
 
     private final Path file;
     private final Consumer<IOException> onFailure;
-    private RaftStorageMetadata current;
+    private Vote current;
 
     /** @param hasHistory whether the seat has logged anything, which it does only after it has recorded a term */
     VoteFile(Path file, boolean hasHistory, Consumer<IOException> onFailure) throws IOException {
@@ -33,43 +31,26 @@ final class VoteFile implements RaftStorageMetadataFile {
         if (found.isEmpty() && hasHistory) {
             throw new IOException("both copies of " + file + " are missing or damaged");
         }
-        this.current = found.map(vote -> RaftStorageMetadata.valueOf(vote.term(), RaftPeerId.valueOf(vote.candidate())))
-                .orElse(RaftStorageMetadata.getDefault());
+        this.current = found.orElse(new Vote(0, NOBODY));
     }
 
-    /** Ratis has no setting for this. It first asks for the term just after it has initialized the state machine. */
-    @SuppressWarnings("unchecked")
-    void installIn(RaftStorage storage) {
-        ((AtomicReference<RaftStorageMetadataFile>) fieldOf(fieldOf(storage, "metaFile"), "ref")).set(this);
-    }
-
-    @Override
-    public synchronized RaftStorageMetadata getMetadata() {
+    synchronized Vote current() {
         return current;
     }
 
-    @Override
-    public synchronized void persist(RaftStorageMetadata next) throws IOException {
-        if (!next.equals(current)) {
+    /** Says whether that is now the seat's term and vote. It never goes back on an earlier one. */
+    synchronized boolean record(long term, String candidate) throws IOException {
+        var next = new Vote(term, candidate);
+        boolean free = term > current.term || (term == current.term && current.candidate.equals(NOBODY));
+        if (free && !next.equals(current)) {
             try {
-                MirroredFile.write(
-                        file,
-                        VOTES.encode(new Vote(next.getTerm(), next.getVotedFor().toString())));
+                MirroredFile.write(file, VOTES.encode(next));
             } catch (IOException e) {
                 onFailure.accept(e);
                 throw e;
             }
             current = next;
         }
-    }
-
-    private static Object fieldOf(Object owner, String name) {
-        try {
-            Field field = owner.getClass().getDeclaredField(name);
-            field.setAccessible(true);
-            return field.get(owner);
-        } catch (ReflectiveOperationException e) {
-            throw new IllegalStateException("this version of Ratis has no field " + name, e);
-        }
+        return next.equals(current);
     }
 }

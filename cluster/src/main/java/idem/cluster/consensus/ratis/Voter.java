@@ -55,6 +55,7 @@ import org.apache.ratis.server.storage.RaftStorage;
 import org.apache.ratis.statemachine.SnapshotInfo;
 import org.apache.ratis.thirdparty.com.google.protobuf.ByteString;
 import org.apache.ratis.util.LifeCycle;
+import org.apache.ratis.util.function.CheckedSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** One seat's running Ratis server. A node that never makes one never loads Ratis. It is thread-safe. */
@@ -89,8 +90,8 @@ final class Voter implements Replica {
             throws IOException {
         this.seat = seat;
         this.fence = fence;
-        this.rpc = new CarriedRpc(seat, calls, fence, this::addressOf);
         this.files = new SeatStorage(folder, GROUP);
+        this.rpc = new CarriedRpc(seat, calls, fence, files.vote(), this::addressOf);
         this.machine = new LedgerMachine(files, onChange);
         this.server = RaftServer.newBuilder()
                 .setServerId(RaftPeerId.valueOf(seat.id()))
@@ -225,7 +226,7 @@ final class Voter implements Replica {
     @Override
     public byte[] deliver(Request.Raft call) throws IOException {
         requireSoundDisk();
-        byte[] reply = rpc.deliver(call, server);
+        byte[] reply = mindingTheTerm(() -> rpc.deliver(call, server));
         if (call.kind() == Request.Raft.Kind.SNAPSHOT) {
             syncSnapshots();
         }
@@ -242,7 +243,8 @@ final class Voter implements Replica {
 
     @Override
     public Promises promises() {
-        return new Promises(fence, files.term(), division.getRaftLog().getFlushIndex());
+        return new Promises(
+                fence, files.vote().current().term(), division.getRaftLog().getFlushIndex());
     }
 
     @Override
@@ -259,13 +261,13 @@ final class Voter implements Replica {
         RaftPeerId leader = division.getInfo().getLeaderId();
         TermIndex last = lastEntry();
         if (leader != null && last != null && followed().equals(Optional.of(dead))) {
-            server.startLeaderElection(StartLeaderElectionRequestProto.newBuilder()
+            var _ = mindingTheTerm(() -> server.startLeaderElection(StartLeaderElectionRequestProto.newBuilder()
                     .setServerRequest(RaftRpcRequestProto.newBuilder()
                             .setRequestorId(leader.toByteString())
                             .setReplyId(server.getId().toByteString())
                             .setRaftGroupId(RaftGroupIdProto.newBuilder().setId(GROUP.toByteString())))
                     .setLeaderLastEntry(last.toProto())
-                    .build());
+                    .build()));
         }
     }
 
@@ -287,6 +289,30 @@ final class Voter implements Replica {
                 throw new IOException("Ratis is still closing after " + CLOSE_TIMEOUT.toSeconds() + " s");
             }
             LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(5));
+        }
+    }
+
+    /**
+     * Ratis closes itself if it can't write {@code raft-meta} for an election that it began. For any other cause it only fails
+     * the call, and would go on unable to vote.
+     */
+    private <T> T mindingTheTerm(CheckedSupplier<T, IOException> call) throws IOException {
+        try {
+            return call.get();
+        } catch (IOException | IllegalStateException e) {
+            // Only a candidate writes its term without this monitor, and one whose election has failed to start never
+            // will.
+            synchronized (division) {
+                long writtenTerm = division.getRaftStorage()
+                        .getMetadataFile()
+                        .getMetadata()
+                        .getTerm();
+                DivisionInfo info = division.getInfo();
+                if (writtenTerm < info.getCurrentTerm() && (info.isFollower() || e instanceof IllegalStateException)) {
+                    files.failed(e);
+                }
+            }
+            throw e;
         }
     }
 

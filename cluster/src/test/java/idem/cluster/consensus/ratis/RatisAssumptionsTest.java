@@ -12,7 +12,6 @@ import java.util.concurrent.CompletableFuture;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
 import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
 import org.apache.ratis.server.RaftServer;
-import org.apache.ratis.server.storage.RaftStorageMetadata;
 import org.apache.ratis.util.CodeInjectionForTesting;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -21,8 +20,8 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 
 /**
- * What {@link Intake} and {@link VoteFile} take Ratis to do, though its API promises none of it. Each test calls Ratis directly. If one fails
- * after an upgrade, a seat may confirm what it then loses. Rethink those classes, and not the test.
+ * What {@link Intake} takes Ratis to do, though its API promises none of it. Each test calls Ratis directly. If one fails
+ * after an upgrade, a seat may confirm what it then loses. Rethink that class, and not the test.
  */
 @Timeout(60)
 class RatisAssumptionsTest {
@@ -61,24 +60,13 @@ class RatisAssumptionsTest {
                         .getLocation()
                         .getPath())
                 .as("read RaftServerImpl's appendEntriesAsync and requestVote, and SegmentedRaftLog's append, against"
-                        + " the comments in Intake, LeaderCheck and Mandate; then name the new version here")
+                        + " the comments in Intake, Quorum, Mandate and Voter; then name the new version here")
                 .endsWith("ratis-server-3.3.0.jar");
     }
 
     @Test
     void aVoteWaitsForTheDivisionsMonitor() {
         assertItWaitsForTheMonitor(() -> server.requestVote(candidateOfTermTwo()));
-    }
-
-    @Test
-    void aVoteIsInOurFileBeforeItIsGiven() throws IOException {
-        RequestVoteRequestProto request = candidateOfTermTwo();
-        assertThat(server.requestVote(request).getServerReply().getSuccess()).isTrue();
-
-        RaftStorageMetadata kept = new VoteFile(folder.resolve("vote"), true, _ -> {}).getMetadata();
-        assertThat(kept.getTerm()).isEqualTo(2);
-        assertThat(kept.getVotedFor().toByteString())
-                .isEqualTo(request.getServerRequest().getRequestorId());
     }
 
     @Test

@@ -1,0 +1,112 @@
+package idem.cluster.consensus.ratis;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import idem.cluster.consensus.Fence;
+import idem.cluster.protocol.Calls;
+import idem.cluster.protocol.Seat;
+import idem.cluster.transport.ClusterConfig;
+import idem.cluster.transport.FreePorts;
+import idem.cluster.transport.Transport;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import org.apache.ratis.util.CodeInjectionForTesting;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Real seats, so these also fail if a new Ratis reads {@code raft-meta} otherwise, or tells of a leader later. */
+@Timeout(60)
+class VoteFileTest {
+    @TempDir
+    Path folder;
+
+    @Test
+    void aVoteOutlastsTheLossOfRatissOwnFile() throws IOException {
+        try (var follower = new LoneFollower(folder)) {
+            assertThat(follower.votesFor(1, 2)).isTrue();
+        }
+        Files.write(ratisFile("raft-meta"), new byte[0]);
+
+        try (var follower = new LoneFollower(folder)) {
+            assertThat(follower.voter.report().term()).isEqualTo(2);
+            assertThat(follower.votesFor(2, 2)).isFalse();
+            assertThat(follower.votesFor(1, 2)).isTrue();
+        }
+    }
+
+    @Test
+    void aLeadersTermOutlastsItToo() throws IOException {
+        try (var follower = new LoneFollower(folder)) {
+            assertThat(follower.append(3).join()).isTrue();
+        }
+        Files.write(ratisFile("raft-meta"), new byte[0]);
+
+        try (var follower = new LoneFollower(folder)) {
+            assertThat(follower.voter.report().term()).isEqualTo(3);
+        }
+    }
+
+    @Test
+    void aSeatThatElectsItselfRecordsItsTermBeforeItLogsAnything() throws IOException, InterruptedException {
+        ClusterConfig config = ClusterConfig.onLoopback(FreePorts.onLoopback(1));
+        List<Seat> seats = Seat.founding(config);
+        var diskWakes = new CompletableFuture<Void>();
+        LoneFollower.stallLogsUntil(diskWakes);
+        try (Transport transport = Transport.client(config);
+                var voter = new Voter(
+                        seats.getFirst(),
+                        folder,
+                        seats,
+                        1,
+                        Fence.open(System::nanoTime),
+                        new Calls(transport),
+                        () -> {})) {
+            try {
+                while (voter.report().log().index() < 0) {
+                    Thread.sleep(1);
+                }
+                assertThat(new VoteFile(folder.resolve("vote"), true, _ -> {}).current())
+                        .isEqualTo(new VoteFile.Vote(1, seats.getFirst().id()));
+            } finally {
+                CodeInjectionForTesting.remove(LoneFollower.LOG_WRITER_STARTS);
+                diskWakes.complete(null);
+            }
+        }
+    }
+
+    /** Only a seat that has stopped is given room from its node's reserve. */
+    @Test
+    void aSeatStopsIfRatisCannotWriteItsOwnFile() throws IOException {
+        try (var follower = new LoneFollower(folder)) {
+            Files.createDirectories(ratisFile("raft-meta.tmp").resolve("in the way"));
+
+            assertThat(follower.append(1).join()).isFalse();
+
+            assertThat(follower.voter.isAlive()).isFalse();
+            assertThat(follower.voter.diskFailure()).isPresent();
+        }
+    }
+
+    @Test
+    void soDoesOneThatIsToldToStand() throws IOException {
+        try (var follower = new LoneFollower(folder)) {
+            assertThat(follower.append(1).join()).isTrue();
+            Files.createDirectories(ratisFile("raft-meta.tmp").resolve("in the way"));
+
+            assertThatThrownBy(
+                    () -> follower.voter.succeed(follower.voter.followed().orElseThrow()));
+
+            assertThat(follower.voter.isAlive()).isFalse();
+        }
+    }
+
+    private Path ratisFile(String name) {
+        return folder.resolve(new UUID(0, 1).toString(), "current", name);
+    }
+}
