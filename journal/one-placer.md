@@ -69,3 +69,11 @@ those pairs, forecast that nothing would cross any more, and did so again two se
 
 Batches for receivers that are not listed still count as crossing, and only gathering everything is forecast to end them. At 10 ms a shard, that is never worth it for more
 than about 900 shards, so such a run stays slow on more than 150 nodes (reasoning only). It would need children to start near their parents.
+
+## What a restart forgot
+
+Another audit saw no run finish in 145 s of faults, four of which restarted every node. Most of that time went on starting twelve JVMs on an overloaded machine. But a like audit,
+with the engine's log on, showed what became of the rest. The new leader takes every node to be live until it joins again. As each did, its old shards were dealt among the others, most of which were
+just as dead, and so were dealt again: up to eight rounds, one with 64 of the 66 shards. The rings came out shuffled, and needed 10 s to gather again. Gathered and warm, one of them saved 140 results in about 10 s.
+
+A node that joins while its former self still owns shards now takes them back (`RestartTest`). A node that is lost alone is suspected long before it can restart, so its shards still replay side by side.

@@ -107,6 +107,7 @@ final class Coordinators {
                 .filter(NodeRecord::isLive)
                 .map(node -> new Member(
                         node.node(),
+                        node.former(),
                         node.disk(),
                         node.who().cores(),
                         facts.voters().contains(node.address()),

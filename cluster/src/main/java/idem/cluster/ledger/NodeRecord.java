@@ -7,11 +7,19 @@ import idem.cluster.transport.Address;
  * A disk, and the latest process to have joined with it.
  *
  * @param node the number of that process, which no other ever has
+ * @param former the number of the process before it, or its own if there was none
  * @param forfeits how many new seats in a row it has taken and then lost, each at the cost of a leader's term
  * @param changedAt the ledger's version when this record was written, by which nodes are sent only what they lack
  */
 public record NodeRecord(
-        int disk, int node, Applicant who, Standing standing, boolean draining, int forfeits, long changedAt) {
+        int disk,
+        int node,
+        int former,
+        Applicant who,
+        Standing standing,
+        boolean draining,
+        int forfeits,
+        long changedAt) {
     public Address address() {
         return who.address();
     }
@@ -25,11 +33,11 @@ public record NodeRecord(
     }
 
     NodeRecord with(Standing nextStanding, boolean nextDraining, long version) {
-        return new NodeRecord(disk, node, who, nextStanding, nextDraining, forfeits, version);
+        return new NodeRecord(disk, node, former, who, nextStanding, nextDraining, forfeits, version);
     }
 
     NodeRecord withForfeits(int inARow, long version) {
-        return new NodeRecord(disk, node, who, standing, draining, inARow, version);
+        return new NodeRecord(disk, node, former, who, standing, draining, inARow, version);
     }
 
     @Override

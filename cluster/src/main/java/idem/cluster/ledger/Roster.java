@@ -45,11 +45,19 @@ public record Roster(long history, int lives, List<NodeRecord> disks) {
                 disk -> disk.with(Standing.REPLACED, disk.draining(), version));
         List<NodeRecord> next = new ArrayList<>(cleared.disks);
         if (old == null) {
-            next.add(new NodeRecord(disks.size(), lives, who, Standing.LIVE, false, 0, version));
+            next.add(new NodeRecord(disks.size(), lives, lives, who, Standing.LIVE, false, 0, version));
         } else {
             next.set(
                     old.disk(),
-                    new NodeRecord(old.disk(), lives, who, Standing.LIVE, old.draining(), old.forfeits(), version));
+                    new NodeRecord(
+                            old.disk(),
+                            lives,
+                            old.node(),
+                            who,
+                            Standing.LIVE,
+                            old.draining(),
+                            old.forfeits(),
+                            version));
         }
         return new Roster(lives == 0 ? who.life() : history, lives + 1, next);
     }

@@ -39,8 +39,8 @@ final class Stage implements AutoCloseable {
                 transports.add(transport);
                 int node = transports.size();
                 var who = new Applicant(transport.self().life(), "", address, "", 1);
-                records.add(new NodeRecord(node, node, who, Standing.LIVE, false, 0, 1));
-                members.add(new Member(node, node, 1, false, false));
+                records.add(new NodeRecord(node, node, node, who, Standing.LIVE, false, 0, 1));
+                members.add(new Member(node, node, node, 1, false, false));
             }
         } catch (IOException | RuntimeException e) {
             close();

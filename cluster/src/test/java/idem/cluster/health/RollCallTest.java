@@ -16,6 +16,7 @@ class RollCallTest {
             .mapToObj(node -> new NodeRecord(
                     node,
                     node,
+                    node,
                     new Applicant(node, "", Address.loopback(1000 + node), "", 1),
                     Standing.LIVE,
                     false,

@@ -34,6 +34,6 @@ class PlacesTest {
 
     private static NodeRecord disk(int number, int host, Standing standing) {
         Applicant who = new Applicant(number, "folder" + number, new Address("host" + host, 7000), "host" + host, 1);
-        return new NodeRecord(number, number, who, standing, false, 0, number);
+        return new NodeRecord(number, number, number, who, standing, false, 0, number);
     }
 }

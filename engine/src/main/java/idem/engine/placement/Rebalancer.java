@@ -91,6 +91,7 @@ public final class Rebalancer {
         // Those of a node that should run nothing are in no hurry, and are left to improve.
         Set<Integer> present = members.stream().map(Member::node).collect(Collectors.toSet());
         moves.keySet().removeIf(shard -> present.contains(owners[shard]));
+        returnToRestarted(moves, owners, willing);
         return moves;
     }
 
@@ -125,6 +126,18 @@ public final class Rebalancer {
         outgrewNode = true;
         Map<Integer, Integer> dealt = deal(members);
         return shards.stream().map(dealt::get).distinct().count() > 1;
+    }
+
+    /**
+     * A node that is back before its shards have been moved takes them again. That is so when many restart together, and
+     * then the others may be gone too, and only the placement is left of all that the leaders had learnt.
+     */
+    private static void returnToRestarted(Map<Integer, Integer> moves, int[] owners, List<Member> members) {
+        Map<Integer, Integer> nodesByFormer = new HashMap<>();
+        members.stream()
+                .filter(member -> member.former() != member.node())
+                .forEach(member -> nodesByFormer.put(member.former(), member.node()));
+        moves.replaceAll((shard, node) -> nodesByFormer.getOrDefault(owners[shard], node));
     }
 
     /** Traffic that was known before the loads would make a busy run look as if it only waited. */

@@ -19,7 +19,7 @@ class QuarantineTest {
 
     private final Quarantine quarantine = new Quarantine();
     private final List<Member> live = IntStream.range(0, 3)
-            .mapToObj(node -> new Member(node, node, 1, false, false))
+            .mapToObj(node -> new Member(node, node, node, 1, false, false))
             .toList();
     private long nowNs;
 
@@ -44,7 +44,7 @@ class QuarantineTest {
     @Test
     void aCrowdWhoseComplaintsComeAndGoIsLeftAloneButALastingSplitIsNot() {
         List<Member> crowd = IntStream.range(0, 600)
-                .mapToObj(node -> new Member(node, node, 1, false, false))
+                .mapToObj(node -> new Member(node, node, node, 1, false, false))
                 .toList();
         for (int second = 0; second < 120; second++) {
             int shift = second / 20;

@@ -50,7 +50,7 @@ final class ModelRun {
 
     static List<Member> members(int count) {
         return IntStream.range(0, count)
-                .mapToObj(node -> new Member(node, node, 1, node < 5, false))
+                .mapToObj(node -> new Member(node, node, node, 1, node < 5, false))
                 .toList();
     }
 

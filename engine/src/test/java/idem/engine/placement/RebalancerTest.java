@@ -85,7 +85,7 @@ class RebalancerTest {
     void aShardThatHasACoreToItselfGainsNothingFromMoreCores() {
         var lone = new ModelRun(3, 3, 0.02);
         lone.members = List.of(
-                lone.members.get(0), lone.members.get(1), lone.members.get(2), new Member(3, 3, 8, false, false));
+                lone.members.get(0), lone.members.get(1), lone.members.get(2), new Member(3, 3, 3, 8, false, false));
         lone.run(30);
         assertThat(lone.moves).isZero();
     }
@@ -103,7 +103,7 @@ class RebalancerTest {
     @Test
     void aDrainingNodeIsEmptied() {
         List<Member> members = new ArrayList<>(run.members);
-        members.set(7, new Member(7, 7, 1, false, true));
+        members.set(7, new Member(7, 7, 7, 1, false, true));
         run.members = members;
         run.run(3);
         assertThat(run.shardsOn(7)).isZero();

@@ -31,7 +31,8 @@ final class Detector {
                 cluster.suspected.add(node.number);
             } else {
                 boolean voter = node.machine.index < cluster.log.voters.size();
-                members.add(new Member(node.number, node.machine.disk.id, node.cores, voter, node.draining));
+                members.add(
+                        new Member(node.number, node.former, node.machine.disk.id, node.cores, voter, node.draining));
             }
         });
         return members;

@@ -16,6 +16,9 @@ final class Node implements Network, Threads {
     static final long TICK_NS = 20 * Timeline.MS;
 
     final int number;
+    /** The number of the node that ran on its machine before it, or its own. */
+    final int former;
+
     final Machine machine;
     final int cores;
     RunHost host;
@@ -40,6 +43,11 @@ final class Node implements Network, Threads {
 
     Node(int number, Machine machine, Cluster cluster) {
         this.number = number;
+        former = cluster.nodes.stream()
+                .filter(node -> node.machine == machine)
+                .mapToInt(node -> node.number)
+                .max()
+                .orElse(number);
         this.machine = machine;
         this.cluster = cluster;
         timeline = cluster.timeline;

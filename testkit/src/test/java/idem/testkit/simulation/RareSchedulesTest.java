@@ -40,7 +40,7 @@ class RareSchedulesTest {
 
     @Test
     void aRunThatGathersOnASmallClusterKeepsEveryPromise() {
-        assertThat(IntStream.of(1500, 6000)
+        assertThat(IntStream.of(1500, 6000, 18_000)
                         .mapToLong(laps -> countMoves(
                                 smallRing(laps), RareSchedulesTest::middling, RareSchedulesTest::isOnOneNode))
                         .sum())
