@@ -11,7 +11,7 @@ public interface Future<T> {
     /**
      * Waits until the future is filled. The object serves nothing meanwhile.
      *
-     * @return the result; of a request, a new copy at every call
+     * @return the result; of a request, as if it were a new copy at every call
      * @throws RequestFailedException if the request threw
      */
     T get();

@@ -10,9 +10,11 @@ import idem.examples.firehose.Firehose;
 import idem.examples.hello.Hello;
 import idem.examples.oasis.Oasis;
 import idem.examples.racy.Racy;
+import idem.examples.scenarios.Scenarios;
 import idem.examples.stencil.Stencil;
 import idem.examples.tally.Tally;
 import idem.examples.tangle.Tangle;
+import idem.examples.transpose.Transpose;
 import idem.examples.tree.Tree;
 import idem.examples.turns.Arbiter;
 import idem.examples.turns.Rally;
@@ -38,6 +40,8 @@ final class Examples implements Iterable<String> {
             Ring.class,
             Arbiter.class,
             Auction.class,
+            Transpose.class,
+            Scenarios.class,
             Tangle.class,
             Braid.class,
             Racy.class);

@@ -50,6 +50,7 @@ public final class Corpus {
                 UnseenStatics.class,
                 JdkInsides.class,
                 EqualTwins.class,
+                SharedValues.class,
                 UndeclaredExceptions.class,
                 LooseEnds.class);
     }

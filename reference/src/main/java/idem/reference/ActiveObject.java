@@ -227,19 +227,20 @@ final class ActiveObject extends WiredActivity {
 
     @Override
     public @Nullable Object await(WiringFuture<?> future) {
-        return await(run.promiseOf(future));
+        return await(run.promiseOf(future), false);
     }
 
     /** Follows a future through every request that answered with another's. */
     @Nullable
-    Object await(Promise<?> asked) {
+    Object await(Promise<?> asked, boolean onlyReads) {
         Set<Promise<?>> followed = new HashSet<>();
         for (Promise<?> promise = asked; ; ) {
             Words reply;
             while ((reply = promise.poll(this::wake)) == null) {
                 sleep(asked::describeWait);
             }
-            Object answer = new Decoder(reply).value();
+            // A perturbed run always copies, so that comparing with it would show any sharing that a program can see.
+            Object answer = onlyReads && !jitter.isOn() ? promise.decodeShared(reply) : new Decoder(reply).value();
             if (answer instanceof Ready<?> ready) {
                 return ready.value();
             }

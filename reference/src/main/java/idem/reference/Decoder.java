@@ -9,6 +9,7 @@ import java.lang.reflect.Field;
 import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
@@ -20,6 +21,7 @@ final class Decoder {
     private final Words source;
     private int nextWord;
     private int nextNamed;
+    private boolean filledTables;
 
     Decoder(Words source) {
         this.source = source;
@@ -37,6 +39,7 @@ final class Decoder {
     @Nullable
     Object value() {
         int tag = word();
+        filledTables |= tag == Tags.SET || tag == Tags.MAP;
         if (tag < 0) {
             return named(1);
         }
@@ -63,6 +66,14 @@ final class Decoder {
                         ? bare(Tags.PRIMITIVES.get(tag - Tags.FIRST_BOX))
                         : array(Tags.PRIMITIVES.get(tag - Tags.FIRST_PRIMITIVE_ARRAY));
         };
+    }
+
+    /**
+     * Says whether objects that only read what has been decoded could share it. Filling a set or a map runs the
+     * reader's own code, which each must do for itself.
+     */
+    boolean wasShareable() {
+        return !filledTables;
     }
 
     private @Nullable Object declared(Class<?> type) {
@@ -102,13 +113,12 @@ final class Decoder {
     }
 
     private Object array(Class<?> elementType) {
-        if (elementType == byte.class) {
-            return bytes();
-        }
-        int length = word();
-        Object array = Array.newInstance(elementType, length);
-        for (int i = 0; i < length; i++) {
-            Array.set(array, i, declared(elementType));
+        Object array = Array.newInstance(elementType, word());
+        if (array instanceof Object[] objects) {
+            Arrays.setAll(objects, _ -> value());
+        } else {
+            PrimitiveArrays.fromWords(source.words(), nextWord, array);
+            nextWord += PrimitiveArrays.sizeInWords(array);
         }
         return array;
     }
@@ -138,12 +148,7 @@ final class Decoder {
     }
 
     private byte[] bytes() {
-        byte[] bytes = new byte[word()];
-        for (int i = 0; i < bytes.length; i++) {
-            bytes[i] = (byte) (source.words()[nextWord + i / 4] >>> (8 * (i % 4)));
-        }
-        nextWord += Math.ceilDiv(bytes.length, 4);
-        return bytes;
+        return (byte[]) array(byte.class);
     }
 
     private Class<?> type() {

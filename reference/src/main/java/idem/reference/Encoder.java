@@ -57,7 +57,9 @@ final class Encoder {
     }
 
     private Words finish() {
-        return new Words(Arrays.copyOf(words, length), named.isEmpty() ? List.of() : List.copyOf(named));
+        return new Words(
+                length == words.length ? words : Arrays.copyOf(words, length),
+                named.isEmpty() ? List.of() : List.copyOf(named));
     }
 
     private void declared(Class<?> type, @Nullable Object value, int depth) {
@@ -85,11 +87,11 @@ final class Encoder {
             case Ready<?> ready -> word(Tags.READY_FUTURE).tagged(ready.value(), depth + 1);
             case Object other when !ValueTypes.admits(other) -> throw Misuse.notAValue();
             case String string -> word(Tags.STRING).string(string);
-            case BigInteger integer -> word(Tags.BIG_INTEGER).bytes(integer.toByteArray());
+            case BigInteger integer -> word(Tags.BIG_INTEGER).primitiveArray(integer.toByteArray());
             case BigDecimal decimal ->
                 word(Tags.BIG_DECIMAL)
                         .word(decimal.scale())
-                        .bytes(decimal.unscaledValue().toByteArray());
+                        .primitiveArray(decimal.unscaledValue().toByteArray());
             case Enum<?> constant ->
                 word(Tags.ENUM).type(constant.getDeclaringClass()).word(ordinalOf(constant));
             case Record record -> {
@@ -122,14 +124,7 @@ final class Encoder {
             throw Misuse.notAValue();
         }
         word(Tags.FIRST_PRIMITIVE_ARRAY + Tags.PRIMITIVES.indexOf(type.getComponentType()));
-        if (value instanceof byte[] bytes) {
-            bytes(bytes);
-            return;
-        }
-        word(Array.getLength(value));
-        for (int i = 0; i < Array.getLength(value); i++) {
-            bare(Array.get(value, i));
-        }
+        primitiveArray(value);
     }
 
     private void elements(Collection<?> elements, int depth) {
@@ -175,14 +170,14 @@ final class Encoder {
         return this;
     }
 
-    private void bytes(byte[] bytes) {
-        word(bytes.length);
-        for (int i = 0; i < bytes.length; i++) {
-            if (i % 4 == 0) {
-                word(0);
-            }
-            words[length - 1] |= (bytes[i] & 0xFF) << (8 * (i % 4));
+    private void primitiveArray(Object array) {
+        word(Array.getLength(array));
+        int end = Math.addExact(length, PrimitiveArrays.sizeInWords(array));
+        if (end > words.length) {
+            words = Arrays.copyOf(words, Math.max(end, 2 * length));
         }
+        PrimitiveArrays.toWords(array, words, length);
+        length = end;
     }
 
     private Encoder twoWords(long value) {

@@ -19,6 +19,10 @@ final class Jitter {
         random = seed.isPresent() ? new SplittableRandom(ObjectIds.mix(seed.getAsLong()) + objectId) : null;
     }
 
+    boolean isOn() {
+        return random != null;
+    }
+
     int laneLimitWords() {
         return random == null ? LANE_LIMIT_WORDS : LANE_LIMIT_WORDS >> random.nextInt(10);
     }

@@ -2,17 +2,22 @@ package idem.reference;
 
 import idem.api.spi.Activity;
 import idem.api.spi.NamedFuture;
+import idem.api.spi.Ready;
 import idem.verifier.outcome.Wait;
+import java.lang.ref.WeakReference;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** The future of a request or a task. It is filled with the words of what the request returned, which may be another future. */
 final class Promise<T> extends NamedFuture<T> {
+    private static final WeakReference<Object> NOTHING = new WeakReference<>(null);
+
     private final String callee;
     private final String method;
     private final List<Runnable> waiters = new ArrayList<>();
     private volatile @Nullable Words reply;
+    private volatile WeakReference<Object> shared = NOTHING;
 
     Promise(long caller, long number, String callee, String method) {
         super(caller, number);
@@ -23,7 +28,27 @@ final class Promise<T> extends NamedFuture<T> {
     @Override
     @SuppressWarnings({"unchecked", "NullAway"}) // The callee's signature fixes the type, and a result may be null.
     public T get() {
-        return (T) ((ActiveObject) Activity.current()).await(this);
+        return (T) ((ActiveObject) Activity.current()).await(this, false);
+    }
+
+    @Override
+    @SuppressWarnings({"unchecked", "NullAway"}) // As above.
+    protected T getShared() {
+        return (T) ((ActiveObject) Activity.current()).await(this, true);
+    }
+
+    /** Decodes the reply for an object that only reads it, or returns what another such object has. */
+    @Nullable
+    Object decodeShared(Words words) {
+        Object answer = shared.get();
+        if (answer == null) {
+            var decoder = new Decoder(words);
+            answer = decoder.value();
+            if (answer instanceof Ready<?> && decoder.wasShareable()) {
+                shared = new WeakReference<>(answer);
+            }
+        }
+        return answer;
     }
 
     synchronized void fill(Words words) {

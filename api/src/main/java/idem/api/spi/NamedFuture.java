@@ -16,6 +16,24 @@ public abstract class NamedFuture<T> implements Future<T> {
         this.number = number;
     }
 
+    /**
+     * Stands for {@code future.get()} where the check has shown that the result is only ever read.
+     *
+     * @return the value, which other objects may have too
+     */
+    public static <T> T read(Future<T> future) {
+        return future instanceof NamedFuture<T> named ? named.getShared() : future.get();
+    }
+
+    /**
+     * Does what {@link #get} does, but need not make a new copy.
+     *
+     * @return a value that may share any part with others, except the keys of its maps and the elements of its sets
+     */
+    protected T getShared() {
+        return get();
+    }
+
     /** {@return the id of the object that sent the request} */
     public final long caller() {
         return caller;

@@ -5,9 +5,11 @@ import idem.examples.auction.Auction;
 import idem.examples.catloss.CatLoss;
 import idem.examples.fanout.Fanout;
 import idem.examples.firehose.Firehose;
+import idem.examples.scenarios.Scenarios;
 import idem.examples.stencil.Stencil;
 import idem.examples.tally.Tally;
 import idem.examples.tangle.Tangle;
+import idem.examples.transpose.Transpose;
 import idem.examples.tree.Tree;
 import idem.examples.turns.Arbiter;
 import idem.examples.turns.Rally;
@@ -44,6 +46,16 @@ public enum Workload {
     RING(Ring.class, "station-0", "station-15", "stations,16", "rounds,625000"),
     ARBITER(Arbiter.class, "client-0", "arbiter", "clients,8", "rounds,500000"),
     AUCTION(Auction.class, "market-0", "auctioneer", "bidders,400", "markets,32", "rounds,3000"),
+    TRANSPOSE(Transpose.class, "band-0", "observer", "bands,32", "rows,362", "rounds,12", "sweeps,2"),
+    SCENARIOS(
+            Scenarios.class,
+            "market-0",
+            "desk",
+            "markets,16",
+            "portfolios,1000",
+            "instruments,5000",
+            "paths,50",
+            "days,100"),
     /** A random program, which its setting {@code seed} draws. It is small, and there for faults rather than timing. */
     TANGLE(Tangle.class, "player-0", "player-1", "seed,1");
 

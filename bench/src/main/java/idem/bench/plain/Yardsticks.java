@@ -4,6 +4,8 @@ import idem.api.Input;
 import idem.api.Program;
 import idem.bench.jobs.Job;
 import idem.examples.auction.Auction;
+import idem.examples.scenarios.Scenarios;
+import idem.examples.transpose.Transpose;
 import idem.examples.turns.Arbiter;
 import idem.examples.turns.Rally;
 import idem.examples.turns.Ring;
@@ -14,6 +16,8 @@ import java.util.function.Function;
 /** The plain loop of each example that has one. */
 public final class Yardsticks {
     private static final Map<Class<? extends Program>, Function<Input, Map<String, byte[]>>> LOOPS = Map.of(
+            Transpose.class, ArrayLoops::transpose,
+            Scenarios.class, ArrayLoops::scenarios,
             Rally.class, RoundLoops::rally,
             Ring.class, RoundLoops::ring,
             Arbiter.class, RoundLoops::arbiter,

@@ -14,7 +14,14 @@ import org.junit.jupiter.params.provider.CsvSource;
 
 class YardsticksTest {
     @ParameterizedTest
-    @CsvSource({"RALLY, rounds, 105", "RING, rounds, 25", "ARBITER, rounds, 25", "AUCTION, rounds, 12"})
+    @CsvSource({
+        "RALLY, rounds, 105",
+        "RING, rounds, 25",
+        "ARBITER, rounds, 25",
+        "AUCTION, rounds, 12",
+        "TRANSPOSE, rows, 5",
+        "SCENARIOS, instruments, 8"
+    })
     void aPlainLoopGivesTheBytesOfTheReference(Workload workload, String key, String value, @TempDir Path folder)
             throws IOException {
         Job job = workload.prepare(0, Map.of(key, value), folder.resolve("input"));

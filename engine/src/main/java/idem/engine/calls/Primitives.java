@@ -9,6 +9,8 @@ import static idem.engine.calls.Values.INT;
 import static idem.engine.calls.Values.LONG;
 import static idem.engine.calls.Values.SHORT;
 
+import java.lang.foreign.MemorySegment;
+import java.lang.foreign.ValueLayout;
 import java.lang.reflect.Array;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
@@ -32,6 +34,9 @@ final class Primitives {
 
     /** From this length on, a bulk copy repays the cost of setting it up. */
     private static final int BULK_BYTES = 64;
+
+    /** The same for memory segments, which are slow until they are compiled. */
+    private static final int SEGMENT_WORDS = 4096;
 
     private Primitives() {}
 
@@ -97,6 +102,10 @@ final class Primitives {
                     words[at + i] = chars[i];
                 }
             }
+            case long[] longs when isBulk(size) -> copy(MemorySegment.ofArray(longs), words, at);
+            case float[] floats when isBulk(size) && !hasNaN(floats) -> copy(MemorySegment.ofArray(floats), words, at);
+            case double[] doubles
+            when isBulk(size) && !hasNaN(doubles) -> copy(MemorySegment.ofArray(doubles), words, at);
             case long[] longs -> {
                 for (int i = 0; i < length; i++) {
                     Words.setLong(words, at + 2 * i, longs[i]);
@@ -118,8 +127,17 @@ final class Primitives {
 
     static Object readArray(int type, WordReader in) {
         int length = in.getInt();
-        int at = in.take(sizeInWords(type, length));
+        int size = sizeInWords(type, length);
+        int at = in.take(size);
         int[] words = in.array();
+        if (type >= LONG && isBulk(size)) {
+            MemorySegment bytes = bytesOf(words, at, (long) Integer.BYTES * size);
+            return type == LONG
+                    ? bytes.toArray(ValueLayout.JAVA_LONG_UNALIGNED)
+                    : type == FLOAT
+                            ? bytes.toArray(ValueLayout.JAVA_FLOAT)
+                            : bytes.toArray(ValueLayout.JAVA_DOUBLE_UNALIGNED);
+        }
         return switch (type) {
             case INT -> Arrays.copyOfRange(words, at, at + length);
             case BYTE -> {
@@ -176,6 +194,38 @@ final class Primitives {
                 yield doubles;
             }
         };
+    }
+
+    /** Says whether to copy an array's memory as it is, which holds the low word of a {@code long} first. */
+    private static boolean isBulk(int sizeWords) {
+        return sizeWords >= SEGMENT_WORDS && ByteOrder.nativeOrder().equals(ByteOrder.LITTLE_ENDIAN);
+    }
+
+    private static void copy(MemorySegment array, int[] words, int at) {
+        bytesOf(words, at, array.byteSize()).copyFrom(array);
+    }
+
+    private static MemorySegment bytesOf(int[] words, int at, long sizeBytes) {
+        return MemorySegment.ofArray(words).asSlice((long) Integer.BYTES * at, sizeBytes);
+    }
+
+    /** All NaNs must become the same words. */
+    private static boolean hasNaN(double[] doubles) {
+        for (double element : doubles) {
+            if (Double.isNaN(element)) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    private static boolean hasNaN(float[] floats) {
+        for (float element : floats) {
+            if (Float.isNaN(element)) {
+                return true;
+            }
+        }
+        return false;
     }
 
     private static IntBuffer asWords(byte[] bytes) {

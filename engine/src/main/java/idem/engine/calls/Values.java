@@ -13,10 +13,12 @@ import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.WeakHashMap;
 import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
 
@@ -63,6 +65,9 @@ public final class Values {
     private final ClassNames names;
     private final Map<Class<?>, ValueClass> byClass = new ConcurrentHashMap<>();
     private final Map<Long, ValueClass> byHash = new ConcurrentHashMap<>();
+
+    @SuppressWarnings("UndefinedEquals") // The shards of a node have the very same array.
+    private final Map<int[], SharedParts> partsByWords = Collections.synchronizedMap(new WeakHashMap<>());
 
     /** Describes a program by its loader and the binary names of its classes. */
     public Values(ClassLoader loader, Collection<String> classNames) {
@@ -115,9 +120,25 @@ public final class Values {
         return isNamedFuture(in.peek()) ? in.getFuture() : (Future<?>) read(in);
     }
 
-    /** {@return a new copy of the value that starts at the reader's place} */
-    @SuppressWarnings("NullAway") // A ready future may hold null, whatever its type.
+    /** {@return the value that starts at the reader's place; a new copy, except within {@link #readShared}} */
     public @Nullable Object read(WordReader in) {
+        SharedParts parts = in.sharedParts;
+        return parts == null ? decode(in) : parts.read(this, in);
+    }
+
+    /** Reads a value that nobody will change, and shares its parts with others who so read the same array of words. */
+    public @Nullable Object readShared(WordReader in) {
+        in.sharedParts = partsByWords.computeIfAbsent(in.array(), _ -> new SharedParts());
+        return read(in);
+    }
+
+    static boolean isPrimitiveArray(int tag) {
+        return tag >= ARRAY_OF + BOOLEAN && tag <= ARRAY_OF + DOUBLE;
+    }
+
+    @SuppressWarnings("NullAway") // A ready future may hold null, whatever its type.
+    @Nullable
+    Object decode(WordReader in) {
         if (isNamedFuture(in.peek())) {
             return in.getFuture();
         }
@@ -134,13 +155,13 @@ public final class Values {
             case ENUM -> readClass(in).constant(in.getInt());
             case RECORD -> readClass(in).readRecord(this, in);
             case ARRAY -> readArray(in);
-            case LIST -> readElements(new ArrayList<>(in.peek()), in);
-            case SET -> readElements(StableSet.withRoomFor(in.peek()), in);
+            case LIST -> readList(in);
+            case SET -> readSet(in);
             case MAP -> readMap(in);
             case OPTIONAL -> Optional.ofNullable(read(in));
             case READY_FUTURE -> new Ready<>(read(in));
             default -> {
-                if (tag < ARRAY_OF + BOOLEAN || tag > ARRAY_OF + DOUBLE) {
+                if (!isPrimitiveArray(tag)) {
                     throw new IllegalStateException("no value starts with the tag " + tag);
                 }
                 yield Primitives.readArray(tag - ARRAY_OF, in);
@@ -276,17 +297,35 @@ public final class Values {
         return array;
     }
 
-    private Object readElements(Collection<@Nullable Object> elements, WordReader in) {
+    private Object readList(WordReader in) {
+        List<@Nullable Object> list = new ArrayList<>(in.peek());
         for (int left = in.getInt(); left > 0; left--) {
-            elements.add(read(in));
+            list.add(read(in));
         }
-        return elements;
+        return list;
+    }
+
+    private Object readSet(WordReader in) {
+        Set<@Nullable Object> set = StableSet.withRoomFor(in.peek());
+        for (int left = in.getInt(); left > 0; left--) {
+            set.add(readKey(in));
+        }
+        return set;
+    }
+
+    /** A key is shown to its own {@code hashCode} and {@code equals}, which may change it, so it is never shared. */
+    private @Nullable Object readKey(WordReader in) {
+        SharedParts parts = in.sharedParts;
+        in.sharedParts = null;
+        Object key = decode(in);
+        in.sharedParts = parts;
+        return key;
     }
 
     private Object readMap(WordReader in) {
         Map<@Nullable Object, @Nullable Object> map = StableMap.withRoomFor(in.peek());
         for (int left = in.getInt(); left > 0; left--) {
-            map.put(read(in), read(in));
+            map.put(readKey(in), read(in));
         }
         return map;
     }

@@ -1,6 +1,7 @@
 package idem.engine.calls;
 
 import idem.api.Future;
+import org.jspecify.annotations.Nullable;
 
 /** Reads what a {@link WordWriter} wrote. A whole request or reply is in one array, and is trusted. */
 public abstract class WordReader {
@@ -8,6 +9,13 @@ public abstract class WordReader {
 
     protected int[] words = NO_WORDS;
     protected int at;
+
+    /** Null unless what is being read may be shared. */
+    @Nullable
+    SharedParts sharedParts;
+
+    /** Counts the parts read so far that can't be. */
+    int privateParts;
 
     /** Returns the future of that name. {@code at} is just past its words. */
     protected abstract Future<?> future(long caller, long number);

@@ -70,7 +70,14 @@ public final class Cell extends NamedFuture<Object> {
     @SuppressWarnings("NullAway") // A result may be null, whatever its type.
     public Object get() {
         Object known = shared;
-        return known != null ? known : decodeOrWait();
+        return known != null ? known : decodeOrWait(false);
+    }
+
+    @Override
+    @SuppressWarnings("NullAway") // A result may be null, whatever its type.
+    protected Object getShared() {
+        Object known = shared;
+        return known != null ? known : decodeOrWait(!isPrivate());
     }
 
     public FutureName name() {
@@ -147,7 +154,7 @@ public final class Cell extends NamedFuture<Object> {
         }
     }
 
-    private @Nullable Object decodeOrWait() {
+    private @Nullable Object decodeOrWait(boolean mayShare) {
         Cell end = end();
         int[] reply = end.words;
         if (reply == null) {
@@ -158,7 +165,10 @@ public final class Cell extends NamedFuture<Object> {
         if (in.peek() == Values.FAILURE) {
             throw table.values().readFailure(in);
         }
-        Object value = table.values().read(in) instanceof Future<?> ready ? ready.get() : null;
+        Object read = mayShare && end.large
+                ? table.values().readShared(in)
+                : table.values().read(in);
+        Object value = read instanceof Future<?> ready ? ready.get() : null;
         if (Values.isShareable(value)) {
             shared = value;
         }

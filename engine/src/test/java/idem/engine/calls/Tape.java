@@ -21,7 +21,10 @@ final class Tape extends Outlet {
     }
 
     WordReader reader() {
-        int[] written = written();
+        return readerOf(written());
+    }
+
+    WordReader readerOf(int[] written) {
         return new WordReader() {
             {
                 words = written;

@@ -18,6 +18,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeSet;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
@@ -133,6 +134,35 @@ class ValuesTest {
     void aLastOddWordIsFoldedWithoutItsSign() {
         assertThat(Fold.words(3, new int[] {9, -1, 2, -1}, 1, 4))
                 .isEqualTo(Fold.of(Fold.of(3, 0x2_FFFF_FFFFL), 0xFFFF_FFFFL));
+    }
+
+    @Test
+    void aLongArrayHasTheWordsOfItsElementsWithAllNaNsAlike() {
+        double[] doubles = new double[5000];
+        doubles[1] = -1.5;
+        assertThat(Arrays.copyOfRange(tapeOf(doubles).written(), 4, 6)).containsExactly(0, 0xBFF80000);
+        doubles[1] = Double.longBitsToDouble(-1);
+        assertThat(Arrays.copyOfRange(tapeOf(doubles).written(), 4, 6)).containsExactly(0, 0x7FF80000);
+        float[] floats = new float[5000];
+        floats[4999] = 3;
+        Object[] all = {doubles, floats, LongStream.range(-2500, 2500).toArray()};
+        assertThat(values().read(tapeOf(all).reader())).isEqualTo(all);
+    }
+
+    @Test
+    void readersShareAllButKeysAndTheTablesThatHoldThem() {
+        Values values = values();
+        Tape tape = tapeOf(List.of(new Point(1, 2, new int[99]), Map.of(new int[99], new int[99])));
+        int[] words = tape.written();
+        var first = (List<?>) values.readShared(tape.readerOf(words));
+        var second = (List<?>) values.readShared(tape.readerOf(words));
+        assertThat(second.getFirst()).isSameAs(first.getFirst());
+        assertThat(second.getLast()).isNotSameAs(first.getLast());
+        var firstEntry = ((Map<?, ?>) first.getLast()).entrySet().iterator().next();
+        var secondEntry = ((Map<?, ?>) second.getLast()).entrySet().iterator().next();
+        assertThat(secondEntry.getKey()).isNotSameAs(firstEntry.getKey());
+        assertThat(secondEntry.getValue()).isSameAs(firstEntry.getValue());
+        assertThat(((List<?>) values.read(tape.readerOf(words))).getFirst()).isNotSameAs(first.getFirst());
     }
 
     @Test

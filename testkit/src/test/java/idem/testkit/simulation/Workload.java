@@ -8,9 +8,11 @@ import idem.examples.fanout.Fanout;
 import idem.examples.firehose.Firehose;
 import idem.examples.hello.Hello;
 import idem.examples.oasis.Oasis;
+import idem.examples.scenarios.Scenarios;
 import idem.examples.stencil.Stencil;
 import idem.examples.tally.Tally;
 import idem.examples.tangle.Tangle;
+import idem.examples.transpose.Transpose;
 import idem.examples.tree.Tree;
 import idem.verifier.FolderInput;
 import idem.verifier.MemoryInput;
@@ -34,6 +36,8 @@ public record Workload(Class<? extends Program> program, Input input, String opt
                 sized(Tally.class, "senders=5", "requests=3000", "state_mib=1", "reports=10"),
                 sized(Stencil.class, "width=3", "height=3", "steps=30", "report_every=3"),
                 sized(Tree.class, "below=1200", "leaf=20"),
+                sized(Transpose.class, "bands=3", "rows=20", "rounds=4"),
+                sized(Scenarios.class, "portfolios=6", "instruments=40", "days=6"),
                 sized(Firehose.class, "requests=9000", "futures=600", "work=5"));
     }
 

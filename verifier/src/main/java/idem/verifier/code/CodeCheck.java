@@ -9,6 +9,7 @@ import idem.verifier.heap.FieldNote;
 import idem.verifier.refusal.Refusal;
 import idem.verifier.refusal.RefusalCode;
 import idem.verifier.rewrite.Rewriter;
+import idem.verifier.rewrite.SharedReads;
 import idem.verifier.rewrite.StaticAccess;
 import idem.verifier.rewrite.WaitGuards;
 import java.util.List;
@@ -19,6 +20,7 @@ import org.jspecify.annotations.Nullable;
 import org.objectweb.asm.ClassTooLargeException;
 import org.objectweb.asm.MethodTooLargeException;
 import org.objectweb.asm.tree.ClassNode;
+import org.objectweb.asm.tree.MethodInsnNode;
 
 /** Checks and rewrites the bytecode that a program can reach. The rules are in {@code docs/determinism.md}. */
 public final class CodeCheck {
@@ -74,8 +76,10 @@ public final class CodeCheck {
                 findings);
 
         outline.prune(findings.offenders());
+        List<MethodInsnNode> sharedReads = SharedReads.in(outline.classes(), hierarchy);
         rewritten.put(FieldNote.CLASS, StaticAccess.redirect(outline.classes(), hierarchy));
         WaitGuards.addTo(outline.classes(), hierarchy);
+        sharedReads.forEach(SharedReads::share);
         for (ClassNode type : outline.classes()) {
             rewritten.put(type.name.replace('/', '.'), Rewriter.rewrite(type, hierarchy));
         }

@@ -43,6 +43,11 @@ final class Uses {
         return uses.getOrDefault(origin, Set.of());
     }
 
+    /** {@return the instructions and parameters that may have produced an operand} */
+    List<AbstractInsnNode> originsOf(Use use) {
+        return uses.keySet().stream().filter(origin -> of(origin).contains(use)).toList();
+    }
+
     private final class Recorder extends SourceInterpreter {
         Recorder() {
             super(Opcodes.ASM9);

@@ -20,6 +20,7 @@ final class Instructions {
     /** {@return whether this is a call that the runtime may suspend} Each takes one operand, a reference. */
     static boolean isLeaf(MethodInsnNode call) {
         return (call.owner.equals("idem/api/Future") && call.name.equals("get"))
+                || (call.owner.equals("idem/api/spi/NamedFuture") && call.name.equals("read"))
                 || (call.owner.equals("idem/api/Idem") && call.name.equals("serve"));
     }
 
