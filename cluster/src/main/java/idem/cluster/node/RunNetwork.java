@@ -10,6 +10,7 @@ import idem.cluster.transport.Transport;
 import idem.engine.ports.Network;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
+import java.util.List;
 
 /** One run's packets, from one node. They go straight to the transport, with a label beside them. */
 final class RunNetwork implements Network {
@@ -40,6 +41,18 @@ final class RunNetwork implements Network {
         if (address != null) {
             transport.send(address, Service.HOST, new Label(run, self, node), packet, Linger.upTo(lingerNs));
         }
+    }
+
+    @Override
+    public boolean sharesWrites() {
+        return transport.sharesWrites();
+    }
+
+    @Override
+    public int firstHop(int node) {
+        Address address = directory.addressOf(node);
+        List<Integer> there = address == null ? List.of() : directory.nodesAt(transport.firstHop(address));
+        return there.size() == 1 ? there.getFirst() : node;
     }
 
     @Override

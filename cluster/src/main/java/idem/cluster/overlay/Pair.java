@@ -3,6 +3,7 @@ package idem.cluster.overlay;
 import idem.cluster.transport.Address;
 import idem.cluster.transport.Envelope;
 import idem.cluster.transport.Frame;
+import idem.cluster.transport.Linger;
 import idem.cluster.transport.Links;
 import idem.cluster.transport.PendingCalls;
 import java.util.Set;
@@ -95,7 +96,7 @@ final class Pair {
     /** Reads the envelope of a frame from the peer, which {@code hop} has handed over. */
     synchronized void receive(Frame frame, Envelope envelope, Address hop) {
         Frame.Kind kind = frame.kind();
-        boolean gap = receipts.note(envelope, frame.linger(), hop, limits.nowMs());
+        boolean gap = receipts.note(envelope, hop, limits.nowMs());
         if (gap) {
             lossUnreported = true;
             noteIfDetour(Path.back(envelope.stops(), hop));
@@ -135,7 +136,7 @@ final class Pair {
     synchronized void tick(Grid latest) {
         long nowMs = limits.nowMs();
         if (receipts.isReceiptDue(nowMs)) {
-            receipts.wayBack().ifPresent(back -> signal(receipts.frame(), back));
+            receipts.wayBack().ifPresent(back -> signal(Receipts.FRAME, back));
             receipts.receiptSent();
         }
         if (confirmed < sent) {
@@ -153,6 +154,11 @@ final class Pair {
         lossReportedNs = links.loop().nanoTime();
         calls.giveUpAfter(patienceMs());
         return true;
+    }
+
+    synchronized Address firstHop(Grid latest) {
+        follow(latest);
+        return path.firstHop();
     }
 
     synchronized Path path() {
@@ -281,10 +287,8 @@ final class Pair {
         if (confirmed == sent) {
             silentSinceMs = limits.nowMs();
         }
-        allowanceMs = Math.max(
-                allowanceMs,
-                frame.body().length / BYTES_PER_MS
-                        + 2L * path.hops() * frame.linger().millis());
+        long lingerMs = Linger.pays(links.degree()) ? frame.linger().millis() + Linger.LONGEST.millis() : 0;
+        allowanceMs = Math.max(allowanceMs, frame.body().length / BYTES_PER_MS + path.hops() * lingerMs);
         receipts.receiptSent();
         return links.send(path.route(), frame.in(receipts.envelope(life, ++sent, path)));
     }

@@ -12,19 +12,19 @@ final class Receipts {
     /** Leaves time for a frame that is going that way anyhow to carry the receipt. */
     private static final long RECEIPT_AFTER_MS = 200;
 
-    private static final Linger LEAST_LINGER = Linger.upTo(150_000_000);
+    /** Nobody waits for a receipt, and the peer allows for that. */
+    static final Frame FRAME = Frame.ofSignal(Frame.Kind.RECEIPT).lingering(Linger.LONGEST);
 
     private long life;
     private long received;
     private long gapAt;
     private long @Nullable [] lastStops;
     private @Nullable Address lastHop;
-    private Linger linger = LEAST_LINGER;
     private boolean owed;
     private long owedSinceMs;
 
     /** Takes note of a frame, and says whether it shows that others were lost or overtaken. */
-    boolean note(Envelope envelope, Linger lingered, Address hop, long nowMs) {
+    boolean note(Envelope envelope, Address hop, long nowMs) {
         boolean lost = false;
         if (envelope.life() != life) {
             lost = life != 0;
@@ -40,7 +40,6 @@ final class Receipts {
             received = envelope.number();
             lastStops = envelope.stops();
             lastHop = hop;
-            linger = lingered.shift() > LEAST_LINGER.shift() ? lingered : LEAST_LINGER;
             owedSinceMs = owed ? owedSinceMs : nowMs;
             owed = true;
         }
@@ -67,11 +66,6 @@ final class Receipts {
     /** Makes the envelope for a frame to the peer. Every envelope is a receipt. */
     Envelope envelope(long ownLife, long number, Path path) {
         return new Envelope(ownLife, number, received, gapAt, path.stops());
-    }
-
-    /** Makes a receipt that is in no more hurry than the latest frame was. Its sender allows for that. */
-    Frame frame() {
-        return Frame.ofSignal(Frame.Kind.RECEIPT).lingering(linger);
     }
 
     void receiptSent() {

@@ -68,6 +68,10 @@ public final class Router {
         }
     }
 
+    public Address firstHop(Address to) {
+        return pairWith(to).firstHop(grid);
+    }
+
     public void send(Address to, Frame message) {
         send(pairWith(to), message);
     }

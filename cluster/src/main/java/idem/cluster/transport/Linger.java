@@ -16,6 +16,13 @@ public record Linger(int shift) {
     /** A node that has only so many neighbours fills its writes without waiting. */
     private static final int FEW_NEIGHBOURS = 7;
 
+    public static final Linger LONGEST = new Linger(LONGEST_SHIFT);
+
+    /** Says whether frames linger at a node with so many {@code neighbours}. */
+    public static boolean pays(int neighbours) {
+        return neighbours > FEW_NEIGHBOURS;
+    }
+
     /** Returns the longest that is no longer than {@code mostNs}. */
     public static Linger upTo(long mostNs) {
         return mostNs <= 1 ? NONE : new Linger(Math.min(LONGEST_SHIFT, 63 - Long.numberOfLeadingZeros(mostNs)));
@@ -27,6 +34,6 @@ public record Linger(int shift) {
 
     /** Returns when a frame that is queued now must be written, at a node with so many {@code neighbours}. */
     public long dueNs(long nowNs, int neighbours) {
-        return neighbours <= FEW_NEIGHBOURS ? nowNs : nowNs | ((1L << shift) - 1);
+        return pays(neighbours) ? nowNs | ((1L << shift) - 1) : nowNs;
     }
 }

@@ -58,6 +58,9 @@ public interface Links extends AutoCloseable {
      */
     void neighboursAre(Set<Address> neighbours);
 
+    /** Counts those neighbours. */
+    int degree();
+
     int openConnections();
 
     /** While this end is isolated, it has no connections, and makes and accepts none. */

@@ -116,6 +116,11 @@ final class TcpLinks implements Links {
     }
 
     @Override
+    public int degree() {
+        return neighbours.size();
+    }
+
+    @Override
     public int openConnections() {
         return open.size();
     }
@@ -130,10 +135,6 @@ final class TcpLinks implements Links {
 
     Receiver receiver() {
         return Objects.requireNonNull(receiver);
-    }
-
-    int degree() {
-        return neighbours.size();
     }
 
     Faults faults() {

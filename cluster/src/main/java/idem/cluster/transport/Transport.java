@@ -97,6 +97,16 @@ public final class Transport implements AutoCloseable {
         Objects.requireNonNull(router).follow(grid);
     }
 
+    /** Returns the node that routed frames for {@code peer} go to first just now. */
+    public Address firstHop(Address peer) {
+        return Objects.requireNonNull(router).firstHop(peer);
+    }
+
+    /** Says whether frames that may linger do. */
+    public boolean sharesWrites() {
+        return Linger.pays(links.degree());
+    }
+
     public void onMessage(Service service, MessageHandler handler) {
         handlers.onMessage(service, handler);
     }

@@ -6,7 +6,7 @@ import idem.engine.run.RunCommand;
 /**
  * Decides from consecutive epochs whether a run has stopped moving.
  *
- * <p>A checkpoint is complete only when all that the shard sent before it has arrived. So if two epochs in a row show
+ * <p>A shard counts as busy unless all that it sent before its checkpoint has arrived. So if two epochs in a row show
  * the same activity and nobody busy, no message was in flight. A third covers futures: every shard reminds the homes of
  * those it still lacks during each epoch, and a home that can help counts that as activity, which the next one shows.
  *

@@ -10,6 +10,8 @@ import java.util.BitSet;
 import java.util.Collection;
 import java.util.Deque;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -171,13 +173,37 @@ public final class Relay {
 
     void spread(Parcel parcel, List<Integer> subscribers) {
         List<Integer> nodes = subscribers.stream().filter(node -> node != self).toList();
-        int branches = Math.min(nodes.size(), parcel.words() <= SMALL_WORDS ? SMALL_FAN_OUT : LARGE_FAN_OUT);
+        boolean small = parcel.words() <= SMALL_WORDS;
+        List<Integer> rest = small && nodes.size() > 1 ? sendByFirstHops(parcel, nodes) : nodes;
+        int branches = Math.min(rest.size(), small ? SMALL_FAN_OUT : LARGE_FAN_OUT);
         for (int branch = 0; branch < branches; branch++) {
-            sendDown(parcel, nodes.subList(branch * nodes.size() / branches, (branch + 1) * nodes.size() / branches));
+            sendDown(parcel, rest.subList(branch * rest.size() / branches, (branch + 1) * rest.size() / branches));
         }
         if (nodes.size() < subscribers.size()) {
             deliver(parcel);
         }
+    }
+
+    /**
+     * Has each subscriber serve those whose packets would pass through it anyway, so that the tree adds no hop to the
+     * network's own. Returns the nodes that are left.
+     */
+    private List<Integer> sendByFirstHops(Parcel parcel, List<Integer> nodes) {
+        Set<Integer> rest = new LinkedHashSet<>(nodes);
+        Map<Integer, List<Integer>> behind = new LinkedHashMap<>();
+        for (int node : nodes) {
+            int hop = network.firstHop(node);
+            if (hop != node) {
+                behind.computeIfAbsent(hop, _ -> new ArrayList<>()).add(node);
+            }
+        }
+        behind.forEach((hop, below) -> {
+            if (isOwner(hop) && rest.remove(hop)) {
+                below.removeIf(node -> !rest.remove(node));
+                send(parcel, hop, below);
+            }
+        });
+        return List.copyOf(rest);
     }
 
     /** A node may have subscribed long before it failed, so only one that still owns shards is trusted to pass a value on. */

@@ -7,6 +7,7 @@ import idem.engine.futures.FutureName;
 import idem.engine.futures.Parcel;
 import idem.engine.futures.Relay;
 import idem.engine.insight.HostView;
+import idem.engine.links.Conveyor;
 import idem.engine.links.Slabs;
 import idem.engine.plan.LoadedProgram;
 import idem.engine.ports.BlobRef;
@@ -55,6 +56,7 @@ public final class RunHost implements AutoCloseable {
     private final Silences silences;
     private final Contention contention;
     private final Switchboard switchboard;
+    private final Conveyor conveyor;
     private final CompletableFuture<byte[]> planFetch;
     private final CompletableFuture<Surroundings> world;
     private final Relay relay;
@@ -125,6 +127,7 @@ public final class RunHost implements AutoCloseable {
         silences = new Silences(network, nanoClock);
         contention = new Contention(settings.cores(), nanoClock);
         switchboard = new Switchboard(node, network, silences, runClock, runners);
+        conveyor = new Conveyor(node, switchboard, this::awaitsTurn, nanoClock);
         backlog = new Backlog(settings.backlogBytes());
         relay = new Relay(node, network, new RelaySurroundings());
         reporter = new Reporter(network, nanoClock, settings.backlogBytes());
@@ -135,6 +138,7 @@ public final class RunHost implements AutoCloseable {
                 bytes -> new Surroundings(
                         loader.apply(bytes),
                         switchboard,
+                        conveyor,
                         blobs,
                         bundler,
                         relay,
@@ -174,6 +178,7 @@ public final class RunHost implements AutoCloseable {
             fail(Launcher.lost("the program", world.exceptionNow()));
         }
         waves.advance();
+        conveyor.tick();
         silences.tick();
         contention.sample(runners.values());
         launcher.tick();
@@ -451,6 +456,11 @@ public final class RunHost implements AutoCloseable {
                         network.toCoordinator(shard.findings().toPacket());
                     }
                 }));
+    }
+
+    private boolean awaitsTurn(int shard) {
+        ShardRunner runner = runners.get(shard);
+        return runner != null && runner.awaitsTurn();
     }
 
     /** Just after a commit the backlog is about to shrink, and asking for another would double the checkpoints. */

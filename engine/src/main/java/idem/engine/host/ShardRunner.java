@@ -63,6 +63,7 @@ final class ShardRunner implements Driver, Contention.Contender {
     private volatile long exposureNs;
     private volatile boolean ahead;
     private volatile boolean behind;
+    private volatile boolean objectsWait;
     private volatile Progress progress = new Progress(0, 0);
 
     /** The host, as its runners see it. They call it from any thread. */
@@ -147,6 +148,11 @@ final class ShardRunner implements Driver, Contention.Contender {
 
     boolean hasMail() {
         return !events.isEmpty();
+    }
+
+    /** Says whether it is queued for more than its tasks. */
+    boolean awaitsTurn() {
+        return isQueued() && (objectsWait || hasMail());
     }
 
     boolean isIdle() {
@@ -278,6 +284,7 @@ final class ShardRunner implements Driver, Contention.Contender {
         }
         Demand demand = running.demand(!paused);
         ahead = demand.task() != null && !demand.task().awaited();
+        objectsWait = demand.objects();
         behind = demand.objects() || demand.task() != null;
         if (behind) {
             // It stays marked as scheduled, or mail could queue a turn that knew nothing of the tasks.

@@ -67,6 +67,11 @@ final class Switchboard implements Network {
     }
 
     @Override
+    public boolean sharesWrites() {
+        return network.sharesWrites();
+    }
+
+    @Override
     public void toCoordinator(byte[] packet) {
         network.toCoordinator(packet);
     }

@@ -1,6 +1,5 @@
 package idem.engine.links;
 
-import idem.engine.ports.Network;
 import idem.engine.trace.RunClock;
 import java.util.ArrayList;
 import java.util.List;
@@ -10,30 +9,27 @@ import java.util.List;
  * system call to itself, which costs more than making it did.
  */
 final class Burst {
-    private final Network network;
+    private final int shard;
+    private final Conveyor conveyor;
     private final RunClock clock;
-    private final List<Addressed> packets = new ArrayList<>();
+    private final List<Conveyor.Packet> packets = new ArrayList<>();
 
-    private record Addressed(int node, byte[] packet, long lingerNs) {}
-
-    Burst(Network network, RunClock clock) {
+    Burst(int shard, Conveyor conveyor, RunClock clock) {
+        this.shard = shard;
+        this.conveyor = conveyor;
         this.clock = clock;
-        this.network = network;
     }
 
     void add(int node, byte[] packet, long lingerNs) {
-        packets.add(new Addressed(node, packet, lingerNs));
+        packets.add(new Conveyor.Packet(node, packet, lingerNs));
     }
 
-    void flush(long leastLingerNs) {
-        if (packets.isEmpty()) {
-            return;
+    void flush(boolean turnIsOver) {
+        if (!packets.isEmpty()) {
+            long nowUs = clock.nowUs();
+            packets.forEach(packet -> Header.setSentUs(packet.bytes(), nowUs));
         }
-        long nowUs = clock.nowUs();
-        for (Addressed each : packets) {
-            Header.setSentUs(each.packet, nowUs);
-            network.toHostLingering(each.node, each.packet, Math.max(each.lingerNs, leastLingerNs));
-        }
+        conveyor.take(shard, packets, turnIsOver);
         packets.clear();
     }
 }

@@ -1,10 +1,14 @@
 package idem.engine.links;
 
 import idem.engine.wire.PacketKind;
+import java.util.OptionalLong;
 
 /** The receiving end of a link, for one incarnation of the sender. */
 final class InLink {
     private static final int ACK_EVERY_BYTES = OutLink.WINDOW_BYTES / 4;
+
+    /** Leaves time for the rest of a burst to come. */
+    private static final long UNASKED_ACK_AFTER_NS = 150_000_000;
 
     private final Burst burst;
     private final Header.Route route;
@@ -12,12 +16,15 @@ final class InLink {
     private long taken;
     private long takenAtCheckpoint;
     private long unackedBytes;
+    private long ackedTaken;
+    private OptionalLong owedSinceNs = OptionalLong.empty();
     private boolean heard;
     private int round;
     private int roundOfLastGap = -1;
 
     InLink(Burst burst, Header.Route route, long taken) {
         this.taken = taken;
+        ackedTaken = taken;
         this.burst = burst;
         this.route = route;
     }
@@ -60,6 +67,19 @@ final class InLink {
         }
     }
 
+    /** Tells the sender at leisure what has come, so that its checkpoint need not ask. Says whether that is still to do. */
+    boolean acknowledgeUnasked(int checkpointed, long nowNs) {
+        if (ackedTaken == taken) {
+            return false;
+        }
+        if (owedSinceNs.isEmpty()) {
+            owedSinceNs = OptionalLong.of(nowNs);
+        } else if (nowNs - owedSinceNs.getAsLong() >= UNASKED_ACK_AFTER_NS) {
+            acknowledge(checkpointed, false, Links.IDLE_LINGER_NS);
+        }
+        return ackedTaken < taken;
+    }
+
     long lingerNs() {
         return slack.lingerNs();
     }
@@ -74,6 +94,8 @@ final class InLink {
         Header.setInt(ack, Header.GAP, gap ? 1 : 0);
         Header.setInt(ack, Header.LINGER, slack.lingerNs());
         burst.add(route.peerOwner().node(), ack, lingerNs);
+        ackedTaken = taken;
+        owedSinceNs = OptionalLong.empty();
         // An ack that lingers must not stand in for one that the sender's window is waiting for.
         unackedBytes = lingerNs > Links.UPKEEP_LINGER_NS ? unackedBytes : 0;
     }

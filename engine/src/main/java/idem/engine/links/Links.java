@@ -2,12 +2,12 @@ package idem.engine.links;
 
 import idem.engine.futures.FutureName;
 import idem.engine.placement.Traffic;
-import idem.engine.ports.Network;
 import idem.engine.run.Owner;
 import idem.engine.trace.RunClock;
 import idem.engine.wire.PacketKind;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -19,23 +19,25 @@ import java.util.stream.LongStream;
 
 /** All the links of one incarnation of one shard. Each opens when it is first used. */
 public final class Links {
-    /** For probes, their answers and pins. Every link has some in each epoch, all at about the same time. */
+    /** For what a checkpoint waits for: pins, probes and their answers. All shards send those at about the same time. */
     static final long UPKEEP_LINGER_NS = 1 << 25;
-    /** For a shard that has more to do. It is about one slice, so whatever the next slice sends may go along. */
-    private static final long BUSY_LINGER_NS = 1 << 22;
+    /** For what nobody waits for. */
+    static final long IDLE_LINGER_NS = 1 << 29;
 
     private final int shard;
     private final int incarnation;
+    private final Conveyor conveyor;
     private final Burst burst;
     private final Spool spool;
     private final LongSupplier nanoClock;
     private final Map<Integer, OutLink> outgoing = new HashMap<>();
     private final Map<Integer, InLink> incoming = new HashMap<>();
+    private final Set<Integer> toConfirm = new HashSet<>();
     private final TrafficCounter urgentBatches = new TrafficCounter();
     private List<Owner> owners;
     private int checkpointed;
     private long logBytes;
-    private boolean unacked;
+    private boolean hasTimers;
     private long remoteBatches;
 
     /** Batches that a checkpoint must hold, in order, for one receiver. */
@@ -46,7 +48,7 @@ public final class Links {
             int shard,
             List<Owner> owners,
             int checkpointed,
-            Network network,
+            Conveyor conveyor,
             Slabs slabs,
             RunClock runClock,
             LongSupplier nanoClock) {
@@ -54,7 +56,8 @@ public final class Links {
         this.owners = owners;
         this.checkpointed = checkpointed;
         this.nanoClock = nanoClock;
-        burst = new Burst(network, runClock);
+        this.conveyor = conveyor;
+        burst = new Burst(shard, conveyor, runClock);
         spool = new Spool(slabs);
         incarnation = owners.get(shard).incarnation();
     }
@@ -107,17 +110,17 @@ public final class Links {
         }
         to(receiver).send(batch, lingerNs, nanoClock.getAsLong());
         logBytes += batch.packet().length;
-        unacked = true;
+        hasTimers = true;
     }
 
     /** Hands the network all that the other methods have sent. */
     public void flush() {
-        burst.flush(0);
+        burst.flush(false);
     }
 
-    /** As {@link #flush}, for a shard that has more to do. Whoever needs these packets is likely to need the next too. */
-    public void flushWhileBusy() {
-        burst.flush(BUSY_LINGER_NS);
+    /** As {@link #flush}, and lets go of the other shards' packets that were waiting for this one's. */
+    public void endTurn() {
+        burst.flush(true);
     }
 
     /** Returns the number that the next batch to {@code receiver} will get. */
@@ -141,13 +144,14 @@ public final class Links {
             to(peer).acknowledge(packet, nanoClock.getAsLong());
             return false;
         }
+        hasTimers |= isDear(peer);
         return incoming.computeIfAbsent(peer, _ -> new InLink(burst, routeTo(peer), 0))
                 .take(packet, checkpointed);
     }
 
     public void follow(List<Owner> newOwners) {
         owners = newOwners;
-        unacked = true;
+        hasTimers = true;
         long nowNs = nanoClock.getAsLong();
         outgoing.forEach((peer, link) -> link.follow(owners.get(peer), nowNs));
         incoming.entrySet()
@@ -163,15 +167,16 @@ public final class Links {
 
     public void tick() {
         long nowNs = nanoClock.getAsLong();
-        unacked = false;
-        for (OutLink link : outgoing.values()) {
-            link.tick(nowNs);
-            unacked |= !link.isAcked();
-        }
+        hasTimers = false;
+        outgoing.forEach((peer, link) -> {
+            link.tick(nowNs, isDear(peer));
+            hasTimers |= !link.isAcked();
+        });
+        incoming.forEach((peer, link) -> hasTimers |= isDear(peer) && link.acknowledgeUnasked(checkpointed, nowNs));
     }
 
     public boolean hasTimers() {
-        return unacked;
+        return hasTimers;
     }
 
     /** Lists the futures that batches which may end up in the checkpoint of {@code epoch} mention unsettled. */
@@ -181,17 +186,28 @@ public final class Links {
         return names;
     }
 
-    /** Marks the instant of the shard's checkpoint, and asks receivers what theirs will cover. */
+    /** Has the coming checkpoint wait until {@code receiver} has all that was sent before it, however little that is. */
+    public void confirmBeforeSeal(int receiver) {
+        toConfirm.add(receiver);
+    }
+
+    /** Marks the instant of the shard's checkpoint, and asks receivers what theirs will cover, where that pays. */
     public void checkpoint(int epoch) {
         checkpointed = epoch;
         long nowNs = nanoClock.getAsLong();
         incoming.values().forEach(InLink::checkpoint);
-        outgoing.values().forEach(link -> link.checkpoint(nowNs));
+        outgoing.forEach((peer, link) -> link.checkpoint(isDear(peer) && !toConfirm.contains(peer), nowNs));
+        toConfirm.clear();
     }
 
-    /** Says whether all that was sent before the checkpoint has arrived. */
+    /** Says whether the checkpoint has heard from all the receivers that it asked. */
     public boolean canSeal() {
         return outgoing.values().stream().allMatch(OutLink::canSeal);
+    }
+
+    /** Says whether all that was sent before the checkpoint is known to have arrived. */
+    public boolean hasAllArrived() {
+        return outgoing.values().stream().allMatch(OutLink::hasAllArrived);
     }
 
     public List<InFlight> seal() {
@@ -233,6 +249,11 @@ public final class Links {
 
     public long logBytes() {
         return logBytes;
+    }
+
+    /** Says whether a packet to {@code peer} that is in a hurry is likely to cost a write of its own at each hop. */
+    private boolean isDear(int peer) {
+        return conveyor.sharesWrites() && nodeOf(peer) != nodeOf(shard);
     }
 
     private List<InFlight> gather(Function<OutLink, List<Batch>> batchesOf) {

@@ -11,13 +11,15 @@ import java.util.Set;
 final class OutLink {
     static final int WINDOW_BYTES = 1 << 20;
 
-    /** Receivers ack only in bulk or when asked, so this is also how long the loss of a last batch can go unseen. */
+    /** About what the writes of a probe and its ack cost, in bytes of a checkpoint that goes to three disks. */
+    static final int MOST_UNASKED_BYTES = 24 << 10;
+
+    /** Receivers are in no hurry to ack, so this is also how long the loss of a last batch can go unseen. */
     private static final long QUIET_PROBE_NS = 1_000_000_000;
 
     private static final long URGENT_PROBE_NS = 200_000_000;
 
-    /** A link whose requests are in no hurry can do without asking for so many of their lingers more. */
-    private static final long QUIET_LINGERS = 4;
+    private static final long HOPS = 2;
     /** An ack is most often late because the cluster is overloaded, so each repeat of a probe waits twice as long. */
     private static final long LONGEST_PROBE_GAP_NS = 1_600_000_000;
 
@@ -41,6 +43,9 @@ final class OutLink {
     private int ackedCheckpointEpoch;
 
     private long endAtCheckpoint;
+    /** The checkpoint waits for the acks of the batches before this one. */
+    private long awaitedEnd;
+
     private long coveredAtSeal;
 
     /** A batch whose packet is in the spool. */
@@ -116,13 +121,15 @@ final class OutLink {
         }
         long before = sent;
         pump();
-        if (before < endAtCheckpoint && sent >= endAtCheckpoint) {
+        if (before < awaitedEnd && sent >= awaitedEnd) {
             probe(Links.UPKEEP_LINGER_NS, nowNs);
         }
     }
 
-    void tick(long nowNs) {
-        long gapNs = Math.max(backoffNs, isUrgent() ? URGENT_PROBE_NS : QUIET_PROBE_NS + QUIET_LINGERS * lingerNs);
+    /** Asks what arrived, if an ack is overdue. Where writes are {@code dear}, it allows for lingering both ways. */
+    void tick(long nowNs, boolean dear) {
+        long quietNs = QUIET_PROBE_NS + (dear ? HOPS * (lingerNs + Links.IDLE_LINGER_NS) : 0);
+        long gapNs = backoffNs > 0 ? backoffNs : isUrgent() ? URGENT_PROBE_NS : quietNs;
         if (!isAcked() && nowNs - probedNs >= gapNs) {
             backoffNs = Math.min(2 * gapNs, LONGEST_PROBE_GAP_NS);
             probe(Links.UPKEEP_LINGER_NS, nowNs);
@@ -159,16 +166,28 @@ final class OutLink {
         uncovered(epoch, end()).forEach(batch -> names.addAll(batch.unsettled()));
     }
 
-    void checkpoint(long nowNs) {
+    /**
+     * Asks what has arrived, unless the checkpoint {@code mayStore} a few batches instead. It does so only once for any
+     * batch, so a run that has come to rest is soon seen to have.
+     */
+    void checkpoint(boolean mayStore, long nowNs) {
+        boolean stores = mayStore && acked >= endAtCheckpoint && sent == end() && unackedBytes <= MOST_UNASKED_BYTES;
         endAtCheckpoint = end();
-        probe(Links.UPKEEP_LINGER_NS, nowNs);
+        if (!stores) {
+            awaitedEnd = endAtCheckpoint;
+            probe(Links.UPKEEP_LINGER_NS, nowNs);
+        }
     }
 
     boolean canSeal() {
+        return acked >= awaitedEnd;
+    }
+
+    boolean hasAllArrived() {
         return acked >= endAtCheckpoint;
     }
 
-    /** Returns the batches that the sender's checkpoint must hold, because the receiver's doesn't. */
+    /** Returns the batches that the sender's checkpoint must hold, because the receiver's may not. */
     List<Batch> seal(int epoch) {
         coveredAtSeal = covered(epoch);
         return read(uncovered(epoch, Math.max(endAtCheckpoint, logStart)));
@@ -199,7 +218,7 @@ final class OutLink {
 
     /** Says whether a checkpoint, or batches beyond the window, are waiting for an ack. */
     private boolean isUrgent() {
-        return acked < endAtCheckpoint || sent < end();
+        return acked < awaitedEnd || sent < end();
     }
 
     private void goBack() {

@@ -15,6 +15,16 @@ public interface Network {
         toHost(node, packet);
     }
 
+    /** Says whether this node has so many neighbours that its writes are small, unless packets wait for each other. */
+    default boolean sharesWrites() {
+        return false;
+    }
+
+    /** Returns the node that a packet for {@code node} goes to first, which may be that one. */
+    default int firstHop(int node) {
+        return node;
+    }
+
     /** Says whether so much is arriving at this node that packets for it may be seconds late, with nothing broken. */
     default boolean isSwamped() {
         return false;

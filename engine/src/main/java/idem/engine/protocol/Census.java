@@ -4,13 +4,14 @@ package idem.engine.protocol;
  * What a checkpoint shows about whether a shard, or the sum of all shards, can still move.
  *
  * @param activity a count that grows whenever anything happens
- * @param busy how many objects can run, and results are unsaved
+ * @param busy how many objects can run, results are unsaved, and shards have batches that may still be on their way
  * @param held how many objects flow control is holding back
  * @param imbalance a sum over what was sent, less the same sum over what was received. Over all shards it is zero when
  *     every pair agrees on its count and hash.
  */
 public record Census(long activity, long busy, long held, long imbalance) {
     public static final Census NOTHING = new Census(0, 0, 0, 0);
+    public static final Census IN_FLIGHT = new Census(0, 1, 0, 0);
 
     public Census plus(Census other) {
         return new Census(activity + other.activity, busy + other.busy, held + other.held, imbalance + other.imbalance);

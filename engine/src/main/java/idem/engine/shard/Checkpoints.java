@@ -91,7 +91,7 @@ final class Checkpoints {
         int epoch = unsealed.epoch();
         int kept = unsealed.image().kept();
         ImageChain next = unsealed.image().chain();
-        Census census = unsealed.census();
+        Census census = unsealed.census().plus(links.hasAllArrived() ? Census.NOTHING : Census.IN_FLIGHT);
         Report.Usage usage = unsealed.usage();
         storing = world.bundler().store(epoch, layersOf(unsealed.image(), links.seal(), usage.snapshotNs()));
         unsealed = null;

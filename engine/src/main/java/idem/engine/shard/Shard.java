@@ -105,7 +105,7 @@ public final class Shard {
                 index,
                 outlook.owners(),
                 standing.committed(),
-                world.network(),
+                world.conveyor(),
                 world.slabs(),
                 world.trace().clock(),
                 world.nanoClock());
@@ -265,11 +265,7 @@ public final class Shard {
             tracer.begin(WaitKind.MESSAGES);
         }
         dispatch.flush();
-        if (work != Work.NOTHING && (hasAwakeObjects() || tasks.size() > 0)) {
-            links.flushWhileBusy();
-        } else {
-            links.flush();
-        }
+        links.endTurn();
         subscriptions.flush(links.checkpointed());
         results.advance();
         checkpoints.sealIfReady();
@@ -460,6 +456,7 @@ public final class Shard {
                 subscriptions.pin(pin);
             } else {
                 dispatch.pin(home, pin);
+                links.confirmBeforeSeal(home);
             }
         }
     }

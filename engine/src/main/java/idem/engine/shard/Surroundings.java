@@ -2,6 +2,7 @@ package idem.engine.shard;
 
 import idem.engine.checkpoint.Bundler;
 import idem.engine.futures.Relay;
+import idem.engine.links.Conveyor;
 import idem.engine.links.Slabs;
 import idem.engine.plan.LoadedProgram;
 import idem.engine.ports.Blobs;
@@ -13,6 +14,7 @@ import java.util.function.LongSupplier;
 public record Surroundings(
         LoadedProgram program,
         Network network,
+        Conveyor conveyor,
         Blobs blobs,
         Bundler bundler,
         Relay relay,

@@ -107,6 +107,11 @@ final class ModelLinks implements Links {
     }
 
     @Override
+    public int degree() {
+        return neighbours.size();
+    }
+
+    @Override
     public int openConnections() {
         return open.size();
     }
@@ -133,10 +138,6 @@ final class ModelLinks implements Links {
     /** Counts the nodes that it has a connection with. */
     long peers() {
         return routes.keySet().stream().map(Route::address).distinct().count();
-    }
-
-    int degree() {
-        return neighbours.size();
     }
 
     void pending(ModelSocket socket) {

@@ -99,6 +99,12 @@ final class Node implements Network, Threads {
         });
     }
 
+    /** Small nodes stand for those of a large cluster, so that both kinds meet in a schedule. */
+    @Override
+    public boolean sharesWrites() {
+        return cores < 3;
+    }
+
     private void receive(int from, byte[] packet) {
         RunHost receiver = host;
         receiver.receive(from, packet);
