@@ -6,6 +6,7 @@ import idem.cluster.protocol.View;
 import idem.cluster.time.Loop;
 import idem.cluster.transport.Address;
 import idem.cluster.transport.Label;
+import idem.cluster.transport.Linger;
 import idem.cluster.transport.Service;
 import idem.cluster.transport.Transport;
 import idem.engine.wire.RecordCodec;
@@ -135,7 +136,7 @@ final class Gossip {
                 && grid.neighboursOf(self).contains(next)
                 && !grid.judgesOf(self).contains(next);
         if (!spared && !directory.nodesAt(next).isEmpty()) {
-            sendTo(List.of(next), new Digest(held.stamp()));
+            transport.send(next, Service.GOSSIP, Label.NONE, CODEC.encode(new Digest(held.stamp())), Linger.LONGEST);
         }
     }
 

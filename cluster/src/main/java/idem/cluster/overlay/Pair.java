@@ -96,7 +96,7 @@ final class Pair {
     /** Reads the envelope of a frame from the peer, which {@code hop} has handed over. */
     synchronized void receive(Frame frame, Envelope envelope, Address hop) {
         Frame.Kind kind = frame.kind();
-        boolean gap = receipts.note(envelope, hop, limits.nowMs());
+        boolean gap = receipts.note(frame, envelope, hop, limits.nowMs());
         if (gap) {
             lossUnreported = true;
             noteIfDetour(Path.back(envelope.stops(), hop));
@@ -136,7 +136,7 @@ final class Pair {
     synchronized void tick(Grid latest) {
         long nowMs = limits.nowMs();
         if (receipts.isReceiptDue(nowMs)) {
-            receipts.wayBack().ifPresent(back -> signal(Receipts.FRAME, back));
+            receipts.wayBack().ifPresent(back -> signal(receipts.frame(), back));
             receipts.receiptSent();
         }
         if (confirmed < sent) {
@@ -287,9 +287,10 @@ final class Pair {
         if (confirmed == sent) {
             silentSinceMs = limits.nowMs();
         }
-        long lingerMs = Linger.pays(links.degree()) ? frame.linger().millis() + Linger.LONGEST.millis() : 0;
+        boolean late = Linger.pays(links.degree()) && Receipts.mayBeLate(frame);
+        long lingerMs = late ? frame.linger().millis() + Linger.LONGEST.millis() : 0;
         allowanceMs = Math.max(allowanceMs, frame.body().length / BYTES_PER_MS + path.hops() * lingerMs);
-        receipts.receiptSent();
+        receipts.sent(frame);
         return links.send(path.route(), frame.in(receipts.envelope(life, ++sent, path)));
     }
 

@@ -12,8 +12,8 @@ final class Receipts {
     /** Leaves time for a frame that is going that way anyhow to carry the receipt. */
     private static final long RECEIPT_AFTER_MS = 200;
 
-    /** Nobody waits for a receipt, and the peer allows for that. */
-    static final Frame FRAME = Frame.ofSignal(Frame.Kind.RECEIPT).lingering(Linger.LONGEST);
+    /** With the wait for a frame to carry it, this fits into the least time that a path may be silent. */
+    private static final Linger PROMPT = Linger.upTo(150_000_000);
 
     private long life;
     private long received;
@@ -21,10 +21,19 @@ final class Receipts {
     private long @Nullable [] lastStops;
     private @Nullable Address lastHop;
     private boolean owed;
+    private boolean owedPromptly;
     private long owedSinceMs;
 
+    /** Says whether the receipt for such a frame may linger for as long as any. Only a caller is known to be waiting. */
+    static boolean mayBeLate(Frame frame) {
+        return switch (frame.kind()) {
+            case MESSAGE, REPLY, FAILURE -> true;
+            default -> false;
+        };
+    }
+
     /** Takes note of a frame, and says whether it shows that others were lost or overtaken. */
-    boolean note(Envelope envelope, Address hop, long nowMs) {
+    boolean note(Frame frame, Envelope envelope, Address hop, long nowMs) {
         boolean lost = false;
         if (envelope.life() != life) {
             lost = life != 0;
@@ -42,6 +51,7 @@ final class Receipts {
             lastHop = hop;
             owedSinceMs = owed ? owedSinceMs : nowMs;
             owed = true;
+            owedPromptly |= !mayBeLate(frame);
         }
         return lost;
     }
@@ -68,7 +78,19 @@ final class Receipts {
         return new Envelope(ownLife, number, received, gapAt, path.stops());
     }
 
+    Frame frame() {
+        return Frame.ofSignal(Frame.Kind.RECEIPT).lingering(owedPromptly ? PROMPT : Linger.LONGEST);
+    }
+
+    /** Hears that a frame is leaving for the peer, which stands for the receipt unless it is too slow. */
+    void sent(Frame frame) {
+        if (!owedPromptly || frame.linger().shift() <= PROMPT.shift()) {
+            receiptSent();
+        }
+    }
+
     void receiptSent() {
         owed = false;
+        owedPromptly = false;
     }
 }

@@ -9,6 +9,7 @@ import idem.engine.wire.WordBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -46,7 +47,8 @@ public final class Dispatch {
         @Nullable
         WordBuffer notes;
 
-        boolean givesCredit;
+        /** The least time for which a sender can do without the credit that it gives. */
+        OptionalLong creditSlackNs = OptionalLong.empty();
 
         /** That of the last segment, or else credit. */
         @Nullable
@@ -97,9 +99,9 @@ public final class Dispatch {
         bundle.cause = tracer.current();
     }
 
-    void credit(int senderShard, Channel channel, long limit) {
+    void credit(int senderShard, Channel channel, long limit, long slackNs) {
         Bundle bundle = to(senderShard);
-        bundle.givesCredit = true;
+        bundle.creditSlackNs = OptionalLong.of(Math.min(slackNs, bundle.creditSlackNs.orElse(slackNs)));
         bundle.cause = bundle.segments.isEmpty() ? tracer.current() : bundle.cause;
         WordBuffer note = bundle.note(CREDIT);
         channel.write(note);
@@ -157,7 +159,7 @@ public final class Dispatch {
             buffers.give(outbox.detach());
         }
         if (bundle.segments.isEmpty() && bundle.gifts.isEmpty()) {
-            links.sendNotes(receiver, batch.end(notes), bundle.givesCredit);
+            links.sendNotes(receiver, batch.end(notes), bundle.creditSlackNs);
         } else {
             links.send(receiver, batch.end(notes));
         }

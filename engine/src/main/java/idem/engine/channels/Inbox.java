@@ -40,6 +40,10 @@ public final class Inbox extends WordReader {
 
     /** The sender gets more credit once words have been consumed up to here. */
     long creditAt = Post.LEAST_WINDOW_WORDS / 2;
+    /** The limit of the last credit that this incarnation sent to another shard, if any, and when it did. */
+    long invited;
+
+    long invitedNs;
 
     /** For a merged receiver: the last key that it has seen from this sender, and whether that has closed. */
     long lastKey = Long.MIN_VALUE;
@@ -245,7 +249,7 @@ public final class Inbox extends WordReader {
             return 0;
         }
         if (delay == null) {
-            delay = new QueueDelay();
+            delay = new QueueDelay(consumed, nowNs);
         }
         return delay.onArrival(consumed, received, nowNs);
     }

@@ -7,6 +7,7 @@ import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.LongSupplier;
 import java.util.function.LongToIntFunction;
 import org.jspecify.annotations.Nullable;
 
@@ -25,6 +26,7 @@ public final class Post {
     private final FutureTable futures;
     private final Dispatch dispatch;
     private final long queueBudgetWords;
+    private final LongSupplier nanoClock;
 
     final Map<Channel, Outbox> outboxes = new HashMap<>();
     final Inboxes inboxes = new Inboxes();
@@ -50,7 +52,14 @@ public final class Post {
     }
 
     /** Makes a post whose receivers invite about {@code queueBudgetBytes} between them. */
-    public Post(int shard, LongToIntFunction shardOf, FutureTable futures, Dispatch dispatch, long queueBudgetBytes) {
+    public Post(
+            int shard,
+            LongToIntFunction shardOf,
+            FutureTable futures,
+            Dispatch dispatch,
+            long queueBudgetBytes,
+            LongSupplier nanoClock) {
+        this.nanoClock = nanoClock;
         this.shard = shard;
         this.shardOf = shardOf;
         this.futures = futures;
@@ -188,15 +197,23 @@ public final class Post {
         // Half of the budget is shared evenly and half by traffic, since a busy channel uses its window up soonest.
         double share = (1.0 / (inboxes.size() + 1) + (double) inbox.received / (receivedWords + 1)) / 2;
         long window = Math.clamp((long) (share * queueBudgetWords), LEAST_WINDOW_WORDS, MOST_WINDOW_WORDS);
+        long step = Math.max(window / TOP_UPS_PER_WINDOW, LEAST_WINDOW_WORDS / 2);
         if (!inbox.channel.replies() && !inbox.channel.isSorted()) {
             int senderShard = shardOf.applyAsInt(inbox.sender());
             if (senderShard == shard) {
                 credited(inbox.channel, consumed + window);
             } else {
-                dispatch.credit(senderShard, inbox.channel, consumed + window);
+                // The last step's words took this long, and the sender can do without this credit until it has sent
+                // more.
+                long nowNs = nanoClock.getAsLong();
+                double stepsLeft = Math.clamp((double) (inbox.invited - inbox.received) / (double) step, 0, 1);
+                long slackNs = (long) (stepsLeft * (double) (nowNs - inbox.invitedNs));
+                inbox.invited = consumed + window;
+                inbox.invitedNs = nowNs;
+                dispatch.credit(senderShard, inbox.channel, inbox.invited, slackNs);
             }
         }
-        return Math.max(window / TOP_UPS_PER_WINDOW, LEAST_WINDOW_WORDS / 2);
+        return step;
     }
 
     void written(Outbox outbox) {

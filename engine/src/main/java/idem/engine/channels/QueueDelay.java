@@ -1,25 +1,30 @@
 package idem.engine.channels;
 
 /**
- * Estimates how long words wait in one queue, from below, at no cost to a request. It follows one position in the stream
- * at a time, and looks only when more arrives.
+ * Estimates how long words wait in one queue, at no cost to a request: its length over the rate at which it has lately
+ * been served, as Little's law has it. It looks only when more arrives.
  */
 final class QueueDelay {
-    private long followedPosition;
-    private long followedSinceNs;
-    private long waitedSoFarNs;
-    private long lastWaitNs;
+    /** The rate is measured over about so many times the wait, and a wait is believed up to so many times that span. */
+    private static final int REACH = 2;
+
+    private long sincePosition;
+    private long sinceNs;
+
+    QueueDelay(long consumed, long nowNs) {
+        sincePosition = consumed;
+        sinceNs = nowNs;
+    }
 
     /** Returns the estimate for words that arrive now, behind others. The positions are those before they came. */
     long onArrival(long consumed, long received, long nowNs) {
-        if (consumed < followedPosition) {
-            waitedSoFarNs = nowNs - followedSinceNs;
-        } else {
-            lastWaitNs = waitedSoFarNs;
-            waitedSoFarNs = 0;
-            followedPosition = received + 1;
-            followedSinceNs = nowNs;
+        long served = consumed - sincePosition;
+        long queued = received - consumed;
+        long spanNs = nowNs - sinceNs;
+        if (served > REACH * queued) {
+            sincePosition += served / 2;
+            sinceNs += spanNs / 2;
         }
-        return Math.max(lastWaitNs, waitedSoFarNs);
+        return served == 0 ? spanNs : (long) ((double) spanNs * Math.min(REACH, (double) queued / (double) served));
     }
 }

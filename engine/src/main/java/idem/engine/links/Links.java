@@ -12,6 +12,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.function.Function;
 import java.util.function.LongSupplier;
@@ -86,10 +87,15 @@ public final class Links {
         send(receiver, batch, to(receiver).lingerNs());
     }
 
-    /** Sends a batch that only gives credit, which is as urgent as the requests that it invites, or keeps the books. */
-    public void sendNotes(int receiver, Batch batch, boolean credit) {
-        InLink invited = incoming.get(receiver);
-        send(receiver, batch, !credit ? UPKEEP_LINGER_NS : invited == null ? 0 : invited.lingerNs());
+    /**
+     * Sends a batch that only keeps the books, or gives credit. That is in a hurry only if its receiver is about to run
+     * out, and the requests that it invites are in a hurry too.
+     */
+    public void sendNotes(int receiver, Batch batch, OptionalLong creditSlackNs) {
+        long lingerNs = creditSlackNs.isEmpty()
+                ? UPKEEP_LINGER_NS
+                : Math.max(Slack.lingerWithin(creditSlackNs.getAsLong() / 2), lingerNsFrom(receiver));
+        send(receiver, batch, lingerNs);
     }
 
     /** Hears the least time that any request of the latest batch from {@code sender} will wait here. */

@@ -21,14 +21,19 @@ final class Slack {
     private long roomyBatches;
     private int leastRoomNs;
 
+    /** Returns the longest linger that a packet with this much slack has room for. */
+    static int lingerWithin(long slackNs) {
+        long roomNs = Long.highestOneBit(Math.clamp(slackNs / SLACK_PER_LINGER, 0, MOST_LINGER_NS));
+        return roomNs < LEAST_LINGER_NS ? 0 : (int) roomNs;
+    }
+
     int lingerNs() {
         return lingerNs;
     }
 
     /** Takes the least time that any request of a batch will wait, and says whether the sender must be told. */
     boolean observe(long slackNs) {
-        int roomNs = (int) Long.highestOneBit(Math.min(slackNs / SLACK_PER_LINGER, MOST_LINGER_NS));
-        roomNs = roomNs < LEAST_LINGER_NS ? 0 : roomNs;
+        int roomNs = lingerWithin(slackNs);
         if (slackNs < lingerNs) {
             batchesToRaise *= 2;
             return change(roomNs);

@@ -114,7 +114,7 @@ public final class Shard {
         dispatch = new Dispatch(index, links, tracer);
         gauge = new LoadGauge(index, links::takeTraffic, world.nanoClock().getAsLong());
         post = new Post(
-                index, program::shardOf, futures, dispatch, world.tuning().queueBytes());
+                index, program::shardOf, futures, dispatch, world.tuning().queueBytes(), world.nanoClock());
         arrivals = new Arrivals(post, dispatch, subscriptions, links, tracer);
         sweeper = new Sweeper(post, links);
         population = new Population(program, post, futures, tracer);
