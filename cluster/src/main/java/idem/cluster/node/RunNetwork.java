@@ -8,9 +8,9 @@ import idem.cluster.transport.Linger;
 import idem.cluster.transport.Service;
 import idem.cluster.transport.Transport;
 import idem.engine.ports.Network;
+import java.util.List;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
-import java.util.List;
 
 /** One run's packets, from one node. They go straight to the transport, with a label beside them. */
 final class RunNetwork implements Network {

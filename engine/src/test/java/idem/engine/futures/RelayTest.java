@@ -32,6 +32,9 @@ class RelayTest {
             .map(node -> new Relay(node.number, node, node))
             .toList();
 
+    /** If it is positive, the nodes form a grid with rows of this length, and packets go along a row first. */
+    private int rowLength;
+
     private record Packet(int from, int to, byte[] bytes) {}
 
     private record Delivery(int shard, List<FutureName> names, int firstWord) {}
@@ -41,6 +44,25 @@ class RelayTest {
         lostNodes.add(MIDDLE);
         spreadToAll(packet -> packet.to() == MIDDLE);
         assertThat(deliveries).hasSize(NODES - 2).noneMatch(delivery -> delivery.shard() == MIDDLE);
+    }
+
+    @Test
+    void onAGridAValueCrossesOneConnectionForEachNodeAndAtMostTwoToReachAny() {
+        rowLength = 10;
+        List<Packet> sent = new ArrayList<>();
+        spreadToAll(packet -> !sent.add(packet));
+
+        assertThat(deliveries).hasSize(NODES - 1);
+        assertThat(sent).hasSize(NODES - 1).allSatisfy(packet -> {
+            assertThat(packet.from()).isLessThan(rowLength);
+            assertThat(new Node(packet.from()).firstHop(packet.to())).isEqualTo(packet.to());
+        });
+    }
+
+    @Test
+    void aCornerThatHasBeenLostCutsNobodyOff() {
+        rowLength = 10;
+        aSubscriberThatHasSinceBeenLostCutsNobodyOff();
     }
 
     @Test
@@ -156,6 +178,14 @@ class RelayTest {
         @Override
         public void toHost(int node, byte[] packet) {
             inFlight.add(new Packet(number, node, packet));
+        }
+
+        @Override
+        public int firstHop(int node) {
+            if (rowLength == 0 || node % rowLength == number % rowLength) {
+                return node;
+            }
+            return number - number % rowLength + node % rowLength;
         }
 
         @Override
