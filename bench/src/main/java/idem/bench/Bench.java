@@ -38,7 +38,8 @@ import picocli.CommandLine.ScopeType;
             ReferenceCommand.class,
             InputCommand.class,
             CheckCommand.class,
-            NeighboursCommand.class
+            NeighboursCommand.class,
+            FilledCommand.class
         })
 public final class Bench implements Callable<Integer> {
     @Option(

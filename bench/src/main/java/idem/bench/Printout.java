@@ -71,7 +71,7 @@ record Printout(Report report) {
         System.out.println(format(format, values));
     }
 
-    private static String format(String format, Object... values) {
+    static String format(String format, Object... values) {
         return String.format(Locale.ROOT, format, values);
     }
 
