@@ -69,7 +69,7 @@ final class FilledCommand implements Callable<Integer> {
         public String toString() {
             return Printout.format(
                     "%.2f s, %d MB, peak %d MiB%s",
-                    seconds, bytes / 1_000_000, peakMiB, killedInTime ? ", recovered" : "");
+                    seconds, bytes / 1_000_000, peakMiB, killedInTime ? ", killed before the end" : "");
         }
     }
 

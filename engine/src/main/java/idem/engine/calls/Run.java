@@ -7,11 +7,14 @@ import org.jspecify.annotations.Nullable;
 public abstract class Run {
     public abstract int[] array();
 
-    /** {@return where the first request is in {@link #array}} */
+    /** {@return the first request's place} */
     public abstract int first();
 
-    /** {@return how far each request is from the one before} */
+    /** {@return how far each request's place is from the one before} */
     public abstract int step();
+
+    /** {@return where the words of the request at that place start in {@link #array}} */
+    public abstract int rowAt(int at);
 
     /** {@return the future that they all carry, if the method takes one} */
     public abstract @Nullable Future<?> future();

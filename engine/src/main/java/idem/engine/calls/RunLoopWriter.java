@@ -23,7 +23,8 @@ import org.objectweb.asm.commons.Method;
  * Future f = run.future();
  * int tag = Words.briefTag(f), number = Words.briefNumber(f);
  * do {
- *     int w0 = words[at], w1 = words[at + 1], w2 = words[at + 2];
+ *     int row = run.rowAt(at);
+ *     int w0 = words[row], w1 = words[row + 1], w2 = words[row + 2];
  *     run.begin(Fold.of(Fold.of(Fold.of(run.historyAt(at), w0, w1), w2, tag), number, 0));
  *     target.put(w0, Words.toDouble(w1, w2), f);
  * } while (run.goesOnTo(at += step));
@@ -62,7 +63,10 @@ final class RunLoopWriter {
                 future < 0 ? List.of() : List.of(nameWord(future, "briefTag"), nameWord(future, "briefNumber"));
 
         Label next = code.mark();
-        List<Integer> words = loadWords(array, at, name);
+        code.loadArg(RUN_ARGUMENT);
+        code.loadLocal(at);
+        code.invokeVirtual(RUN, method("rowAt", int.class, int.class));
+        List<Integer> words = loadWords(array, keep(INT_TYPE), name);
         fold(words, at);
         // The target needs no cast: invokeinterface checks it.
         code.loadArg(TARGET_ARGUMENT);
@@ -81,7 +85,7 @@ final class RunLoopWriter {
     }
 
     /** Returns a local variable for each word of the arguments, as the history has them. */
-    private List<Integer> loadWords(int array, int at, List<Integer> futureName) {
+    private List<Integer> loadWords(int array, int row, List<Integer> futureName) {
         List<Integer> words = new ArrayList<>();
         int offset = 0;
         for (Class<?> parameter : parameters) {
@@ -90,7 +94,7 @@ final class RunLoopWriter {
                 continue;
             }
             for (int left = Type.getType(parameter).getSize(); left > 0; left--) {
-                Bytecode.pushPlace(code, array, at, offset++);
+                Bytecode.pushPlace(code, array, row, offset++);
                 code.arrayLoad(INT_TYPE);
                 words.add(keep(INT_TYPE));
             }

@@ -5,6 +5,7 @@ import idem.engine.futures.Pin;
 import idem.engine.futures.Subscriptions;
 import idem.engine.links.Header;
 import idem.engine.links.Links;
+import idem.engine.ports.Loan;
 import idem.engine.trace.Arrival;
 import idem.engine.trace.Tracer;
 import idem.engine.wire.ByteSource;
@@ -43,11 +44,13 @@ public final class Arrivals {
         long lingerNs = links.lingerNsFrom(Header.fromShard(batch));
         tracer.takeIn(new Arrival(in.bytes(), fromNode, Header.sentUs(batch), lingerNs, arrivedNs));
         Cell[] cells = applyFuturesAndNotes(batch, Math.ceilDiv(segmentsEnd, Integer.BYTES));
+        post.heldBatches.nextBatch(batch.length);
+        Loan loan = Loan.of(batch, 0);
         long leastSlackNs = Long.MAX_VALUE;
         while (in.position() < segmentsEnd) {
             Inbox inbox = post.receiving(in.signed(), in.signed(), in.unsigned() != 0);
             leastSlackNs = Math.min(leastSlackNs, inbox.slackNs(nowNs));
-            segment(inbox, in, cells);
+            segment(inbox, in, loan, cells);
         }
         if (leastSlackNs != Long.MAX_VALUE) {
             links.observeSlack(Header.fromShard(batch), leastSlackNs);
@@ -69,7 +72,7 @@ public final class Arrivals {
         return cells;
     }
 
-    private void segment(Inbox inbox, ByteSource in, Cell[] cells) {
+    private void segment(Inbox inbox, ByteSource in, Loan batch, Cell[] cells) {
         long start = in.unsigned();
         int positions = (int) in.unsigned();
         long startHash = in.getLong();
@@ -77,7 +80,7 @@ public final class Arrivals {
         for (long left = in.unsigned(); left > 0; left--) {
             mentioned.add(cells[in.below(cells.length)]);
         }
-        if (inbox.take(start, startHash, endHash, positions, in, mentioned)) {
+        if (inbox.take(start, startHash, endHash, positions, in, batch, mentioned)) {
             segments++;
         }
         mentioned.clear();

@@ -20,7 +20,6 @@ final class Buffers {
     private static final long MOST_WORDS =
             Runtime.getRuntime().maxMemory() / 16 / Runtime.getRuntime().availableProcessors() / Integer.BYTES;
 
-    final KeySort keySort = new KeySort();
     final BatchWriter batchWriter = new BatchWriter();
 
     private final int[][][] spare = new int[MOST_SHIFT + 1][1][];

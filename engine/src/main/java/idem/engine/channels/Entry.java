@@ -88,10 +88,32 @@ public final class Entry {
         long left = positions;
         int entry = from;
         for (; left > 0 && entry < to; entry = end(words, entry)) {
-            left -= end(words, entry) - entry - framing(words[entry]);
+            int payload = entry + framing(words[entry]);
+            if (end(words, entry) - payload > left) {
+                out.putInt(words[entry]).putInt(words[entry + 1] - (int) left);
+                out.append(words, entry + 2, payload).append(words, payload + (int) left, to);
+                return 0;
+            }
+            left -= end(words, entry) - payload;
         }
         out.append(words, entry, to);
         return left;
+    }
+
+    /** Says whether the entry at {@code other} is a run of the same method and future as the run at {@code run}. */
+    static boolean areOneRun(int[] words, int run, int[] others, int other) {
+        return words[run] == others[other]
+                && (!carriesFuture(words[run])
+                        || (words[run + 2] == others[other + 2] && words[run + 3] == others[other + 3]));
+    }
+
+    /** Moves the run at {@code at} up over the header of the next, which it {@link #areOneRun} with, and returns where it starts. */
+    static int fuse(int[] words, int at) {
+        int next = end(words, at);
+        int framing = framing(words[at]);
+        words[at + 1] += end(words, next) - next - framing;
+        System.arraycopy(words, at, words, at + framing, next - at);
+        return at + framing;
     }
 
     /** Counts the requests in the entry at {@code at}. */

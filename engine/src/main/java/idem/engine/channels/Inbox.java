@@ -4,12 +4,13 @@ import static java.util.Objects.requireNonNull;
 
 import idem.api.Future;
 import idem.engine.calls.Protocol;
-import idem.engine.calls.WordReader;
 import idem.engine.calls.Words;
 import idem.engine.futures.Cell;
 import idem.engine.futures.FutureName;
+import idem.engine.ports.Loan;
+import idem.engine.snapshot.ImageReader;
+import idem.engine.snapshot.ImageWriter;
 import idem.engine.wire.ByteSource;
-import idem.engine.wire.WordBuffer;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -17,9 +18,12 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** The receiving end of a channel, and the queue of what has come and has not been served. */
-public final class Inbox extends WordReader {
+public final class Inbox extends WordQueue {
     /** This many requests in a row that carry one future are taken for a phase of the program. */
     private static final int LEAST_PHASE_MENTIONS = 8;
+
+    /** Keeping a shorter segment in its batch would cost more than unpacking it does. */
+    private static final int LEAST_PACKED_WORDS = 64;
 
     final Channel channel;
     private final Post post;
@@ -63,8 +67,10 @@ public final class Inbox extends WordReader {
     private long phaseNumber;
 
     private long phaseMentions;
-    private int end;
-    private @Nullable Overflow overflow;
+    /** Only in a merge's sorted inbox, whose run is an index: the requests that it points to. */
+    private int[] rows = Buffers.NONE;
+
+    private int rowWords;
     private int entryEnd;
     private boolean discarding;
     private @Nullable Runnable waiter;
@@ -83,10 +89,6 @@ public final class Inbox extends WordReader {
         return sender;
     }
 
-    public boolean isEmpty() {
-        return at == end;
-    }
-
     /** Runs {@code action} once, when more comes. */
     public void whenWritten(Runnable action) {
         waiter = action;
@@ -94,11 +96,12 @@ public final class Inbox extends WordReader {
 
     /** Says whether the first entry, which must exist, is a run. If so, it is read by {@link OpenRun}. */
     public boolean startsWithRun() {
-        return Entry.isRun(words[at]);
+        return load() && Entry.isRun(words[at]);
     }
 
     /** Starts reading the first entry, and returns its code. Nothing is added to the queue until {@link #finish}. */
     public int open() {
+        var _ = load();
         int[] array = words;
         int first = at;
         entryEnd = Entry.end(array, first);
@@ -151,8 +154,7 @@ public final class Inbox extends WordReader {
     /** Drops all that is queued or ever comes, because the receiver has halted. Its senders must not be held up. */
     public void discard() {
         discarding = true;
-        overflow = null;
-        at = end;
+        clear();
         consumed = received;
         tidy();
     }
@@ -212,7 +214,7 @@ public final class Inbox extends WordReader {
 
     /** Takes any marks and close from the front, and returns the lowest key that the sender can still be served at. */
     long nextKey(Protocol protocol) {
-        while (at < end) {
+        while (load()) {
             int code = Entry.code(words[at]);
             if (code != Entry.CLOSE) {
                 lastKey = keyOfEntry(words, at, protocol);
@@ -232,8 +234,9 @@ public final class Inbox extends WordReader {
         if (runEnd < end) {
             return keyOfEntry(words, runEnd, protocol);
         }
-        if (overflow != null) {
-            return keyOfEntry(overflow.firstArray(), 0, protocol);
+        int[] behind = behindFront();
+        if (behind != null) {
+            return keyOfEntry(behind, 0, protocol);
         }
         return keyAt(words, runEnd - Entry.stride(words[at]), protocol.longKey(Entry.code(words[at])));
     }
@@ -261,52 +264,74 @@ public final class Inbox extends WordReader {
         for (int i = 0; i < outbox.mentions(); i++) {
             attach(outbox.mentioned(i));
         }
-        add(outbox.detach(), count, positions);
+        append(outbox.detach(), count, positions);
+        arrived(positions);
     }
 
     /** Takes the new part of a segment from another shard, and says whether there was any. */
-    boolean take(long start, long startHash, long endHash, int positions, ByteSource in, List<Cell> mentioned) {
+    boolean take(
+            long start, long startHash, long endHash, int positions, ByteSource in, Loan batch, List<Cell> mentioned) {
         int length = (int) in.unsigned();
         int packedBytes = in.getInt();
+        int packedAt = in.position();
+        in.seek(packedAt + packedBytes);
         long overlap = received - start;
         if (overlap > positions) {
-            in.seek(in.position() + packedBytes);
             return false;
         }
         if (overlap < 0) {
             throw new DivergenceException(channel, "some of its messages are missing");
         }
-        int[] array = post.buffers().take(length);
-        EntryCodec.unpack(in, array, 0, length);
+        var piece = new Piece(batch.part(packedAt, packedBytes), length, positions);
+        int[] array = overlap > 0 || length < LEAST_PACKED_WORDS ? piece.array(post.buffers()) : Buffers.NONE;
         if (startHash + StreamHash.of(array, (int) overlap, start) != hash) {
             throw new DivergenceException(channel, "a replay sent other messages than were sent before");
         }
-        int repeated = Entry.skip(array, 0, (int) overlap);
-        if (repeated > 0) {
-            System.arraycopy(array, repeated, array, 0, length - repeated);
-        }
+
         hash = endHash;
         for (int i = 0; i < mentioned.size(); i++) {
             attach(mentioned.get(i));
         }
-        add(array, length - repeated, positions - (int) overlap);
+        if (piece.packed() != null) {
+            post.heldBatches.add(piece);
+            append(piece);
+        } else {
+            int repeated = Entry.skip(array, 0, (int) overlap);
+            if (repeated > 0) {
+                System.arraycopy(array, repeated, array, 0, length - repeated);
+            }
+            append(array, length - repeated, positions - (int) overlap);
+        }
+        arrived(positions - (int) overlap);
         return overlap < positions;
     }
 
-    /** Takes a run that a merge has put in order, in an array that nobody else holds. */
-    void takeSorted(int[] run, @Nullable Cell future) {
+    /** Takes the index of a round, and the first so many words of its rows, in arrays that nobody else holds. */
+    void takeSorted(int[] index, int[] requests, int requestWords, @Nullable Cell future) {
         firstAttached = future;
-        words = run;
-        end = Entry.end(run, 0);
-        received += end - Entry.payload(run, 0);
+        words = index;
+        end = Entry.end(index, 0);
+        received += end - Entry.payload(index, 0);
+        rows = requests;
+        rowWords = requestWords;
     }
 
-    /** Copies the queued entries from a position on, at which one must start. */
-    void copyQueueTo(WordBuffer out, long from) {
-        long unwanted = Entry.copyAfter(from - consumed, words, at, end, out);
-        if (overflow != null) {
-            overflow.copyAfter(unwanted, out);
-        }
+    @Override
+    Buffers buffers() {
+        return post.buffers();
+    }
+
+    int[] rows() {
+        return rows;
+    }
+
+    void writeRows(ImageWriter out) {
+        out.writeInts(rows, 0, rowWords);
+    }
+
+    void readRows(ImageReader in) {
+        rows = in.readInts();
+        rowWords = rows.length;
     }
 
     /** Takes entries of which so many {@code positions} have been served. */
@@ -348,43 +373,12 @@ public final class Inbox extends WordReader {
                 : keyAt(array, Entry.payload(array, entry), code == Entry.MARK || protocol.longKey(code));
     }
 
-    /** Moves the whole queue into {@link #array}. No entry may be open. */
-    private void gather() {
-        Overflow rest = overflow;
-        if (rest == null) {
-            return;
-        }
-        words = post.buffers().exchange(words, at, end, Math.addExact(end - at, rest.words()));
-        end -= at;
-        at = 0;
-        while (rest.words() > 0) {
-            Overflow.Piece piece = rest.removeFirst();
-            System.arraycopy(piece.array(), 0, words, end, piece.end());
-            end += piece.end();
-            post.buffers().give(piece.array());
-        }
-        overflow = null;
-    }
-
-    /** Queues the first {@code count} words of an array that nobody else holds. */
-    private void add(int[] array, int count, int positions) {
+    /** Sees to what follows when so many positions have been queued. */
+    private void arrived(int positions) {
         received += positions;
         post.receivedWords += positions;
-        if (words.length == 0) {
-            words = array;
-            end = count;
-        } else if (count == 0 || (overflow == null && words.length - end >= count)) {
-            System.arraycopy(array, 0, words, end, count);
-            end += count;
-            post.buffers().give(array);
-        } else {
-            if (overflow == null) {
-                overflow = new Overflow();
-            }
-            post.buffers().give(overflow.add(array, count));
-        }
-        if (discarding || at == end) {
-            at = end;
+        if (discarding || isEmpty()) {
+            clear();
             consumed = received;
             tidy();
         } else if (replies) {
@@ -424,29 +418,24 @@ public final class Inbox extends WordReader {
 
     private void tidy() {
         if (at == end) {
-            nextArray();
+            leaveFront();
         }
         if (consumed >= creditAt) {
             creditAt = consumed + post.credit(this, consumed);
         }
     }
 
-    private void nextArray() {
-        post.buffers().give(words);
-        at = 0;
-        if (overflow == null) {
-            words = Buffers.NONE;
-            end = 0;
+    private void leaveFront() {
+        dropFront();
+        if (isEmpty()) {
             firstAttached = null;
             laterAttached = null;
             saved = null;
-            return;
-        }
-        Overflow.Piece piece = overflow.removeFirst();
-        words = piece.array();
-        end = piece.end();
-        if (overflow.words() == 0) {
-            overflow = null;
+            if (rowWords > 0) {
+                post.buffers().give(rows);
+                rows = Buffers.NONE;
+                rowWords = 0;
+            }
         }
     }
 }

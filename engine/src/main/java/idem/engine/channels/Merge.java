@@ -11,13 +11,18 @@ import org.jspecify.annotations.Nullable;
  * <p>Choosing one request at a time would wait for memory at every step. So when the next is in a run, a <em>round</em> takes
  * the senders in order for as long as they start with runs of the same method and future. Each lowers a <em>bound</em> to
  * where its run ends, and the first other sender lowers it to where that one stands. No sender can ever put anything else
- * before the bound. All the requests up to it are sorted into one run, each followed by its sender, in an inbox that is
- * served and checkpointed like any other.
+ * before the bound. All the requests up to it are copied end to end, as <em>rows</em>, and sorted by {@link KeySort}.
+ * Its index is a run in an inbox of its own, which is served and checkpointed like any other.
  *
- * <p>Each sender that a round takes has a request in it, unless the round is cut down to fit in memory. So it costs
- * what it serves, however many senders are quiet.
+ * <p>Each sender that the tree names has a request in the round, unless that is cut down to fit in memory. Once those are a
+ * fair share of all the senders, the rest are simply looked through. So a round costs what it serves, however many are quiet.
  */
 public final class Merge {
+    /** Looking at a sender costs about so many times less than having the tree name it. */
+    private static final int LOOKS_PER_MATCH = 16;
+
+    private static final int LEAST_NAMED = 4;
+
     private final Post post;
     private final Inbox[] inboxes;
     private final Protocol protocol;
@@ -31,6 +36,9 @@ public final class Merge {
 
     private int[] counts = Buffers.NONE;
     private int joined;
+
+    /** Whether the round looked through all the senders, after which the tree is built again. */
+    private boolean swept;
 
     /** Takes the receiver's inboxes in wiring order. There must be one at least. */
     public Merge(Post post, long receiver, Inbox[] inboxes, Protocol protocol) {
@@ -47,7 +55,7 @@ public final class Merge {
             return sorted;
         }
         Inbox first = tree.first();
-        if (sorted == null || first.isEmpty() || !first.startsWithRun()) {
+        if (sorted == null || !first.startsWithRun()) {
             return first;
         }
         sortRound(first, sorted);
@@ -76,63 +84,84 @@ public final class Merge {
         long least = tree.winnerUpTo(tree.farthest());
         long bound = join(first, least);
         long requests = count(bound, stride, longKey);
-        while (requests * (stride + 1) > post.mostSortedWords() && bound > least) {
+        while (requests * Math.max(stride, KeySort.ENTRY_WORDS) > post.mostSortedWords() && bound > least) {
             bound = least + (bound - least) / 2;
             requests = count(bound, stride, longKey);
         }
 
         int framing = Entry.framing(header);
-        int length = Math.toIntExact(framing + requests * (stride + 1));
-        int[] run = post.buffers().take(length);
-        System.arraycopy(first.array(), first.cursor(), run, 0, framing);
-        run[0] = Entry.runHeader(Entry.code(header), stride + 1, Entry.carriesFuture(header));
-        run[1] = length - 2;
-        int[] places = places((int) requests, tree.keyOf(least), stride, longKey);
-        Cell future = null;
-        for (int i = 0, done = 0; i < joined; done += counts[i++]) {
-            Inbox inbox = inboxes[ranks[i]];
-            if (counts[i] > 0) {
-                future = inbox.futureOfRun();
-                move(inbox, counts[i], places, done, run);
-                inbox.lastKey = keyOfRequest(inbox, counts[i] - 1, stride, longKey);
-                inbox.removeFromRun(counts[i]);
-            }
-            tree.readmit(ranks[i]);
+        int length = Math.toIntExact(framing + requests * KeySort.ENTRY_WORDS);
+        int[] index = post.buffers().take(length);
+        System.arraycopy(first.array(), first.cursor(), index, 0, framing);
+        index[0] = Entry.runHeader(Entry.code(header), KeySort.ENTRY_WORDS, Entry.carriesFuture(header));
+        index[1] = length - 2;
+        Cell future = first.futureOfRun();
+
+        int rowWords = Math.toIntExact(requests * stride);
+        int[] rows = post.buffers().take(rowWords);
+        long leastKey = tree.keyOf(least);
+        long greatestKey = collect(rows, stride, longKey);
+        var sort = new KeySort(
+                new KeySort.Rows(rows, (int) requests, stride, longKey, leastKey, greatestKey),
+                index,
+                framing,
+                post.buffers());
+        for (int i = 0, row = 0; i < joined; row += counts[i++] * stride) {
+            // Only a wired object can be one of several senders, and its id is an int.
+            sort.deal(row, row + counts[i] * stride, (int) inboxes[ranks[i]].sender());
         }
-        into.takeSorted(run, future);
+        sort.finish();
+        into.takeSorted(index, rows, rowWords, future);
     }
 
     /** Withdraws the round's senders from the tree, lists them in wiring order, and returns the bound as an entrant. */
     private long join(Inbox first, long least) {
         joined = 0;
+        swept = false;
         long bound = tree.farthest();
         for (long winner = least; winner <= bound; winner = tree.winnerUpTo(bound)) {
+            if (joined >= Math.max(LEAST_NAMED, inboxes.length / LOOKS_PER_MATCH)) {
+                return sweep(first, bound);
+            }
             int rank = tree.rankOf(winner);
             if (!startAlike(inboxes[rank], first)) {
                 bound = winner;
                 break;
             }
-            bound = Math.min(bound, tree.entrant(inboxes[rank].keyAfterRun(protocol), rank));
-            if (joined == ranks.length) {
-                ranks = Arrays.copyOf(ranks, Math.min(2 * joined + 4, inboxes.length));
-                counts = new int[ranks.length];
-            }
-            ranks[joined++] = rank;
+            bound = Math.min(bound, enlist(rank));
             tree.withdraw(rank);
         }
         Arrays.sort(ranks, 0, joined);
         return bound;
     }
 
+    /** Does as {@link #join} does, but without the tree. A sender may be listed that a later one's bound leaves out. */
+    private long sweep(Inbox first, long boundSoFar) {
+        joined = 0;
+        swept = true;
+        long bound = boundSoFar;
+        for (int rank = 0; rank < inboxes.length; rank++) {
+            long entrant = tree.entrant(rank);
+            if (entrant <= bound) {
+                bound = startAlike(inboxes[rank], first) ? Math.min(bound, enlist(rank)) : entrant;
+            }
+        }
+        return bound;
+    }
+
+    /** Lists a sender, and returns the entrant that it will be after its run. */
+    private long enlist(int rank) {
+        if (joined == ranks.length) {
+            ranks = Arrays.copyOf(ranks, Math.min(2 * joined + 4, inboxes.length));
+            counts = new int[ranks.length];
+        }
+        ranks[joined++] = rank;
+        inboxes[rank].fuseRuns();
+        return tree.entrant(inboxes[rank].keyAfterRun(protocol), rank);
+    }
+
     private static boolean startAlike(Inbox inbox, Inbox withRun) {
-        int[] some = inbox.array();
-        int[] others = withRun.array();
-        int at = inbox.cursor();
-        int run = withRun.cursor();
-        return !inbox.isEmpty()
-                && some[at] == others[run]
-                && (!Entry.carriesFuture(some[at])
-                        || (some[at + 2] == others[run + 2] && some[at + 3] == others[run + 3]));
+        return inbox.load() && Entry.areOneRun(withRun.array(), withRun.cursor(), inbox.array(), inbox.cursor());
     }
 
     /** Finds how many requests each sender has up to {@code bound}, and returns the sum. */
@@ -160,72 +189,26 @@ public final class Merge {
         return Inbox.keyAt(inbox.array(), Entry.payload(inbox.array(), inbox.cursor()) + request * stride, longKey);
     }
 
-    /** Returns each request's place in the order of service. They are listed sender by sender. */
-    private int[] places(int requests, long leastKey, int stride, boolean longKey) {
-        KeySort sort = post.buffers().keySort;
-        long[] keys = sort.keys(requests);
-        long greatest = 0;
-        for (int i = 0, done = 0; i < joined; done += counts[i++]) {
+    /** Moves the round's requests into {@code rows} and its senders back into the tree, and returns the greatest key. */
+    private long collect(int[] rows, int stride, boolean longKey) {
+        long greatestKey = Long.MIN_VALUE;
+        for (int i = 0, row = 0; i < joined; row += counts[i++] * stride) {
+            Inbox inbox = inboxes[ranks[i]];
             if (counts[i] > 0) {
-                readKeys(inboxes[ranks[i]], counts[i], stride, longKey, leastKey, keys, done);
-                greatest = Math.max(greatest, keys[done + counts[i] - 1]);
+                var _ = inbox.futureOfRun();
+                int payload = Entry.payload(inbox.array(), inbox.cursor());
+                System.arraycopy(inbox.array(), payload, rows, row, counts[i] * stride);
+                inbox.lastKey = keyOfRequest(inbox, counts[i] - 1, stride, longKey);
+                greatestKey = Math.max(greatestKey, inbox.lastKey);
+                inbox.removeFromRun(counts[i]);
+            }
+            if (!swept) {
+                tree.readmit(ranks[i]);
             }
         }
-        return sort.places(requests, greatest);
-    }
-
-    private static void readKeys(
-            Inbox inbox, int count, int stride, boolean longKey, long leastKey, long[] keys, int first) {
-        int[] words = inbox.array();
-        int at = Entry.payload(words, inbox.cursor());
-        for (int i = first; i < first + count; i++, at += stride) {
-            keys[i] = Inbox.keyAt(words, at, longKey) - leastKey;
+        if (swept) {
+            tree.readmitAll();
         }
-    }
-
-    private static void move(Inbox inbox, int count, int[] places, int first, int[] run) {
-        int[] words = inbox.array();
-        int from = Entry.payload(words, inbox.cursor());
-        int start = Entry.payload(run, 0);
-        int step = Entry.stride(run[0]);
-        int stride = step - 1;
-        // Only a wired object can be one of several senders, and its id is an int.
-        int sender = (int) inbox.sender();
-        for (int i = first; i < first + count; i++, from += stride) {
-            int to = start + places[i] * step;
-            copy(words, from, run, to, stride);
-            run[to + stride] = sender;
-        }
-    }
-
-    /** For so few words, either a loop or a call would cost more than the copying. */
-    @SuppressWarnings("fallthrough")
-    private static void copy(int[] words, int from, int[] run, int to, int count) {
-        switch (count) {
-            case 8:
-                run[to + 7] = words[from + 7];
-            // falls through
-            case 7:
-                run[to + 6] = words[from + 6];
-            // falls through
-            case 6:
-                run[to + 5] = words[from + 5];
-            // falls through
-            case 5:
-                run[to + 4] = words[from + 4];
-            // falls through
-            case 4:
-                run[to + 3] = words[from + 3];
-            // falls through
-            case 3:
-                run[to + 2] = words[from + 2];
-            // falls through
-            case 2:
-                run[to + 1] = words[from + 1];
-                run[to] = words[from];
-                break;
-            default:
-                System.arraycopy(words, from, run, to, count);
-        }
+        return greatestKey;
     }
 }

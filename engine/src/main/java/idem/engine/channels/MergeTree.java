@@ -84,6 +84,15 @@ final class MergeTree {
         var _ = replay(rank, entrant(rank));
     }
 
+    /** Looks at every sender again, which costs less than readmitting many. */
+    void readmitAll() {
+        for (int node = nodes.length - 1; node > 0; node--) {
+            nodes[node] = node >= inboxes.length
+                    ? entrant(node - inboxes.length)
+                    : Math.min(nodes[2 * node], nodes[2 * node + 1]);
+        }
+    }
+
     long entrant(long key, int rank) {
         long past = key - base;
         return (past < 0 || past > tooFar ? tooFar : past) << rankBits | rank;
@@ -97,7 +106,8 @@ final class MergeTree {
         return base + (entrant >> rankBits);
     }
 
-    private long entrant(int rank) {
+    /** Takes any marks from the front of a sender's queue, and returns where it then stands. */
+    long entrant(int rank) {
         Inbox inbox = inboxes[rank];
         long key = inbox.nextKey(protocol);
         return inbox.closed ? ABSENT : entrant(key, rank);
@@ -123,10 +133,6 @@ final class MergeTree {
             long key = inbox.nextKey(protocol);
             base = inbox.closed ? base : Math.min(base, key);
         }
-        for (int node = nodes.length - 1; node > 0; node--) {
-            nodes[node] = node >= inboxes.length
-                    ? entrant(node - inboxes.length)
-                    : Math.min(nodes[2 * node], nodes[2 * node + 1]);
-        }
+        readmitAll();
     }
 }

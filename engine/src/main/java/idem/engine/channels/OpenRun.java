@@ -10,6 +10,7 @@ import org.jspecify.annotations.Nullable;
 /** The first few requests of the run at the front of an inbox. One of these serves for run after run. */
 public abstract class OpenRun extends Run {
     private int[] words = Buffers.NONE;
+    private int[] rows = Buffers.NONE;
     private @Nullable Inbox inbox;
     private @Nullable Cell future;
     private int method;
@@ -18,7 +19,7 @@ public abstract class OpenRun extends Run {
     private int step;
     private long sender;
 
-    /** Whether each request ends with its sender, as those that a merge has sorted do. */
+    /** Whether the run is a merge's index, which gives each request's row and sender. */
     private boolean sorted;
 
     /** Starts on at most so many requests. Nothing is added to the queue until {@link #close}. */
@@ -30,6 +31,7 @@ public abstract class OpenRun extends Run {
         step = Entry.stride(words[entry]);
         sender = from.sender();
         sorted = from.channel.isSorted();
+        rows = sorted ? from.rows() : words;
         first = Entry.payload(words, entry);
         future = from.futureOfRun();
         // The turn ends as soon as a new phase has begun.
@@ -41,6 +43,7 @@ public abstract class OpenRun extends Run {
     protected final void close(int served) {
         requireNonNull(inbox).removeFromRun(served);
         words = Buffers.NONE;
+        rows = Buffers.NONE;
         inbox = null;
         future = null;
     }
@@ -51,7 +54,12 @@ public abstract class OpenRun extends Run {
 
     @Override
     public final int[] array() {
-        return words;
+        return rows;
+    }
+
+    @Override
+    public final int rowAt(int at) {
+        return sorted ? words[at] : at;
     }
 
     @Override
@@ -70,7 +78,7 @@ public abstract class OpenRun extends Run {
     }
 
     protected final long senderAt(int at) {
-        return sorted ? words[at + step - 1] : sender;
+        return sorted ? words[at + 1] : sender;
     }
 
     protected final boolean hasRequestAt(int at) {

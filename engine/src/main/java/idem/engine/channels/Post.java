@@ -30,6 +30,7 @@ public final class Post {
 
     final Map<Channel, Outbox> outboxes = new HashMap<>();
     final Inboxes inboxes = new Inboxes();
+    final HeldBatches heldBatches;
     private final List<Outbox> writtenLocally = new ArrayList<>();
     private Buffers buffers = Buffers.ofThisThread();
     private long slackWords;
@@ -65,6 +66,7 @@ public final class Post {
         this.futures = futures;
         this.dispatch = dispatch;
         queueBudgetWords = queueBudgetBytes / Integer.BYTES;
+        heldBatches = new HeldBatches(queueBudgetBytes);
     }
 
     public void tell(Nursery listener) {

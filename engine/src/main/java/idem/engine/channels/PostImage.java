@@ -15,6 +15,7 @@ public final class PostImage {
     private PostImage() {}
 
     public static void write(Post post, CellWriter held, ImageWriter out) {
+        post.heldBatches.releaseAll();
         out.writeLong(post.forgottenImbalance);
         out.writeInt(post.outboxes.size());
         for (Outbox outbox : post.outboxes.values()) {
@@ -37,6 +38,9 @@ public final class PostImage {
             out.writeLong(inbox.lastKey);
             out.writeBoolean(inbox.closed);
             SavedQueue.write(inbox, queue, packed, out);
+            if (inbox.channel.isSorted()) {
+                inbox.writeRows(out);
+            }
             List<Cell> attached = inbox.attached();
             out.writeInt(attached.size());
             for (Cell cell : attached) {
@@ -69,6 +73,9 @@ public final class PostImage {
             inbox.lastKey = in.readLong();
             inbox.closed = in.readBoolean();
             SavedQueue.read(inbox, in);
+            if (inbox.channel.isSorted()) {
+                inbox.readRows(in);
+            }
             for (int cells = in.readInt(); cells > 0; cells--) {
                 inbox.attach(post.futures().named(new FutureName(in.readLong(), in.readLong())));
             }

@@ -28,20 +28,18 @@ final class SavedQueue {
     private record Block(long from, long to, int words, Sealed packed) {}
 
     /** Writes an inbox's queue, with the help of two scratch buffers. */
-    static void write(Inbox inbox, WordBuffer rest, ByteSink packed, ImageWriter out) {
+    static void write(Inbox inbox, WordBuffer scratch, ByteSink packed, ImageWriter out) {
         SavedQueue saved = inbox.saved == null ? new SavedQueue() : inbox.saved;
         ArrayDeque<Block> blocks = saved.blocks;
         while (!blocks.isEmpty() && blocks.getFirst().to <= inbox.consumed) {
             blocks.removeFirst();
         }
         long from = blocks.isEmpty() ? inbox.consumed : blocks.getLast().to;
-        rest.clear();
         packed.clear();
-        inbox.copyQueueTo(rest, from);
-        EntryCodec.pack(rest.array(), rest.size(), packed);
+        int words = inbox.packAfter(from - inbox.consumed, scratch, packed);
         if (packed.size() >= LEAST_BLOCK_BYTES) {
-            blocks.addLast(new Block(from, inbox.received, rest.size(), new Sealed(packed.toArray())));
-            rest.clear();
+            blocks.addLast(new Block(from, inbox.received, words, new Sealed(packed.toArray())));
+            words = 0;
             packed.clear();
         }
         inbox.saved = blocks.isEmpty() ? null : saved;
@@ -55,7 +53,7 @@ final class SavedQueue {
             out.writeInt(block.words);
             out.writeSealed(block.packed);
         }
-        out.writeInt(rest.size());
+        out.writeInt(words);
         out.writeBytes(packed.toArray());
     }
 

@@ -116,9 +116,14 @@ public final class ByteSink {
 
     public void putBytes(byte[] content) {
         putUnsigned(content.length);
-        reserve(content.length);
-        System.arraycopy(content, 0, bytes, end, content.length);
-        end += content.length;
+        append(content, 0, content.length);
+    }
+
+    /** Writes some bytes, but not how many they are. */
+    public void append(byte[] source, int from, int count) {
+        reserve(count);
+        System.arraycopy(source, from, bytes, end, count);
+        end += count;
     }
 
     public byte[] toArray() {

@@ -32,6 +32,11 @@ final class WholeRun extends Run {
     }
 
     @Override
+    public int rowAt(int at) {
+        return at;
+    }
+
+    @Override
     public Future<?> future() {
         return future;
     }

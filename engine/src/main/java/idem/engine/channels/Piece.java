@@ -1,0 +1,68 @@
+package idem.engine.channels;
+
+import idem.engine.ports.Loan;
+import idem.engine.wire.ByteSource;
+import org.jspecify.annotations.Nullable;
+
+/** Whole entries that wait in a {@link WordQueue}: either words, or a segment that is still as its sender logged it. */
+final class Piece {
+    private static final byte[] NO_BYTES = {};
+
+    int words;
+    int positions;
+
+    @Nullable
+    Piece next;
+
+    private int[] array = Buffers.NONE;
+    private @Nullable Loan packed;
+
+    /** Takes the first so many words of an array that nobody else holds. */
+    Piece(int[] array, int words, int positions) {
+        this.array = array;
+        this.words = words;
+        this.positions = positions;
+    }
+
+    Piece(Loan packed, int words, int positions) {
+        this.packed = packed;
+        this.words = words;
+        this.positions = positions;
+    }
+
+    /** Returns the entries as {@link EntryCodec} has packed them, or null once they are words. */
+    @Nullable
+    Loan packed() {
+        return packed;
+    }
+
+    /** Returns an array that starts with the words. */
+    int[] array(Buffers buffers) {
+        Loan bytes = packed;
+        if (bytes != null) {
+            array = buffers.take(words);
+            EntryCodec.unpack(new ByteSource(bytes.array()).seek(bytes.start()), array, 0, words);
+            bytes.giveBack();
+            packed = null;
+        }
+        return array;
+    }
+
+    /** Adds more entries if there is room for them, and says whether there was. */
+    boolean extend(int[] more, int count, int morePositions) {
+        if (array.length - words < count) {
+            return false;
+        }
+        System.arraycopy(more, 0, array, words, count);
+        words += count;
+        positions += morePositions;
+        return true;
+    }
+
+    /** Lets go of the batch that it came in. */
+    void leaveBatch() {
+        if (packed != null) {
+            packed = Loan.of(packed.copyAfter(NO_BYTES), 0);
+        }
+    }
+}
