@@ -7,6 +7,7 @@ import idem.cluster.transport.Label;
 import idem.cluster.transport.Linger;
 import idem.cluster.transport.Service;
 import idem.cluster.transport.Transport;
+import idem.engine.ports.Loan;
 import idem.engine.ports.Network;
 import java.util.List;
 import java.util.function.Supplier;
@@ -37,9 +38,18 @@ final class RunNetwork implements Network {
 
     @Override
     public void toHostLingering(int node, byte[] packet, long lingerNs) {
+        send(node, packet, null, lingerNs);
+    }
+
+    @Override
+    public void lend(int node, byte[] head, Loan rest, long lingerNs) {
+        send(node, head, rest, lingerNs);
+    }
+
+    private void send(int node, byte[] head, @Nullable Loan rest, long lingerNs) {
         Address address = directory.addressOf(node);
         if (address != null) {
-            transport.send(address, Service.HOST, new Label(run, self, node), packet, Linger.upTo(lingerNs));
+            transport.send(address, Service.HOST, new Label(run, self, node), head, rest, Linger.upTo(lingerNs));
         }
     }
 

@@ -289,7 +289,7 @@ final class Pair {
         }
         boolean late = Linger.pays(links.degree()) && Receipts.mayBeLate(frame);
         long lingerMs = late ? frame.linger().millis() + Linger.LONGEST.millis() : 0;
-        allowanceMs = Math.max(allowanceMs, frame.body().length / BYTES_PER_MS + path.hops() * lingerMs);
+        allowanceMs = Math.max(allowanceMs, frame.bodyBytes() / BYTES_PER_MS + path.hops() * lingerMs);
         receipts.sent(frame);
         return links.send(path.route(), frame.in(receipts.envelope(life, ++sent, path)));
     }

@@ -1,5 +1,6 @@
 package idem.cluster.transport;
 
+import idem.engine.ports.Loan;
 import io.netty.buffer.ByteBuf;
 import java.nio.charset.StandardCharsets;
 import org.jspecify.annotations.Nullable;
@@ -15,7 +16,8 @@ import org.jspecify.annotations.Nullable;
  * </pre>
  *
  * The last three numbers are a message's {@link Label}. In a request and in its answer, the tag is the call's number.
- * Only a routed frame has stops, and an {@link Envelope}.
+ * Only a routed frame has stops, and an {@link Envelope}. A sender may lend the {@code rest} of its body, and may then send the
+ * frame only once. The receiver gets one array.
  */
 public record Frame(
         Kind kind,
@@ -23,7 +25,8 @@ public record Frame(
         Label label,
         byte[] body,
         @Nullable Envelope envelope,
-        Linger linger) {
+        Linger linger,
+        @Nullable Loan rest) {
     static final int HEADER_BYTES = 24;
     static final int LONGEST_HEADER_BYTES = HEADER_BYTES + Envelope.bytesFor(Envelope.MOST_STOPS);
 
@@ -48,7 +51,7 @@ public record Frame(
     }
 
     public Frame(Kind kind, Service service, Label label, byte[] body) {
-        this(kind, service, label, body, null, Linger.NONE);
+        this(kind, service, label, body, null, Linger.NONE, null);
     }
 
     public static Frame ofSignal(Kind kind) {
@@ -64,15 +67,38 @@ public record Frame(
     }
 
     public Frame in(Envelope wrapping) {
-        return new Frame(kind, service, label, body, wrapping, linger);
+        return new Frame(kind, service, label, body, wrapping, linger, rest);
     }
 
     public Frame lingering(Linger wait) {
-        return new Frame(kind, service, label, body, envelope, wait);
+        return new Frame(kind, service, label, body, envelope, wait, rest);
     }
 
     Frame withBody(byte[] other) {
-        return new Frame(kind, service, label, other, envelope, linger);
+        return new Frame(kind, service, label, other, envelope, linger, rest);
+    }
+
+    /** Returns the frame as its receiver gets it. */
+    public Frame whole() {
+        return rest == null ? this : new Frame(kind, service, label, rest.copyAfter(body), envelope, linger, null);
+    }
+
+    public int bodyBytes() {
+        return body.length + (rest == null ? 0 : rest.length());
+    }
+
+    /** Writes {@code count} bytes of the body, of which so many have been {@code written} before. */
+    void writeBody(ByteBuf out, int written, int count) {
+        int own = Math.clamp(body.length - written, 0, count);
+        if (own > 0) {
+            out.writeBytes(body, written, own);
+        }
+        if (rest != null && written + count >= body.length) {
+            out.writeBytes(rest.array(), rest.start() + written + own - body.length, count - own);
+            if (written + count == bodyBytes()) {
+                rest.giveBack();
+            }
+        }
     }
 
     public long call() {
@@ -84,7 +110,7 @@ public record Frame(
     }
 
     public long wireBytes() {
-        return (long) headerBytes() + body.length;
+        return (long) headerBytes() + bodyBytes();
     }
 
     int headerBytes() {
@@ -93,7 +119,7 @@ public record Frame(
 
     @SuppressWarnings("EnumOrdinal") // The handshake has shown that both ends are the same build.
     void writeHeader(ByteBuf out) {
-        out.writeInt(body.length)
+        out.writeInt(bodyBytes())
                 .writeByte(kind.ordinal())
                 .writeByte(service.ordinal())
                 .writeByte(stops())

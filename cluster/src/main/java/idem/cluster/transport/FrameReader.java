@@ -94,6 +94,7 @@ final class FrameReader {
             throw new ProtocolException("a frame is over the limit of " + maxBodyBytes + " bytes");
         }
         filled = 0;
-        return new Frame(KINDS[kind], SERVICES[service], label, new byte[roomFor(0)], envelope, new Linger(linger));
+        return new Frame(
+                KINDS[kind], SERVICES[service], label, new byte[roomFor(0)], envelope, new Linger(linger), null);
     }
 }

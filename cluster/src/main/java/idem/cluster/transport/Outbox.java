@@ -103,10 +103,10 @@ final class Outbox {
                 frame.writeHeader(out);
                 written = 0;
             }
-            int slice = Math.min(frame.body().length - written, out.writableBytes());
-            out.writeBytes(frame.body(), written, slice);
+            int slice = Math.min(frame.bodyBytes() - written, out.writableBytes());
+            frame.writeBody(out, written, slice);
             written += slice;
-            current = written < frame.body().length ? frame : null;
+            current = written < frame.bodyBytes() ? frame : null;
         }
         return out;
     }
@@ -136,7 +136,7 @@ final class Outbox {
     }
 
     private synchronized int sizeHint() {
-        long unfinished = current == null ? 0 : current.body().length - written;
+        long unfinished = current == null ? 0 : current.bodyBytes() - written;
         return (int) Math.min(BUFFER_BYTES, bytes + unfinished);
     }
 

@@ -4,6 +4,7 @@ import idem.cluster.overlay.Grid;
 import idem.cluster.overlay.Handlers;
 import idem.cluster.overlay.Router;
 import idem.cluster.time.Loop;
+import idem.engine.ports.Loan;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.Map;
@@ -125,11 +126,17 @@ public final class Transport implements AutoCloseable {
 
     /** Sends a message that may wait at each hop, though never behind a later one. */
     public void send(Address to, Service service, Label label, byte[] body, Linger linger) {
-        Frame message = new Frame(Frame.Kind.MESSAGE, service, label, body, null, linger);
+        send(to, service, label, body, null, linger);
+    }
+
+    /** Sends a message whose {@code rest}, if there is one, is given back once it has been written. */
+    public void send(Address to, Service service, Label label, byte[] head, @Nullable Loan rest, Linger linger) {
+        Frame message = new Frame(Frame.Kind.MESSAGE, service, label, head, null, linger, rest);
 
         if (to.equals(self.address())) {
             // A handler never runs inside its sender's call.
-            loop.execute(() -> handlers.deliver(self, service, label, body));
+            loop.execute(
+                    () -> handlers.deliver(self, service, label, message.whole().body()));
         } else if (router != null && service.isRouted()) {
             router.send(to, message);
         } else {

@@ -16,6 +16,8 @@ import java.util.List;
 
 /** Applies the batches that other shards' {@link Dispatch} made. */
 public final class Arrivals {
+    private static final Cell[] NO_CELLS = {};
+
     private final Post post;
     private final Dispatch dispatch;
     private final Subscriptions subscriptions;
@@ -37,35 +39,40 @@ public final class Arrivals {
         return segments;
     }
 
-    /** Takes a batch as {@link BatchWriter} lays it out. */
-    public void apply(int fromNode, byte[] batch, long arrivedNs, long nowNs) {
-        var in = new ByteSource(batch).seek(BatchWriter.SEGMENTS_END);
-        int segmentsEnd = in.getInt();
-        long lingerNs = links.lingerNsFrom(Header.fromShard(batch));
-        tracer.takeIn(new Arrival(in.bytes(), fromNode, Header.sentUs(batch), lingerNs, arrivedNs));
-        Cell[] cells = applyFuturesAndNotes(batch, Math.ceilDiv(segmentsEnd, Integer.BYTES));
-        post.heldBatches.nextBatch(batch.length);
-        Loan loan = Loan.of(batch, 0);
+    /** Takes a batch as {@link BatchWriter} lays it out. Queues borrow for themselves whatever they will read later. */
+    public void apply(int fromNode, byte[] header, Loan batch, long arrivedNs, long nowNs) {
+        int fromShard = Header.fromShard(header);
+        var in = new ByteSource(batch.array()).seek(batch.start());
+        int segmentsEnd = batch.start() + in.getInt();
+        int segmentsStart = in.position();
+        byte[] chain = in.seek(segmentsEnd).bytes();
+        tracer.takeIn(new Arrival(chain, fromNode, Header.sentUs(header), links.lingerNsFrom(fromShard), arrivedNs));
+        int futuresStart = batch.start() + Math.ceilDiv(in.position() - batch.start(), Integer.BYTES) * Integer.BYTES;
+        int end = batch.start() + batch.length();
+        Cell[] cells = futuresStart == end
+                ? NO_CELLS
+                : applyFuturesAndNotes(fromShard, new WordCursor(batch.array(), futuresStart, end));
+        post.heldBatches.nextBatch(batch.length());
+        in.seek(segmentsStart);
         long leastSlackNs = Long.MAX_VALUE;
         while (in.position() < segmentsEnd) {
             Inbox inbox = post.receiving(in.signed(), in.signed(), in.unsigned() != 0);
             leastSlackNs = Math.min(leastSlackNs, inbox.slackNs(nowNs));
-            segment(inbox, in, loan, cells);
+            segment(inbox, in, batch, cells);
         }
         if (leastSlackNs != Long.MAX_VALUE) {
-            links.observeSlack(Header.fromShard(batch), leastSlackNs);
+            links.observeSlack(fromShard, leastSlackNs);
         }
         tracer.tookIn();
     }
 
-    private Cell[] applyFuturesAndNotes(byte[] batch, int start) {
-        var in = new WordCursor(batch).seek(start);
+    private Cell[] applyFuturesAndNotes(int fromShard, WordCursor in) {
         Cell[] cells = post.futures().absorb(in);
         while (in.hasMore()) {
             switch (in.getInt()) {
                 case Dispatch.CREDIT -> post.credited(Channel.read(in), in.getLong());
                 case Dispatch.FORGET -> post.forgetInbox(Channel.read(in));
-                case Dispatch.PIN -> pin(Header.fromShard(batch), in);
+                case Dispatch.PIN -> pin(fromShard, in);
                 default -> throw new MalformedException("a batch holds an unknown note");
             }
         }

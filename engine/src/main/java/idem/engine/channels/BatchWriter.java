@@ -3,41 +3,34 @@ package idem.engine.channels;
 import idem.engine.futures.Cell;
 import idem.engine.futures.CellWriter;
 import idem.engine.futures.FutureName;
-import idem.engine.links.Batch;
-import idem.engine.links.Header;
-import idem.engine.wire.ByteSink;
+import idem.engine.wire.ByteWriter;
 import idem.engine.wire.WordBuffer;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Lays out one batch after another, for {@link Arrivals} to read. Each thread has one.
+ * Lays out one batch at the end of a link's log, for {@link Arrivals} to read.
  *
  * <pre>
- * link header | where the segments end | chain | segment* | padding to a word | futures, as CellWriter writes them | note*
+ * where the segments end:4 | segment* | chain | padding to a word | futures, as CellWriter writes them | note*
  *
  * segment = sender, receiver, whether replies, start, positions, hash at start:8, hash at end:8,
  *           count, indexes of its futures, count of words, length:4, the words as EntryCodec packs them
  * </pre>
  *
  * A segment's numbers take as few bytes as they can, unless a size is given. {@link Dispatch} has the notes. The
- * chain is for the trace alone: a count, and that many bytes.
+ * chain is for the trace alone: a count, and that many bytes. A batch with neither futures nor notes ends after the padding.
  */
 final class BatchWriter {
-    static final int SEGMENTS_END = Header.WORDS * Integer.BYTES;
+    private final ByteWriter out;
+    private final boolean packed;
+    private @Nullable CellWriter cells;
 
-    private static final int KEPT_BYTES = 4 << 20;
-    private static final int[] BLANK_HEADER = new int[Header.WORDS + 1];
-
-    private final WordBuffer futures = new WordBuffer();
-    private ByteSink out = new ByteSink();
-    private final CellWriter cells = CellWriter.forMessage();
-
-    void begin(byte[] chain) {
-        // The last batch may have been left half done, by a shard that ran out of memory.
-        cells.clear();
-        out.clear();
-        out.putWords(BLANK_HEADER, 0, BLANK_HEADER.length);
-        out.putBytes(chain);
+    /** Starts a batch, whose words are {@code packed} if bytes are dear on its way. */
+    BatchWriter(ByteWriter out, boolean packed) {
+        this.out = out;
+        this.packed = packed;
+        out.putInt(0);
     }
 
     int sizeBytes() {
@@ -46,11 +39,10 @@ final class BatchWriter {
 
     /** Adds a future with no request around it. */
     void add(Cell gift) {
-        var _ = cells.add(gift);
+        var _ = cells().add(gift);
     }
 
-    /** Adds an outbox's words, which are worth packing only if they leave the node. */
-    void add(Outbox outbox, boolean packed) {
+    void add(Outbox outbox) {
         outbox.closeRun();
         out.putSigned(outbox.channel.sender());
         out.putSigned(outbox.channel.receiver());
@@ -62,7 +54,7 @@ final class BatchWriter {
         out.putLong(outbox.hash);
         out.putUnsigned(outbox.mentions());
         for (int i = 0; i < outbox.mentions(); i++) {
-            out.putUnsigned(cells.add(outbox.mentioned(i)));
+            out.putUnsigned(cells().add(outbox.mentioned(i)));
         }
         out.putUnsigned(outbox.size());
         int lengthAt = out.size();
@@ -75,18 +67,26 @@ final class BatchWriter {
         out.setInt(lengthAt, out.size() - lengthAt - Integer.BYTES);
     }
 
-    Batch end(WordBuffer notes) {
-        out.setInt(SEGMENTS_END, out.size());
+    /** Writes the rest, and returns the futures that the batch mentions without their values. */
+    List<FutureName> end(byte[] chain, WordBuffer notes, Buffers buffers) {
+        out.setInt(0, out.size());
+        out.putBytes(chain);
         out.padToWord();
+        if (cells == null && notes.size() == 0) {
+            return List.of();
+        }
+        WordBuffer futures = buffers.scratch;
         futures.clear();
-        List<FutureName> unsettled = cells.writeTo(futures);
-        cells.clear();
+        List<FutureName> unsettled = cells().writeTo(futures);
         out.putWords(futures.array(), 0, futures.size());
         out.putWords(notes.array(), 0, notes.size());
-        var batch = new Batch(out.toArray(), List.copyOf(unsettled));
-        if (out.capacity() > KEPT_BYTES) {
-            out = new ByteSink();
+        return List.copyOf(unsettled);
+    }
+
+    private CellWriter cells() {
+        if (cells == null) {
+            cells = CellWriter.forMessage();
         }
-        return batch;
+        return cells;
     }
 }

@@ -1,5 +1,6 @@
 package idem.engine.channels;
 
+import idem.engine.wire.WordBuffer;
 import java.util.Arrays;
 
 /**
@@ -20,7 +21,7 @@ final class Buffers {
     private static final long MOST_WORDS =
             Runtime.getRuntime().maxMemory() / 16 / Runtime.getRuntime().availableProcessors() / Integer.BYTES;
 
-    final BatchWriter batchWriter = new BatchWriter();
+    final WordBuffer scratch = new WordBuffer();
 
     private final int[][][] spare = new int[MOST_SHIFT + 1][1][];
     private final int[] counts = new int[MOST_SHIFT + 1];

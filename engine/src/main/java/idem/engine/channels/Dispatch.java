@@ -1,6 +1,7 @@
 package idem.engine.channels;
 
 import idem.engine.futures.Cell;
+import idem.engine.futures.FutureName;
 import idem.engine.futures.Pin;
 import idem.engine.links.Links;
 import idem.engine.trace.Cause;
@@ -29,6 +30,10 @@ public final class Dispatch {
     static final int PIN = 3;
 
     private static final int BATCH_BYTES = 128 << 10;
+
+    /** A segment of this length has earned its header, and need not wait for more words. */
+    private static final int LONG_SEGMENT_WORDS = 96;
+
     private static final WordBuffer NO_NOTES = new WordBuffer();
 
     private final int shard;
@@ -39,10 +44,19 @@ public final class Dispatch {
     /** The pending bundles again, by receiver. */
     private @Nullable Bundle[] byReceiver = {};
 
+    /** The outbox that was begun last, and how many have been in this turn. */
+    private @Nullable Outbox latest;
+
+    private int begunInTurn;
+
     private static final class Bundle {
         final int receiver;
         final List<Outbox> segments = new ArrayList<>();
         List<Cell> gifts = List.of();
+
+        /** What is in the log already. */
+        @Nullable
+        BatchWriter batch;
 
         @Nullable
         WordBuffer notes;
@@ -85,6 +99,7 @@ public final class Dispatch {
         if (pending.isEmpty()) {
             return;
         }
+        begunInTurn = 0;
         Buffers buffers = Buffers.ofThisThread();
         for (Bundle bundle : pending) {
             byReceiver[bundle.receiver] = null;
@@ -93,7 +108,22 @@ public final class Dispatch {
         pending.clear();
     }
 
+    /**
+     * Ends an object's turn. If it has written a lot, to one receiver on another node, that goes to the log while it is in the
+     * cache, and the next object gets the same array to write in. No entry may be open.
+     */
+    void endTurn(Buffers buffers) {
+        Outbox only = begunInTurn == 1 ? latest : null;
+        begunInTurn = 0;
+        if (only != null && only.size() >= LONG_SEGMENT_WORDS && leavesNode(only.receiverShard)) {
+            Bundle bundle = to(only.receiverShard);
+            log(bundle, bundle.segments.removeLast(), buffers);
+        }
+    }
+
     void segment(Outbox outbox) {
+        latest = outbox;
+        begunInTurn++;
         Bundle bundle = to(outbox.receiverShard);
         bundle.segments.add(outbox);
         bundle.cause = tracer.current();
@@ -135,33 +165,49 @@ public final class Dispatch {
     }
 
     private void send(Bundle bundle, Buffers buffers) {
-        int receiver = bundle.receiver;
-        boolean leavesNode = links.nodeOf(receiver) != links.nodeOf(shard);
-        WordBuffer notes = bundle.notes == null ? NO_NOTES : bundle.notes;
-        byte[] chain = tracer.chainOf(bundle.cause);
-        BatchWriter batch = buffers.batchWriter;
-        batch.begin(chain);
         for (Cell gift : bundle.gifts) {
-            batch.add(gift);
+            batchOf(bundle).add(gift);
         }
-        long number = links.nextBatch(receiver);
         for (Outbox outbox : bundle.segments) {
-            if (batch.sizeBytes() > BATCH_BYTES) {
-                links.send(receiver, batch.end(notes));
-                notes = NO_NOTES;
-                number++;
-                batch.begin(chain);
-            }
-            if (outbox.size() > 0) {
-                batch.add(outbox, leavesNode);
-                outbox.lastBatch = number;
-            }
-            buffers.give(outbox.detach());
+            log(bundle, outbox, buffers);
         }
-        if (bundle.segments.isEmpty() && bundle.gifts.isEmpty()) {
-            links.sendNotes(receiver, batch.end(notes), bundle.creditSlackNs);
+        boolean onlyNotes = bundle.batch == null;
+        List<FutureName> unsettled = end(bundle, buffers);
+        if (onlyNotes) {
+            links.sendNotes(bundle.receiver, bundle.creditSlackNs);
         } else {
-            links.send(receiver, batch.end(notes));
+            links.send(bundle.receiver, unsettled);
         }
+    }
+
+    /** Moves an outbox's words to the link's log. */
+    private void log(Bundle bundle, Outbox outbox, Buffers buffers) {
+        if (batchOf(bundle).sizeBytes() > BATCH_BYTES) {
+            links.send(bundle.receiver, end(bundle, buffers));
+        }
+        if (outbox.size() > 0) {
+            batchOf(bundle).add(outbox);
+            outbox.lastBatch = links.nextBatch(bundle.receiver);
+        }
+        buffers.give(outbox.detach());
+    }
+
+    private List<FutureName> end(Bundle bundle, Buffers buffers) {
+        WordBuffer notes = bundle.notes == null ? NO_NOTES : bundle.notes;
+        List<FutureName> unsettled = batchOf(bundle).end(tracer.chainOf(bundle.cause), notes, buffers);
+        bundle.batch = null;
+        bundle.notes = null;
+        return unsettled;
+    }
+
+    private BatchWriter batchOf(Bundle bundle) {
+        if (bundle.batch == null) {
+            bundle.batch = new BatchWriter(links.logTo(bundle.receiver), leavesNode(bundle.receiver));
+        }
+        return bundle.batch;
+    }
+
+    private boolean leavesNode(int receiver) {
+        return links.nodeOf(receiver) != links.nodeOf(shard);
     }
 }

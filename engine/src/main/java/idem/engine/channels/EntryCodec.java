@@ -1,7 +1,7 @@
 package idem.engine.channels;
 
-import idem.engine.wire.ByteSink;
 import idem.engine.wire.ByteSource;
+import idem.engine.wire.ByteWriter;
 
 /**
  * Packs entries for the network or a disk, where a byte costs far more than here. The requests of a run are much alike, as
@@ -11,7 +11,7 @@ import idem.engine.wire.ByteSource;
  * <pre>
  * entries = (count, that many words as they are, table)*     a table's first row is the end of those words
  * table   = 0 | rows, stride, block*
- * block   = each column of up to 128 rows, as ByteSink writes it
+ * block   = each column of up to 128 rows, as ByteWriter writes it
  * </pre>
  */
 public final class EntryCodec {
@@ -24,7 +24,7 @@ public final class EntryCodec {
     private EntryCodec() {}
 
     /** Packs the first {@code count} words of an array, which are whole entries. */
-    static void pack(int[] words, int count, ByteSink out) {
+    static void pack(int[] words, int count, ByteWriter out) {
         int packed = 0;
         for (int entry = 0, end; entry < count; entry = end) {
             int header = words[entry];
@@ -47,7 +47,7 @@ public final class EntryCodec {
     }
 
     /** Writes words in the same form, but quickly and no smaller. */
-    static void copy(int[] words, int from, int to, ByteSink out) {
+    static void copy(int[] words, int from, int to, ByteWriter out) {
         if (from < to) {
             putPlain(words, from, to, out);
             out.putUnsigned(0);
@@ -71,12 +71,12 @@ public final class EntryCodec {
         }
     }
 
-    private static void putPlain(int[] words, int from, int to, ByteSink out) {
+    private static void putPlain(int[] words, int from, int to, ByteWriter out) {
         out.putUnsigned(to - from);
         out.putWords(words, from, to);
     }
 
-    private static void putTable(int[] words, int from, int rows, int stride, ByteSink out) {
+    private static void putTable(int[] words, int from, int rows, int stride, ByteWriter out) {
         out.putUnsigned(rows);
         out.putUnsigned(stride);
         for (int row = 0; row < rows; row += BLOCK_ROWS) {

@@ -122,6 +122,12 @@ public final class Post {
         writtenLocally.clear();
     }
 
+    /** Passes on what an object has written in its turn, or some of it. No entry may be open. */
+    public void endTurn() {
+        deliverLocally();
+        dispatch.endTurn(buffers);
+    }
+
     /** Lets every sender overrun its credit by {@code words}, because the run has stalled with less. */
     public void allowSlack(long words) {
         if (words > slackWords) {

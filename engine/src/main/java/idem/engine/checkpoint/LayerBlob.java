@@ -15,7 +15,7 @@ import java.util.List;
  * <pre>
  * layer = image                                        if no batch was in flight, or they follow in a layer of their own
  *       | image | batch* | image's length | "BAT1"     that layer's image is empty, and no image ends in this
- * batch = receiver, count, unsettled futures, length, packet
+ * batch = receiver, count, unsettled futures, length, body
  * </pre>
  */
 public final class LayerBlob {
@@ -47,7 +47,7 @@ public final class LayerBlob {
         long size = TRAILER_BYTES + (long) image.length;
         for (Links.InFlight link : inFlight) {
             for (Batch batch : link.batches()) {
-                size += 3L * Integer.BYTES + 2L * Long.BYTES * batch.unsettled().size() + batch.packet().length;
+                size += 3L * Integer.BYTES + 2L * Long.BYTES * batch.unsettled().size() + batch.body().length;
             }
         }
         ByteBuffer out = ByteBuffer.allocate(Math.toIntExact(size)).put(image);
@@ -55,7 +55,7 @@ public final class LayerBlob {
             for (Batch batch : link.batches()) {
                 out.putInt(link.receiver()).putInt(batch.unsettled().size());
                 batch.unsettled().forEach(name -> out.putLong(name.caller()).putLong(name.number()));
-                out.putInt(batch.packet().length).put(batch.packet());
+                out.putInt(batch.body().length).put(batch.body());
             }
         }
         return out.putInt(image.length).putInt(MAGIC).array();
@@ -76,9 +76,9 @@ public final class LayerBlob {
             for (int left = in.getInt(); left > 0; left--) {
                 unsettled.add(new FutureName(in.getLong(), in.getLong()));
             }
-            byte[] packet = new byte[in.getInt()];
-            in.get(packet);
-            links.send(receiver, new Batch(packet, unsettled));
+            byte[] body = new byte[in.getInt()];
+            in.get(body);
+            links.send(receiver, new Batch(body, unsettled));
         }
     }
 

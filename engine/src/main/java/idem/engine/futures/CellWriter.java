@@ -108,13 +108,6 @@ public final class CellWriter {
         return cells.size() - 1;
     }
 
-    /** Makes it as good as new. */
-    public void clear() {
-        cells.clear();
-        indexes = null;
-        largeInUse.clear();
-    }
-
     /** Writes the cells, and returns the names of those whose values a reader will have to get from their homes. */
     public List<FutureName> writeTo(WordBuffer out) {
         for (int i = 0; i < cells.size(); i++) {

@@ -8,7 +8,7 @@ import idem.engine.futures.Parcel;
 import idem.engine.futures.Relay;
 import idem.engine.insight.HostView;
 import idem.engine.links.Conveyor;
-import idem.engine.links.Slabs;
+import idem.engine.links.Pages;
 import idem.engine.plan.LoadedProgram;
 import idem.engine.ports.BlobRef;
 import idem.engine.ports.Blobs;
@@ -65,7 +65,7 @@ public final class RunHost implements AutoCloseable {
     private final Launcher launcher;
     private final Reporter reporter;
     private final Inspector inspector;
-    private final Slabs slabs = new Slabs();
+    private final Pages pages = new Pages();
     private final Oversight oversight = new Oversight();
 
     private final Map<Integer, ShardRunner> runners = new ConcurrentHashMap<>();
@@ -142,7 +142,7 @@ public final class RunHost implements AutoCloseable {
                         blobs,
                         bundler,
                         relay,
-                        slabs,
+                        pages,
                         trace,
                         nanoClock,
                         settings.tuning()),
@@ -363,7 +363,7 @@ public final class RunHost implements AutoCloseable {
         }
         if (known <= view.standing().committed()) {
             blobs.retainCheckpoints(view.retention());
-            slabs.dropIdle();
+            pages.dropIdle();
         }
     }
 

@@ -1,6 +1,7 @@
 package idem.engine.host;
 
 import idem.engine.links.Header;
+import idem.engine.ports.Loan;
 import idem.engine.ports.Network;
 import idem.engine.run.Owner;
 import idem.engine.trace.RunClock;
@@ -8,6 +9,7 @@ import idem.engine.wire.PacketKind;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Hands packets to a node's shards, and is those shards' network. What one sends to another of this node goes straight
@@ -72,12 +74,23 @@ final class Switchboard implements Network {
     }
 
     @Override
+    public void lend(int to, byte[] head, Loan rest, long lingerNs) {
+        if (to != node || !route(node, head, rest)) {
+            network.lend(to, head, rest, lingerNs);
+        }
+    }
+
+    @Override
     public void toCoordinator(byte[] packet) {
         network.toCoordinator(packet);
     }
 
-    /** Hands a packet to its shard, or drops it if it is stale. Returns false if the owners known here are too old to tell. */
     private boolean route(int fromNode, byte[] packet) {
+        return route(fromNode, packet, null);
+    }
+
+    /** Hands a packet to its shard, or drops it if it is stale. Returns false if the owners known here are too old to tell. */
+    private boolean route(int fromNode, byte[] packet, @Nullable Loan rest) {
         List<Owner> known = owners;
         if (known.isEmpty()) {
             return false;
@@ -95,7 +108,7 @@ final class Switchboard implements Network {
         ShardRunner runner = runners.get(to);
         if (runner != null) {
             long arrivedNs = arrivalOf(fromNode, packet);
-            runner.send(shard -> shard.receive(fromNode, packet, arrivedNs));
+            runner.send(shard -> shard.receive(fromNode, packet, rest, arrivedNs));
         }
         return true;
     }

@@ -4,9 +4,9 @@ import idem.engine.futures.FutureName;
 import java.util.List;
 
 /**
- * One entry in a sender's log.
+ * A copy of one entry in a sender's log, as a checkpoint holds it.
  *
- * @param packet room for a {@link Header}, and then the body
+ * @param body what follows the {@link Header}
  * @param unsettled the futures that it mentions without their values, which must stay pinned while it may be replayed
  */
-public record Batch(byte[] packet, List<FutureName> unsettled) {}
+public record Batch(byte[] body, List<FutureName> unsettled) {}

@@ -1,5 +1,6 @@
 package idem.engine.links;
 
+import idem.engine.ports.Loan;
 import idem.engine.trace.RunClock;
 import java.util.ArrayList;
 import java.util.List;
@@ -22,6 +23,10 @@ final class Burst {
 
     void add(int node, byte[] packet, long lingerNs) {
         packets.add(new Conveyor.Packet(node, packet, lingerNs));
+    }
+
+    void add(int node, byte[] header, Loan body, long lingerNs) {
+        packets.add(new Conveyor.Packet(node, header, body, lingerNs));
     }
 
     void flush(boolean turnIsOver) {

@@ -1,5 +1,6 @@
 package idem.engine.links;
 
+import idem.engine.ports.Loan;
 import idem.engine.ports.Network;
 import idem.engine.wire.PacketKind;
 import java.util.ArrayList;
@@ -11,6 +12,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.function.IntPredicate;
 import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Gathers the urgent batches that a node's shards have for one other node into one write a round. It is thread-safe.
@@ -37,7 +39,16 @@ public final class Conveyor {
     /** By node, and then by shard: when that shard last had an urgent batch for that node. */
     private final Map<Integer, Map<Integer, Long>> senders = new HashMap<>();
 
-    record Packet(int node, byte[] bytes, long lingerNs) {}
+    /** A batch's {@code bytes} are only its header, and the {@code rest} is lent by its log. */
+    record Packet(int node, byte[] bytes, @Nullable Loan rest, long lingerNs) {
+        Packet(int node, byte[] bytes, long lingerNs) {
+            this(node, bytes, null, lingerNs);
+        }
+
+        int size() {
+            return bytes.length + (rest == null ? 0 : rest.length());
+        }
+    }
 
     private static final class Load {
         final List<Packet> packets = new ArrayList<>();
@@ -94,7 +105,7 @@ public final class Conveyor {
                 send(packet);
             } else {
                 load.packets.add(packet);
-                load.bytes += packet.bytes.length;
+                load.bytes += packet.size();
             }
         }
         if (turnIsOver) {
@@ -118,13 +129,21 @@ public final class Conveyor {
                 held.remove();
                 int left = load.packets.size();
                 for (Packet packet : load.packets) {
-                    network.toHostLingering(packet.node, packet.bytes, --left == 0 ? 0 : FOLLOWED_LINGER_NS);
+                    send(packet, --left == 0 ? 0 : FOLLOWED_LINGER_NS);
                 }
             }
         }
     }
 
     private void send(Packet packet) {
-        network.toHostLingering(packet.node, packet.bytes, packet.lingerNs);
+        send(packet, packet.lingerNs);
+    }
+
+    private void send(Packet packet, long lingerNs) {
+        if (packet.rest == null) {
+            network.toHostLingering(packet.node, packet.bytes, lingerNs);
+        } else {
+            network.lend(packet.node, packet.bytes, packet.rest, lingerNs);
+        }
     }
 }

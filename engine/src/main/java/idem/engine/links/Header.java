@@ -21,7 +21,7 @@ import java.nio.ByteOrder;
  * when it left, by the {@link idem.engine.trace.RunClock}.
  */
 public final class Header {
-    public static final int WORDS = 12;
+    public static final int BATCH_BYTES = 48;
 
     static final int ROUND = 20;
     static final int TIME = 24;

@@ -38,7 +38,7 @@ final class InLink {
     }
 
     /** Takes a batch or probe, answers if need be, and says whether it is the next batch in order. */
-    boolean take(byte[] packet, int checkpointed) {
+    boolean take(byte[] packet, int bodyBytes, int checkpointed) {
         // What the sender has trimmed is in the checkpoint that this shard started from.
         taken = Math.max(taken, Header.getLong(packet, Header.FLOOR));
         long number = Header.getLong(packet, Header.COUNT);
@@ -49,7 +49,7 @@ final class InLink {
         if (next) {
             taken++;
         }
-        unackedBytes += packet.length;
+        unackedBytes += Header.BATCH_BYTES + bodyBytes;
         if (probe || (gap ? round != roundOfLastGap : unackedBytes >= ACK_EVERY_BYTES)) {
             // A sender whose receiver has a new owner sends nothing until its first probe is answered.
             acknowledge(checkpointed, gap, probe && !gap && heard ? Links.UPKEEP_LINGER_NS : 0);

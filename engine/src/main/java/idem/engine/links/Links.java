@@ -4,6 +4,7 @@ import idem.engine.futures.FutureName;
 import idem.engine.placement.Traffic;
 import idem.engine.run.Owner;
 import idem.engine.trace.RunClock;
+import idem.engine.wire.ByteWriter;
 import idem.engine.wire.PacketKind;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -29,7 +30,7 @@ public final class Links {
     private final int incarnation;
     private final Conveyor conveyor;
     private final Burst burst;
-    private final Spool spool;
+    private final Pages pages;
     private final LongSupplier nanoClock;
     private final Map<Integer, OutLink> outgoing = new HashMap<>();
     private final Map<Integer, InLink> incoming = new HashMap<>();
@@ -50,7 +51,7 @@ public final class Links {
             List<Owner> owners,
             int checkpointed,
             Conveyor conveyor,
-            Slabs slabs,
+            Pages pages,
             RunClock runClock,
             LongSupplier nanoClock) {
         this.shard = shard;
@@ -59,7 +60,7 @@ public final class Links {
         this.nanoClock = nanoClock;
         this.conveyor = conveyor;
         burst = new Burst(shard, conveyor, runClock);
-        spool = new Spool(slabs);
+        this.pages = pages;
         incarnation = owners.get(shard).incarnation();
     }
 
@@ -82,20 +83,31 @@ public final class Links {
         return owners.get(peer).node();
     }
 
-    /** Sends a batch that has requests, replies or values. It lingers for as long as the receiver has said it may. */
+    /** Returns where the next batch to {@code receiver} must be written before it is sent, in whole words. */
+    public ByteWriter logTo(int receiver) {
+        return to(receiver).tail();
+    }
+
+    /** Sends a batch again that a checkpoint held. */
     public void send(int receiver, Batch batch) {
-        send(receiver, batch, to(receiver).lingerNs());
+        logTo(receiver).append(batch.body(), 0, batch.body().length);
+        send(receiver, batch.unsettled());
+    }
+
+    /** Sends a batch that has requests, replies or values. It lingers for as long as the receiver has said it may. */
+    public void send(int receiver, List<FutureName> unsettled) {
+        send(receiver, unsettled, to(receiver).lingerNs());
     }
 
     /**
      * Sends a batch that only keeps the books, or gives credit. That is in a hurry only if its receiver is about to run
      * out, and the requests that it invites are in a hurry too.
      */
-    public void sendNotes(int receiver, Batch batch, OptionalLong creditSlackNs) {
+    public void sendNotes(int receiver, OptionalLong creditSlackNs) {
         long lingerNs = creditSlackNs.isEmpty()
                 ? UPKEEP_LINGER_NS
                 : Math.max(Slack.lingerWithin(creditSlackNs.getAsLong() / 2), lingerNsFrom(receiver));
-        send(receiver, batch, lingerNs);
+        send(receiver, List.of(), lingerNs);
     }
 
     /** Hears the least time that any request of the latest batch from {@code sender} will wait here. */
@@ -109,13 +121,12 @@ public final class Links {
         return link == null || nodeOf(sender) == nodeOf(shard) ? 0 : link.lingerNs();
     }
 
-    private void send(int receiver, Batch batch, long lingerNs) {
+    private void send(int receiver, List<FutureName> unsettled, long lingerNs) {
         remoteBatches += nodeOf(receiver) == nodeOf(shard) ? 0 : 1;
         if (lingerNs == 0) {
             urgentBatches.count(receiver);
         }
-        to(receiver).send(batch, lingerNs, nanoClock.getAsLong());
-        logBytes += batch.packet().length;
+        logBytes += to(receiver).send(unsettled, lingerNs, nanoClock.getAsLong());
         hasTimers = true;
     }
 
@@ -140,7 +151,7 @@ public final class Links {
     }
 
     /** Takes a packet from another shard, and says whether it is a batch that must now be applied. */
-    public boolean receive(byte[] packet) {
+    public boolean receive(byte[] packet, int bodyBytes) {
         int peer = Header.fromShard(packet);
         if (Header.toIncarnation(packet) != incarnation
                 || Header.fromIncarnation(packet) != owners.get(peer).incarnation()) {
@@ -152,7 +163,7 @@ public final class Links {
         }
         hasTimers |= isDear(peer);
         return incoming.computeIfAbsent(peer, _ -> new InLink(burst, routeTo(peer), 0))
-                .take(packet, checkpointed);
+                .take(packet, bodyBytes, checkpointed);
     }
 
     public void follow(List<Owner> newOwners) {
@@ -249,8 +260,6 @@ public final class Links {
     public void commit() {
         outgoing.values().forEach(OutLink::commit);
         logBytes = outgoing.values().stream().mapToLong(OutLink::logBytes).sum();
-        spool.dropBefore(
-                outgoing.values().stream().mapToLong(OutLink::spooledFrom).min().orElse(0));
     }
 
     public long logBytes() {
@@ -276,7 +285,7 @@ public final class Links {
     private OutLink to(int peer) {
         OutLink link = outgoing.get(peer);
         if (link == null) {
-            link = new OutLink(burst, spool, routeTo(peer));
+            link = new OutLink(burst, new Log(pages), routeTo(peer));
             outgoing.put(peer, link);
         }
         return link;

@@ -1,7 +1,9 @@
 package idem.engine.links;
 
 import idem.engine.futures.FutureName;
+import idem.engine.links.Log.Logged;
 import idem.engine.run.Owner;
+import idem.engine.wire.ByteWriter;
 import idem.engine.wire.PacketKind;
 import java.util.ArrayList;
 import java.util.List;
@@ -24,7 +26,7 @@ final class OutLink {
     private static final long LONGEST_PROBE_GAP_NS = 1_600_000_000;
 
     private final Burst burst;
-    private final Spool spool;
+    private final Log bytes;
     private Header.Route route;
     private final List<Logged> log = new ArrayList<>();
     private long logStart;
@@ -48,12 +50,9 @@ final class OutLink {
 
     private long coveredAtSeal;
 
-    /** A batch whose packet is in the spool. */
-    private record Logged(long position, int bytes, List<FutureName> unsettled) {}
-
-    OutLink(Burst burst, Spool spool, Header.Route route) {
+    OutLink(Burst burst, Log bytes, Header.Route route) {
         this.burst = burst;
-        this.spool = spool;
+        this.bytes = bytes;
         this.route = route;
     }
 
@@ -74,27 +73,28 @@ final class OutLink {
         return logBytes;
     }
 
-    /** Returns the first position in the spool that this link still needs. */
-    long spooledFrom() {
-        return log.isEmpty() ? Long.MAX_VALUE : log.getFirst().position();
+    ByteWriter tail() {
+        return bytes;
     }
 
     long lingerNs() {
         return lingerNs;
     }
 
-    void send(Batch batch, long batchLingerNs, long nowNs) {
+    /** Sends what has been written to the {@link #tail}, and returns the size of its packet. */
+    int send(List<FutureName> unsettled, long batchLingerNs, long nowNs) {
         // A batch shows the receiver any gap before it, just as a probe would.
         if (!isUrgent()) {
             probedNs = nowNs;
         }
-        byte[] packet = batch.packet();
+        Logged batch = bytes.cut(unsettled);
         boolean isNext = sent == end();
-        log.add(new Logged(spool.append(packet), packet.length, batch.unsettled()));
-        logBytes += packet.length;
+        log.add(batch);
+        logBytes += batch.bytes();
         if (isNext && unackedBytes < WINDOW_BYTES) {
-            transmit(packet, batchLingerNs);
+            transmit(batch, batchLingerNs);
         }
+        return batch.bytes();
     }
 
     boolean isAcked() {
@@ -203,6 +203,7 @@ final class OutLink {
             covered.forEach(batch -> logBytes -= batch.bytes());
             covered.clear();
             logStart = coveredAtSeal;
+            bytes.trim(log.isEmpty() ? null : log.getFirst());
         }
     }
 
@@ -229,23 +230,18 @@ final class OutLink {
 
     private void pump() {
         while (sent < end() && unackedBytes < WINDOW_BYTES) {
-            transmit(packetOf(at(sent)), 0);
+            transmit(at(sent), 0);
         }
     }
 
-    private void transmit(byte[] packet, long packetLingerNs) {
-        burst.add(node(), route.stamp(packet, PacketKind.BATCH, round, sent++, logStart), packetLingerNs);
-        unackedBytes += packet.length;
+    private void transmit(Logged batch, long packetLingerNs) {
+        byte[] header = route.stamp(new byte[Header.BATCH_BYTES], PacketKind.BATCH, round, sent++, logStart);
+        burst.add(node(), header, batch.lend(), packetLingerNs);
+        unackedBytes += batch.bytes();
     }
 
-    private List<Batch> read(List<Logged> batches) {
-        return batches.stream()
-                .map(batch -> new Batch(packetOf(batch), batch.unsettled()))
-                .toList();
-    }
-
-    private byte[] packetOf(Logged batch) {
-        return spool.read(batch.position(), batch.bytes());
+    private static List<Batch> read(List<Logged> batches) {
+        return batches.stream().map(Logged::copy).toList();
     }
 
     private Logged at(long number) {

@@ -15,6 +15,11 @@ public interface Network {
         toHost(node, packet);
     }
 
+    /** Sends as {@link #toHostLingering} does the packet that is {@code head} and then {@code rest}, and gives that back. */
+    default void lend(int node, byte[] head, Loan rest, long lingerNs) {
+        toHostLingering(node, rest.copyAfter(head), lingerNs);
+    }
+
     /** Says whether this node has so many neighbours that its writes are small, unless packets wait for each other. */
     default boolean sharesWrites() {
         return false;

@@ -92,7 +92,7 @@ public final class Server {
                 object.runnerId = Thread.currentThread().threadId();
                 turn(object);
                 object.runnerId = 0;
-                post.deliverLocally();
+                post.endTurn();
                 lookIfClassMayChange(object);
             }
         } finally {

@@ -18,9 +18,11 @@ import idem.engine.futures.Pin;
 import idem.engine.futures.Subscriptions;
 import idem.engine.insight.Glance;
 import idem.engine.insight.Occupation;
+import idem.engine.links.Header;
 import idem.engine.links.Links;
 import idem.engine.placement.ShardLoad;
 import idem.engine.plan.LoadedProgram;
+import idem.engine.ports.Loan;
 import idem.engine.protocol.Census;
 import idem.engine.protocol.Direction;
 import idem.engine.protocol.Report;
@@ -106,7 +108,7 @@ public final class Shard {
                 outlook.owners(),
                 standing.committed(),
                 world.conveyor(),
-                world.slabs(),
+                world.pages(),
                 world.trace().clock(),
                 world.nanoClock());
         subscriptions = new Subscriptions(index, world.relay(), tracer, world.nanoClock());
@@ -168,16 +170,19 @@ public final class Shard {
         post.enterThread();
     }
 
-    /** Takes a packet from another shard, or a node's subscription. */
-    public void receive(int fromNode, byte[] packet, long arrivedNs) {
+    /** Takes a packet from another shard, or a node's subscription. One from this node may be only a header, and lend the {@code rest}. */
+    public void receive(int fromNode, byte[] packet, @Nullable Loan rest, long arrivedNs) {
         packetsReceived += fromNode == links.nodeOf(index) ? 0 : 1;
         if (PacketKind.of(packet) == PacketKind.SUBSCRIPTION) {
             for (WordCursor in = new WordCursor(packet).seek(2); in.hasMore(); ) {
                 subscriptions.subscribe(fromNode, FutureName.read(in), futures);
             }
-        } else if (links.receive(packet)) {
+            return;
+        }
+        Loan body = rest != null ? rest : Loan.of(packet, Header.BATCH_BYTES);
+        if (links.receive(packet, body.length())) {
             try {
-                arrivals.apply(fromNode, packet, arrivedNs, enteredNs);
+                arrivals.apply(fromNode, packet, body, arrivedNs, enteredNs);
             } catch (DivergenceException e) {
                 driver.fail(
                         describe(e.channel()) + ": " + e.getMessage()
@@ -186,6 +191,7 @@ public final class Shard {
                 throw new Dismissal();
             }
         }
+        body.giveBack();
     }
 
     public void receive(Parcel parcel, long arrivedNs) {

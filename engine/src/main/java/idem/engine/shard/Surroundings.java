@@ -3,7 +3,7 @@ package idem.engine.shard;
 import idem.engine.checkpoint.Bundler;
 import idem.engine.futures.Relay;
 import idem.engine.links.Conveyor;
-import idem.engine.links.Slabs;
+import idem.engine.links.Pages;
 import idem.engine.plan.LoadedProgram;
 import idem.engine.ports.Blobs;
 import idem.engine.ports.Network;
@@ -18,7 +18,7 @@ public record Surroundings(
         Blobs blobs,
         Bundler bundler,
         Relay relay,
-        Slabs slabs,
+        Pages pages,
         NodeTrace trace,
         LongSupplier nanoClock,
         Tuning tuning) {}

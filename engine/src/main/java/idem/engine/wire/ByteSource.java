@@ -5,7 +5,7 @@ import java.nio.ByteOrder;
 import java.nio.IntBuffer;
 import java.util.Arrays;
 
-/** Reads what a {@link ByteSink} wrote, and trusts none of it. */
+/** Reads what a {@link ByteWriter} wrote, and trusts none of it. */
 public final class ByteSource {
     /** From this many on, a bulk copy repays the cost of setting it up. */
     static final int LEAST_BULK_WORDS = 48;
@@ -27,7 +27,7 @@ public final class ByteSource {
     }
 
     public int getInt() {
-        return (int) ByteSink.INT.get(bytes, take(Integer.BYTES));
+        return (int) ByteWriter.INT.get(bytes, take(Integer.BYTES));
     }
 
     public long getLong() {
@@ -39,14 +39,14 @@ public final class ByteSource {
         int start = take(Math.multiplyExact(count, Integer.BYTES));
         if (count < LEAST_BULK_WORDS) {
             for (int i = 0; i < count; i++) {
-                words[from + i] = (int) ByteSink.INT.get(bytes, start + Integer.BYTES * i);
+                words[from + i] = (int) ByteWriter.INT.get(bytes, start + Integer.BYTES * i);
             }
         } else {
             asWords(bytes, start, count).get(words, from, count);
         }
     }
 
-    /** Reads what {@link ByteSink#putColumn} wrote. Three bytes at least must have come before it. */
+    /** Reads what {@link ByteWriter#putColumn} wrote. Three bytes at least must have come before it. */
     public void getColumn(int[] words, int from, int rows, int stride) {
         int width = below(Integer.BYTES + 1);
         // A difference is read as the top of the four bytes that end with it, which gives it its sign.
@@ -55,7 +55,7 @@ public final class ByteSource {
         byte[] in = bytes;
         int word = words[from - stride];
         for (int to = from, stop = from + rows * stride; to < stop; to += stride, next += width) {
-            word += width == 0 ? 0 : (int) ByteSink.INT.get(in, next) >> unusedBits;
+            word += width == 0 ? 0 : (int) ByteWriter.INT.get(in, next) >> unusedBits;
             words[to] = word;
         }
     }

@@ -9,7 +9,13 @@ public final class WordCursor {
     private final IntBuffer words;
 
     public WordCursor(byte[] packet) {
-        words = ByteBuffer.wrap(packet).order(ByteOrder.LITTLE_ENDIAN).asIntBuffer();
+        this(packet, 0, packet.length);
+    }
+
+    public WordCursor(byte[] bytes, int from, int to) {
+        words = ByteBuffer.wrap(bytes, from, to - from)
+                .order(ByteOrder.LITTLE_ENDIAN)
+                .asIntBuffer();
     }
 
     public WordCursor(int[] array) {

@@ -72,7 +72,7 @@ class LinksTest {
     }
 
     private void send(int bytes) {
-        sender.send(RECEIVER, new Batch(new byte[bytes], List.of()));
+        sender.send(RECEIVER, new Batch(new byte[bytes - Header.BATCH_BYTES], List.of()));
         var _ = carry(sender, receiver);
     }
 
@@ -84,12 +84,12 @@ class LinksTest {
     private List<Conveyor.Packet> carry(Links from, Links to) {
         from.endTurn();
         List<Conveyor.Packet> packets = network.take();
-        packets.forEach(packet -> to.receive(packet.bytes()));
+        packets.forEach(packet -> to.receive(packet.bytes(), packet.size() - Header.BATCH_BYTES));
         return packets;
     }
 
     private Links linksOf(int shard) {
         var conveyor = new Conveyor(OWNERS.get(shard).node(), network, _ -> false, () -> nowNs);
-        return new Links(shard, OWNERS, 0, conveyor, new Slabs(), new RunClock(() -> nowNs), () -> nowNs);
+        return new Links(shard, OWNERS, 0, conveyor, new Pages(), new RunClock(() -> nowNs), () -> nowNs);
     }
 }

@@ -75,7 +75,7 @@ final class ModelSocket {
         if (closed) {
             return;
         }
-        outbox.add(frame);
+        outbox.add(frame.whole());
         long dueNs = frame.linger().dueNs(timeline.nowNs() + links.phaseNs, links.degree()) - links.phaseNs;
         if (dueNs < writeDueNs) {
             writeDueNs = dueNs;

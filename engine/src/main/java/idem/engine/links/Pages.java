@@ -1,0 +1,81 @@
+package idem.engine.links;
+
+import java.util.ArrayDeque;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A host's spare arrays for logs. A batch is kept for a few seconds, which is the worst lifetime for a generational
+ * collector: long enough to be copied and promoted, and then dead. A page is promoted once, and used again and again.
+ * It is thread-safe.
+ */
+public final class Pages {
+    private static final int LEAST_SHIFT = 8;
+    private static final int MOST_SHIFT = 18;
+
+    /** No larger page is kept. */
+    static final int LARGEST_BYTES = 1 << MOST_SHIFT;
+
+    private final List<Shelf> shelves =
+            Stream.generate(Shelf::new).limit(MOST_SHIFT - LEAST_SHIFT + 1).toList();
+
+    /** An array, and how many loans of it are out. */
+    static final class Page {
+        final byte[] bytes;
+        final AtomicInteger loans = new AtomicInteger();
+
+        private Page(int size) {
+            bytes = new byte[size];
+        }
+    }
+
+    /** The pages of one size. */
+    private static final class Shelf {
+        private final ArrayDeque<Page> spare = new ArrayDeque<>();
+        private int fewestSpare;
+
+        synchronized @Nullable Page poll() {
+            Page page = spare.pollLast();
+            fewestSpare = Math.min(fewestSpare, spare.size());
+            return page;
+        }
+
+        synchronized void add(Page page) {
+            spare.addLast(page);
+        }
+
+        synchronized void dropIdle() {
+            for (int left = Math.ceilDiv(fewestSpare, 2); left > 0; left--) {
+                spare.removeFirst();
+            }
+            fewestSpare = spare.size();
+        }
+    }
+
+    /** Leaves to the collector half of the pages that nobody has needed since the last call. */
+    public void dropIdle() {
+        shelves.forEach(Shelf::dropIdle);
+    }
+
+    Page take(int leastBytes) {
+        if (leastBytes > LARGEST_BYTES) {
+            return new Page(leastBytes);
+        }
+        int shift = shiftOf(leastBytes);
+        Page page = shelves.get(shift - LEAST_SHIFT).poll();
+        return page == null ? new Page(1 << shift) : page;
+    }
+
+    /** Takes a page that its log is done with. It is used again only if nobody else is reading it. */
+    void give(Page page) {
+        if (page.bytes.length <= LARGEST_BYTES && page.loans.get() == 0) {
+            shelves.get(shiftOf(page.bytes.length) - LEAST_SHIFT).add(page);
+        }
+    }
+
+    private static int shiftOf(int bytes) {
+        return Math.max(LEAST_SHIFT, Integer.SIZE - Integer.numberOfLeadingZeros(Math.max(bytes, 1) - 1));
+    }
+}
