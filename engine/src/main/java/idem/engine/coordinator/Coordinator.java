@@ -1,6 +1,7 @@
 package idem.engine.coordinator;
 
 import idem.engine.checkpoint.Interim;
+import idem.engine.placement.Lending;
 import idem.engine.placement.Rebalancer;
 import idem.engine.ports.Blobs;
 import idem.engine.ports.Member;
@@ -54,6 +55,7 @@ public final class Coordinator {
     private final CheckpointScheduler scheduler;
 
     private final Handovers handovers;
+    private final Lending lending;
     private final Map<Integer, Interim> interims = new HashMap<>();
     private final OutcomeCollector outcomes = new OutcomeCollector();
     private List<Member> live = List.of();
@@ -77,6 +79,7 @@ public final class Coordinator {
         this.propose = propose;
         this.nanoClock = nanoClock;
         handovers = new Handovers(network);
+        lending = new Lending(nanoClock.getAsLong());
         scheduler = new CheckpointScheduler(nanoClock.getAsLong());
     }
 
@@ -107,6 +110,8 @@ public final class Coordinator {
             announce(known, previous);
         }
         decide(known);
+        lending.plan(admitted(), nanoClock.getAsLong())
+                .forEach((node, shares) -> network.toHost(node, new Direction.Lend(shares).toPacket()));
     }
 
     public synchronized void receive(int node, byte[] packet) {
@@ -138,6 +143,7 @@ public final class Coordinator {
     private void hear(Known now, int node, Report.Status status) {
         statuses.put(node, status);
         now.epoch.hear(node, status);
+        lending.hear(node, status.lendableNs(), status.borrowedNs(), status.loads());
         now.rebalancer.hear(node, status.backlogLimitBytes(), status.loads(), nanoClock.getAsLong());
         int epoch = now.epoch.number();
         if (status.epoch() == epoch && status.checkpointing() && !checkpointWanted) {

@@ -45,14 +45,16 @@ final class Contention {
         waking = false;
     }
 
-    void sample(Collection<? extends Contender> shards) {
+    /** Takes the shards, and how many workers are running borrowed tasks. */
+    void sample(Collection<? extends Contender> shards, int borrowing) {
         long nowNs = nanoClock.getAsLong();
         long elapsedNs = nowNs - sampledNs;
         sampledNs = nowNs;
         List<? extends Contender> queued = shards.stream()
                 .filter(shard -> shard.isQueued() && (shard.isBehind() || !waking))
                 .toList();
-        long unused = cores - shards.stream().filter(Contender::isRunning).count();
+        long unused =
+                cores - borrowing - shards.stream().filter(Contender::isRunning).count();
         for (Contender shard : queued) {
             shard.denied(elapsedNs * Math.clamp(unused, 0, queued.size()) / queued.size());
         }

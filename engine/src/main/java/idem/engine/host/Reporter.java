@@ -95,7 +95,7 @@ final class Reporter {
         return (crowded && !reportedCrowded) || sinceNs >= (news ? gapNs : routineNs);
     }
 
-    void report(Collection<ShardRunner> runners, boolean crowded, List<Integer> unreachable) {
+    void report(Collection<ShardRunner> runners, long borrowedNs, boolean crowded, List<Integer> unreachable) {
         if (doubted && !interims.isEmpty()) {
             network.toCoordinator(new Report.Stored(List.copyOf(interims.values())).toPacket());
         }
@@ -105,7 +105,8 @@ final class Reporter {
         reportedNs = nanoClock.getAsLong();
         reportedIdle = isIdle(runners);
         reportedCrowded = crowded;
-        gaps = Math.min(gaps + 1, reportedIdle ? MOST_GAPS_BETWEEN_REPORTS : MOST_GAPS_WHILE_WORKING);
+        gaps = Math.min(
+                gaps + 1, reportedIdle && borrowedNs == 0 ? MOST_GAPS_BETWEEN_REPORTS : MOST_GAPS_WHILE_WORKING);
         var progress = new Progress(
                 runners.stream()
                         .mapToLong(runner -> runner.progress().objects())
@@ -130,6 +131,8 @@ final class Reporter {
                         progress,
                         exposureOf(runners),
                         loads,
+                        runners.stream().mapToLong(ShardRunner::lendableNs).sum(),
+                        borrowedNs,
                         stored)
                 .toPacket());
     }

@@ -22,6 +22,7 @@ import idem.engine.run.RunCommand;
 import idem.engine.scheduling.ShardScheduler;
 import idem.engine.shard.Outlook;
 import idem.engine.shard.Surroundings;
+import idem.engine.tasks.Loan;
 import idem.engine.trace.Birth;
 import idem.engine.trace.NodeTrace;
 import idem.engine.trace.RunClock;
@@ -52,6 +53,7 @@ public final class RunHost implements AutoCloseable {
     private final Network network;
     private final Blobs blobs;
     private final ShardScheduler scheduler;
+    private final Borrower borrower;
     private final Waves waves;
     private final Silences silences;
     private final Contention contention;
@@ -123,6 +125,7 @@ public final class RunHost implements AutoCloseable {
         runClock = new RunClock(traceClock);
         var trace = new NodeTrace(node, runClock);
         scheduler = new ShardScheduler(workers, nanoClock);
+        borrower = new Borrower(network, scheduler);
         waves = new Waves(settings.cores(), nanoClock);
         silences = new Silences(network, nanoClock);
         contention = new Contention(settings.cores(), nanoClock);
@@ -163,6 +166,7 @@ public final class RunHost implements AutoCloseable {
             case KNOCK -> silences.answerKnock(fromNode);
             case ECHO -> {}
             case DIRECTION -> obey(Direction.CODEC.decode(PacketKind.body(packet)));
+            case LOAN -> receive(fromNode, Loan.CODEC.decode(PacketKind.body(packet)));
             case VALUES -> relay.receive(packet);
             case REFERRAL -> relay.receiveReferral(packet);
             case SUBSCRIPTION, BATCH, PROBE, ACK -> switchboard.receive(fromNode, packet);
@@ -180,7 +184,7 @@ public final class RunHost implements AutoCloseable {
         waves.advance();
         conveyor.tick();
         silences.tick();
-        contention.sample(runners.values());
+        contention.sample(runners.values(), borrower.running());
         launcher.tick();
         boolean full = backlog.isFull();
         for (ShardRunner runner : runners.values()) {
@@ -248,6 +252,8 @@ public final class RunHost implements AutoCloseable {
                 shardsStarted,
                 "shards_restored",
                 shardsRestored,
+                "tasks_borrowed",
+                borrower.tasksRun(),
                 "backlog_bytes",
                 backlog.heldBytes(),
                 "future_values_received",
@@ -281,11 +287,26 @@ public final class RunHost implements AutoCloseable {
             }
             case Direction.SendFindings wanted -> sendFindings(wanted.shards());
             case Direction.HandOver handOver -> handOver.moves().forEach(this::handOver);
+            case Direction.Lend lend -> Lender.lend(lend.shares(), runners.values());
             case Direction.Prefetch prefetch -> prefetch(prefetch.shard(), prefetch.checkpoint());
             case Direction.Saved saved -> {
                 ShardRunner runner = runners.get(saved.shard());
                 if (runner != null && runner.incarnation() == saved.incarnation()) {
                     runner.send(shard -> shard.saved(saved.last()));
+                }
+            }
+        }
+    }
+
+    private void receive(int fromNode, Loan loan) {
+        switch (loan) {
+            case Loan.Out out -> {
+                var _ = world.thenAccept(surroundings -> borrower.borrow(fromNode, out, surroundings));
+            }
+            case Loan.Back back -> {
+                ShardRunner runner = runners.get(back.shard());
+                if (runner != null) {
+                    runner.send(shard -> shard.takeBack(back));
                 }
             }
         }
@@ -428,10 +449,11 @@ public final class RunHost implements AutoCloseable {
     private void dismissAll() {
         List.copyOf(runners.keySet()).forEach(this::dismiss);
         launcher.cancelAll();
+        borrower.close();
     }
 
     private void report() {
-        reporter.report(runners.values(), isCrowded(), silences.unreachable());
+        reporter.report(runners.values(), borrower.owedNs(), isCrowded(), silences.unreachable());
         launcher.losses().forEach(loss -> network.toCoordinator(loss.toPacket()));
         if (failure != null) {
             network.toCoordinator(new Report.Failed(failure).toPacket());

@@ -61,6 +61,7 @@ final class ShardRunner implements Driver, Contention.Contender {
     private volatile int accountedEpoch;
     private volatile long activity;
     private volatile long exposureNs;
+    private volatile long lendableNs;
     private volatile boolean ahead;
     private volatile boolean behind;
     private volatile boolean objectsWait;
@@ -157,6 +158,10 @@ final class ShardRunner implements Driver, Contention.Contender {
 
     boolean isIdle() {
         return idle;
+    }
+
+    long lendableNs() {
+        return lendableNs;
     }
 
     long exposureNs() {
@@ -335,6 +340,7 @@ final class ShardRunner implements Driver, Contention.Contender {
         running.advance(paused && work == Work.OBJECTS ? Work.NOTHING : work);
         account(running.backlogBytes());
         wantsTick = running.hasTimers();
+        lendableNs = running.lendableNs();
         idle = running.isIdle();
         long now = running.activity();
         if (now != activity && (idle || ++slices % SLICES_BETWEEN_COUNTS == 0)) {

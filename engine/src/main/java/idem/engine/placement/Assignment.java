@@ -4,6 +4,7 @@ import static idem.engine.placement.Forecast.NOWHERE;
 
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -89,12 +90,13 @@ final class Assignment {
         return (work[node] + moreWork) * means.slowness() / means.cores();
     }
 
+    double pressure(int node) {
+        return pressure(node, 0, heaviest[node]);
+    }
+
     /** Returns the true maximum of the pressures. */
     double peak() {
-        return IntStream.range(0, work.length)
-                .mapToDouble(node -> pressure(node, 0, heaviest[node]))
-                .max()
-                .orElseThrow();
+        return IntStream.range(0, work.length).mapToDouble(this::pressure).max().orElseThrow();
     }
 
     double waiting() {
@@ -138,9 +140,23 @@ final class Assignment {
 
     /** Divides a node's shards into the groups that exchange batches, each listed outwards from one of its shards. */
     List<List<Integer>> groupsOn(int node) {
+        return groupsAmong(shardsOn(node));
+    }
+
+    /** Returns the cores that the busiest group of shards needs, wherever they are. */
+    double heaviestComponent() {
+        return groupsAmong(IntStream.range(0, nodeOf.length).boxed().toList()).stream()
+                .mapToDouble(group -> group.stream()
+                        .mapToDouble(shard -> forecast.shards().get(shard).cores())
+                        .sum())
+                .max()
+                .orElse(0);
+    }
+
+    private List<List<Integer>> groupsAmong(Collection<Integer> shards) {
         List<List<Integer>> groups = new ArrayList<>();
-        Set<Integer> left = new LinkedHashSet<>(shardsOn(node));
-        for (int first : shardsOn(node)) {
+        Set<Integer> left = new LinkedHashSet<>(shards);
+        for (int first : shards) {
             if (left.remove(first)) {
                 List<Integer> group = new ArrayList<>(List.of(first));
                 for (int i = 0; i < group.size(); i++) {

@@ -38,19 +38,19 @@ final class LoadEstimator {
     private final History[] histories;
     private final Map<Integer, Double> slownessByNode = new HashMap<>();
     private double pace;
+    private double lendableCores;
 
     /** What one node reported at one time. */
     record Sample(int node, List<ShardLoad> loads) {}
 
     /** Sums that fade. {@code progress} is the run's pace over the same times. */
     private static final class History {
-        double neededNs;
         double busyNs;
         double steps;
         double progress;
 
         double weight() {
-            return progress == 0 ? 1 : Math.max(LEAST_WEIGHT, neededNs / progress);
+            return progress == 0 ? 1 : Math.max(LEAST_WEIGHT, busyNs / progress);
         }
 
         /** Returns what the steps would usually have cost, or what they did cost if the past is too short to tell. */
@@ -67,6 +67,11 @@ final class LoadEstimator {
     /** Returns how much of a core of the usual speed a shard needs to keep up. It is never nothing. */
     double coresOf(int shard) {
         return histories[shard].weight() * Math.max(pace, Float.MIN_NORMAL);
+    }
+
+    /** Returns how many cores the run uses besides, for tasks that may run anywhere. */
+    double lendableCores() {
+        return lendableCores;
     }
 
     double slownessOf(int node) {
@@ -89,25 +94,25 @@ final class LoadEstimator {
                     sample.loads.isEmpty() ? elapsedNs : sample.loads.getFirst().elapsedNs();
             slownessByNode.put(sample.node, target + (slownessOf(sample.node) - target) * Math.exp(-spanNs / memoryNs));
         }
-        double neededNs = 0;
         double busyNs = 0;
+        double lendableNs = 0;
         double expectedNs = Double.MIN_NORMAL;
         for (Sample sample : samples) {
             for (ShardLoad load : sample.loads) {
-                neededNs += (double) load.neededNs() / seen.getOrDefault(sample.node, 1.0);
+                lendableNs += (double) load.lendableNs();
                 busyNs += (double) load.busyNs() / seen.getOrDefault(sample.node, 1.0);
                 expectedNs += histories[load.shard()].weight() * (double) load.elapsedNs();
             }
         }
-        double latestPace = neededNs / expectedNs;
-        // A run that is catching up with its tasks needs nothing new, but is not light either.
-        pace = Math.max(Math.max(neededNs, busyNs) / expectedNs, PACE_KEPT * pace);
+        double latestPace = busyNs / expectedNs;
+        pace = Math.max(latestPace, PACE_KEPT * pace);
+        lendableCores = Math.max(lendableNs / (double) elapsedNs, PACE_KEPT * lendableCores);
         for (Sample sample : samples) {
             double blamed = Math.sqrt(seen.getOrDefault(sample.node, 1.0));
             for (ShardLoad load : sample.loads) {
                 History history = histories[load.shard()];
                 double kept = Math.exp((double) -load.elapsedNs() / WEIGHT_MEMORY_NS);
-                history.neededNs = kept * history.neededNs + (double) load.neededNs() / blamed;
+
                 history.busyNs = kept * history.busyNs + (double) load.busyNs() / blamed;
                 history.steps = kept * history.steps + (double) load.steps();
                 history.progress = kept * history.progress + latestPace * (double) load.elapsedNs();

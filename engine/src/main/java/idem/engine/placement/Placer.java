@@ -17,6 +17,9 @@ final class Placer {
     /** Every node must hear of a round of moves, and those that move pause, so a round must gain this much. */
     private static final double WORTHWHILE = 0.05;
 
+    /** The run waits for the busiest node that can't be relieved, so it gains nothing from those well below that. */
+    private static final double NEAR_PEAK = 0.8;
+
     private static final int IDLEST_TRIED = 4;
 
     /** Bounds a search to a small part of a second. The next one goes on from where it ended. */
@@ -124,11 +127,15 @@ final class Placer {
     private void search() {
         for (boolean moved = true; moved; ) {
             moved = false;
+            double stuckPressure = 0;
             untried.addAll(idlestFirst);
             while (!untried.isEmpty() && weighed < MOST_SHARDS_WEIGHED) {
                 int from = untried.removeLast();
-                Choice choice = bestMoveFrom(from);
-                if (choice != null) {
+                double pressure = assignment.pressure(from);
+                Choice choice = waits || pressure >= NEAR_PEAK * stuckPressure ? bestMoveFrom(from) : null;
+                if (choice == null) {
+                    stuckPressure = Math.max(stuckPressure, pressure);
+                } else {
                     List<Integer> changed = List.of(from, choice.to);
                     changed.forEach(idlestFirst::remove);
                     untried.remove(choice.to);

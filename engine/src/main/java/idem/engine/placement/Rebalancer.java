@@ -114,7 +114,8 @@ public final class Rebalancer {
             return moves(owners, Placer.house(forecast), willing);
         }
         // Shards are not brought together before their sizes are known, nor once that has misled.
-        waitSeconds = sized && !outgrewNode ? nextWait(new Assignment(forecast)) : 0;
+        var now = new Assignment(forecast);
+        waitSeconds = sized && !outgrewNode && couldGather(now, willing) ? nextWait(now) : 0;
         return moves(owners, Placer.improve(forecast.withWait(waitSeconds)), willing);
     }
 
@@ -146,6 +147,15 @@ public final class Rebalancer {
         loads.measure(unmeasured, nowNs - measuredNs);
         unmeasured.clear();
         measuredNs = nowNs;
+    }
+
+    /**
+     * Batches that cross side by side cost one wait between them, which ends only when none of them crosses. So a run
+     * gains from gathering only if the shards that exchange batches could all share a node or two.
+     */
+    private boolean couldGather(Assignment now, List<Member> members) {
+        int mostCores = members.stream().mapToInt(Member::cores).max().orElseThrow();
+        return now.heaviestComponent() + loads.lendableCores() <= 2 * mostCores;
     }
 
     /** For as long as even the busiest node is idle, the run is taken to be waiting for the batches that cross. */
@@ -189,7 +199,7 @@ public final class Rebalancer {
         return (double) roomBytesByNode.getOrDefault(member.node(), Long.MAX_VALUE);
     }
 
-    private static List<Member> willing(List<Member> live) {
+    static List<Member> willing(List<Member> live) {
         List<Member> willing = live.stream()
                 .filter(member -> !member.draining() && !(member.voter() && live.size() >= SPARE_VOTERS_FROM))
                 .toList();

@@ -1,6 +1,7 @@
 package idem.engine.protocol;
 
 import idem.engine.checkpoint.Layer;
+import idem.engine.placement.Lending;
 import idem.engine.ports.BlobRef;
 import idem.engine.ports.Retention;
 import idem.engine.run.RunCommand;
@@ -41,6 +42,9 @@ public sealed interface Direction {
 
     /** A shard is about to move to this host, and will probably start from that checkpoint. Its owner passes this on. */
     record Prefetch(int shard, List<Layer> checkpoint) implements Direction {}
+
+    /** The host has more tasks waiting than others do. */
+    record Lend(List<Lending.Share> shares) implements Direction {}
 
     /** The results of a shard are saved, up to and including the one named. */
     record Saved(int shard, int incarnation, String last) implements Direction {}

@@ -29,6 +29,8 @@ public sealed interface Report {
      * @param backlogLimitBytes how much may pile up there before its objects wait for a commit
      * @param unreachable the nodes that its shards are waiting for, and that have long been silent
      * @param loads of the shards that have run for long enough since the last report
+     * @param lendableNs how long its waiting tasks would take, of those that it could lend
+     * @param borrowedNs the same for those that it has borrowed
      * @param checkpoints of all its shards once all are stored, and otherwise empty
      */
     record Status(
@@ -43,6 +45,8 @@ public sealed interface Report {
             Progress progress,
             Exposure exposure,
             List<ShardLoad> loads,
+            long lendableNs,
+            long borrowedNs,
             List<Checkpoint> checkpoints)
             implements Report {}
 

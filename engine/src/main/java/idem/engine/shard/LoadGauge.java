@@ -20,19 +20,13 @@ final class LoadGauge {
     private volatile long countedNs;
     private Reading taken;
     private boolean settled;
-    private long nsPerTask;
 
-    /** Since the shard started here. {@code taskNs} is the part of {@code busyNs} that went on tasks. */
-    record Totals(long busyNs, long steps, long taskNs, long tasksStarted, long tasksFinished) {
-        static final Totals NONE = new Totals(0, 0, 0, 0, 0);
+    /** Since the shard started here. {@code lendableNs} is the part of {@code busyNs} that went on tasks which could be lent. */
+    record Totals(long busyNs, long steps, long lendableNs) {
+        static final Totals NONE = new Totals(0, 0, 0);
 
         Totals since(Totals before) {
-            return new Totals(
-                    busyNs - before.busyNs,
-                    steps - before.steps,
-                    taskNs - before.taskNs,
-                    tasksStarted - before.tasksStarted,
-                    tasksFinished - before.tasksFinished);
+            return new Totals(busyNs - before.busyNs, steps - before.steps, lendableNs - before.lendableNs);
         }
     }
 
@@ -69,18 +63,13 @@ final class LoadGauge {
             settled = true;
             return null;
         }
-        long elapsedNs = nowNs - before.atNs;
         Totals done = taken.totals.since(before.totals);
         long lostNs = deniedNs - before.deniedNs;
-        long busyNs = done.busyNs + lostNs;
+        // What was lost is shared out as the time that it got was.
+        double stretch = 1 + (double) lostNs / (double) Math.max(1, done.busyNs);
+        long lendableNs = (long) (stretch * (double) done.lendableNs);
         Traffic sent = nowNs - countedNs < TRAFFIC_LIFE_NS ? traffic : Traffic.NONE;
-        if (taken.totals.tasksFinished == 0) {
-            return new ShardLoad(shard, elapsedNs, busyNs, busyNs, done.steps, sent);
-        }
-        // Tasks take whatever time is left, so a node that is behind with them looks no busier than one that is ahead.
-        long taskNs = done.taskNs + lostNs;
-        nsPerTask = done.tasksFinished > 0 ? taskNs / done.tasksFinished : nsPerTask;
-        long backlogGrowthNs = nsPerTask * (done.tasksStarted - done.tasksFinished);
-        return new ShardLoad(shard, elapsedNs, Math.max(0, busyNs + backlogGrowthNs), taskNs, done.tasksFinished, sent);
+        return new ShardLoad(
+                shard, nowNs - before.atNs, done.busyNs + lostNs - lendableNs, done.steps, lendableNs, sent);
     }
 }

@@ -39,6 +39,7 @@ import idem.engine.serving.Services;
 import idem.engine.snapshot.Image;
 import idem.engine.snapshot.ImageReader;
 import idem.engine.snapshot.ImageWriter;
+import idem.engine.tasks.Loan;
 import idem.engine.tasks.TaskImage;
 import idem.engine.tasks.TaskQueue;
 import idem.engine.tasks.TaskRunner;
@@ -91,7 +92,7 @@ public final class Shard {
     private long sliceEndNs;
     private long packetsReceived;
     private long computingSlices;
-    private long taskNs;
+    private long lendableTaskNs;
 
     private record Snapshot(Image image, Set<FutureName> largeInUse) {}
 
@@ -124,14 +125,7 @@ public final class Shard {
         int incarnation = outlook.owners().get(index).incarnation();
         results = new Results(index, incarnation, world, driver, tracer);
         tasks = new TaskQueue(futures);
-        taskRunner = new TaskRunner(
-                program,
-                tasks,
-                this::isSliceOver,
-                world.nanoClock(),
-                world.tuning().sliceNs(),
-                world.tuning().pollQuantum(),
-                world.tuning().roundTrips());
+        taskRunner = world.newTaskRunner(tasks, this::isSliceOver);
         services = new Services(population, tasks, results::add);
         server = new Server(
                 population, services, this::isSliceOver, world.tuning().roundTrips());
@@ -226,6 +220,19 @@ public final class Shard {
         interims.handOver(node);
     }
 
+    /** Sends {@code node} about {@code ns} of its tasks, as {@link TaskQueue#lend} chooses them. */
+    public void lend(int node, long ns, long keptNs) {
+        tasks.lend(index, ns, keptNs).forEach(loan -> world.network().toHost(node, loan.toPacket()));
+    }
+
+    public void takeBack(Loan.Back loan) {
+        tasks.takeBack(loan);
+    }
+
+    public long lendableNs() {
+        return tasks.lendableNs();
+    }
+
     public void connectionReset(int node) {
         links.connectionReset(node);
     }
@@ -254,7 +261,7 @@ public final class Shard {
             int tasksBefore = tasks.size();
             taskRunner.runSlice();
             long ranNs = world.nanoClock().getAsLong() - enteredNs;
-            taskNs += ranNs;
+            lendableTaskNs += tasks.canLend() ? ranNs : 0;
             if (!tasks.hasAwaited()) {
                 meter.ranAhead(ranNs);
             }
@@ -276,10 +283,7 @@ public final class Shard {
         results.advance();
         checkpoints.sealIfReady();
         long leftNs = world.nanoClock().getAsLong();
-        gauge.update(
-                leftNs,
-                new LoadGauge.Totals(
-                        meter.spent(leftNs - enteredNs), server.steps(), taskNs, tasks.started(), tasks.finished()));
+        gauge.update(leftNs, new LoadGauge.Totals(meter.spent(leftNs - enteredNs), server.steps(), lendableTaskNs));
         tracer.begin(nextWait(), leftNs);
     }
 

@@ -7,7 +7,10 @@ import idem.engine.links.Pages;
 import idem.engine.plan.LoadedProgram;
 import idem.engine.ports.Blobs;
 import idem.engine.ports.Network;
+import idem.engine.tasks.TaskRunner;
+import idem.engine.tasks.TaskSource;
 import idem.engine.trace.NodeTrace;
+import java.util.function.BooleanSupplier;
 import java.util.function.LongSupplier;
 
 /** All that a shard is handed. It touches nothing else, so a simulator can stand in for the world. */
@@ -21,4 +24,10 @@ public record Surroundings(
         Pages pages,
         NodeTrace trace,
         LongSupplier nanoClock,
-        Tuning tuning) {}
+        Tuning tuning) {
+
+    public TaskRunner newTaskRunner(TaskSource tasks, BooleanSupplier sliceOver) {
+        return new TaskRunner(
+                program, tasks, sliceOver, nanoClock, tuning.sliceNs(), tuning.pollQuantum(), tuning.roundTrips());
+    }
+}

@@ -2,16 +2,18 @@ package idem.engine.tasks;
 
 import idem.api.spi.TaskActivity;
 import idem.engine.frames.Continuation;
-import idem.engine.futures.Cell;
+import idem.engine.futures.FutureName;
 import org.jspecify.annotations.Nullable;
 
 /** One task, which is also the activity that its function runs as. */
-final class Task extends TaskActivity implements Cell.Producer, Comparable<Task> {
+class Task extends TaskActivity implements Comparable<Task> {
     static final int[] NO_WORDS = {};
 
-    private final TaskQueue queue;
-    final Cell future;
+    /** That of its future. */
+    final FutureName name;
+
     final Class<?> function;
+    final int argumentWords;
 
     /** It is dropped once the function has been entered. */
     int[] argument;
@@ -22,28 +24,22 @@ final class Task extends TaskActivity implements Cell.Producer, Comparable<Task>
 
     boolean awaited;
     boolean finished;
+    long spentNs;
 
     /** How long it has run since it last went to the back of the queue. */
     long stintNs;
 
-    Task(TaskQueue queue, Cell future, Class<?> function, int[] argument) {
-        this.queue = queue;
-        this.future = future;
+    Task(FutureName name, Class<?> function, int[] argument) {
+        this.name = name;
         this.function = function;
         this.argument = argument;
-    }
-
-    @Override
-    public void hurry() {
-        if (!awaited && !finished) {
-            queue.promote(this);
-        }
+        argumentWords = argument.length;
     }
 
     /** Puts the older first. */
     @Override
     public int compareTo(Task other) {
-        int byAge = Long.compare(future.number(), other.future.number());
-        return byAge != 0 ? byAge : Long.compare(future.caller(), other.future.caller());
+        int byAge = Long.compare(name.number(), other.name.number());
+        return byAge != 0 ? byAge : Long.compare(name.caller(), other.name.caller());
     }
 }

@@ -50,9 +50,9 @@ public final class TaskImage {
 
     /** Writes the queue, and the finished ones among the tasks whose futures the shard's objects hold. */
     public static void write(TaskQueue queue, Collection<Cell.Producer> held, ImageWriter out) {
-        var byAge = new TreeMap<Long, TreeSet<Task>>();
-        List<Task> tasks = queue.unfinished();
-        held.forEach(producer -> tasks.add((Task) producer));
+        var byAge = new TreeMap<Long, TreeSet<OwnTask>>();
+        List<OwnTask> tasks = queue.unfinished();
+        held.forEach(producer -> tasks.add((OwnTask) producer));
         tasks.forEach(task -> byAge.computeIfAbsent(task.future.number(), _ -> new TreeSet<>())
                 .add(task));
         out.writeInt(byAge.size());
@@ -87,15 +87,15 @@ public final class TaskImage {
         readFrames(task, new ImageReader(statics, List.of(out.finish().blob())));
     }
 
-    private static int[] wordsOf(Task task) {
+    private static int[] wordsOf(OwnTask task) {
         return task.finished ? task.future.reply() : task.argument;
     }
 
-    private static void writeWords(Collection<Task> tasks, ImageWriter out) {
+    private static void writeWords(Collection<OwnTask> tasks, ImageWriter out) {
         int[] words =
                 new int[tasks.stream().mapToInt(task -> wordsOf(task).length).reduce(0, Math::addExact)];
         int at = 0;
-        for (Task task : tasks) {
+        for (OwnTask task : tasks) {
             int[] own = wordsOf(task);
             System.arraycopy(own, 0, words, at, own.length);
             at += own.length;
@@ -103,7 +103,7 @@ public final class TaskImage {
         out.writeQueuedInts(words);
     }
 
-    private static void writeTask(Task task, ImageWriter out) {
+    private static void writeTask(OwnTask task, ImageWriter out) {
         out.writeLong(task.future.caller());
         out.writeSymbol(task.function.getName());
         out.writeInt(wordsOf(task).length);
@@ -115,10 +115,9 @@ public final class TaskImage {
         }
     }
 
-    private static void readState(TaskQueue queue, Task task, ImageReader in) {
+    private static void readState(TaskQueue queue, OwnTask task, ImageReader in) {
         if (in.readBoolean()) {
             queue.finish(task, task.argument);
-            task.argument = Task.NO_WORDS;
         }
         if (in.readBoolean()) {
             task.hurry();

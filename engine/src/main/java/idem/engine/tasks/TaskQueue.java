@@ -1,21 +1,33 @@
 package idem.engine.tasks;
 
+import static java.util.Objects.requireNonNull;
+
 import idem.engine.futures.Cell;
 import idem.engine.futures.FutureName;
 import idem.engine.futures.FutureTable;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Iterator;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.SequencedMap;
 import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
-/** A shard's unfinished tasks, in the order in which it will run them. */
-public final class TaskQueue {
+/**
+ * A shard's unfinished tasks, in the order in which it will run them. Those that it has lent come last, so a loan that
+ * never comes back needs no timer.
+ */
+public final class TaskQueue extends TaskSource {
+    /** Results come back a loan at a time, so one holds about this much work. */
+    private static final long LOAN_NS = 250_000_000;
+
     private final FutureTable futures;
-    private final ArrayDeque<Task> awaited = new ArrayDeque<>();
-    private final TreeSet<Task> background = new TreeSet<>();
-    private long started;
-    private long finished;
+    private final ArrayDeque<OwnTask> awaited = new ArrayDeque<>();
+    private final TreeSet<OwnTask> background = new TreeSet<>();
+    private final SequencedMap<FutureName, OwnTask> lent = new LinkedHashMap<>();
+    private final TaskCosts costs = new TaskCosts();
+    private int size;
 
     public TaskQueue(FutureTable futures) {
         this.futures = futures;
@@ -23,21 +35,11 @@ public final class TaskQueue {
 
     /** Adds a task, given the class of a function that captures nothing, and returns its future. */
     public Cell start(FutureName name, Class<?> function, int[] argument) {
-        started++;
         return add(name, function, argument).future;
     }
 
     public int size() {
-        return awaited.size() + background.size();
-    }
-
-    /** Counts those that objects have started, which leaves out any from a checkpoint. */
-    public long started() {
-        return started;
-    }
-
-    public long finished() {
-        return finished;
+        return size;
     }
 
     public boolean hasAwaited() {
@@ -45,45 +47,122 @@ public final class TaskQueue {
     }
 
     public @Nullable NextTask next() {
-        Task task = first();
-        return task == null ? null : new NextTask(task.future.number(), task.awaited);
+        OwnTask task = first();
+        if (task == null) {
+            return null;
+        }
+        return new NextTask(task.awaited || !background.isEmpty() ? task.name.number() : Long.MAX_VALUE, task.awaited);
     }
 
-    Task add(FutureName name, Class<?> function, int[] argument) {
-        var task = new Task(this, futures.call(name, "Idem", "task"), function, argument);
+    /** Estimates the work that other nodes could take off the shard. */
+    public long lendableNs() {
+        return costs.lendableNs() * background.size();
+    }
+
+    /** Says whether other nodes could run its tasks, or are doing so. */
+    public boolean canLend() {
+        return lendableNs() > 0 || !lent.isEmpty();
+    }
+
+    /** Sets aside about {@code ns} of work. It is the oldest after the first {@code keptNs}, which would be back too late. */
+    public List<Loan.Out> lend(int shard, long ns, long keptNs) {
+        long taskNs = costs.lendableNs();
+        if (taskNs == 0) {
+            return List.of();
+        }
+        List<Loan.Out> loans = new ArrayList<>();
+        Iterator<OwnTask> tasks = background.iterator();
+        for (long passedNs = 0; passedNs < keptNs && tasks.hasNext(); passedNs += taskNs) {
+            tasks.next();
+        }
+        for (long leftNs = ns; leftNs > 0 && tasks.hasNext(); ) {
+            List<Loan.Call> calls = take(tasks, Math.ceilDiv(Math.min(leftNs, LOAN_NS), taskNs));
+            leftNs -= taskNs * calls.size();
+            if (!calls.isEmpty()) {
+                loans.add(new Loan.Out(shard, taskNs, calls));
+            }
+        }
+        return loans;
+    }
+
+    /** Takes results that another node computed, unless the shard has come to them first. */
+    public void takeBack(Loan.Back loan) {
+        for (Loan.Result result : loan.results()) {
+            OwnTask task = lent.get(result.name());
+            if (task != null) {
+                finish(task, result.reply());
+            }
+        }
+    }
+
+    OwnTask add(FutureName name, Class<?> function, int[] argument) {
+        var task = new OwnTask(this, futures.call(name, "Idem", "task"), function, argument);
         task.future.producedBy(task);
         background.add(task);
+        size++;
         return task;
     }
 
+    @Override
     @Nullable
-    Task first() {
-        return !awaited.isEmpty() ? awaited.getFirst() : background.isEmpty() ? null : background.first();
+    OwnTask first() {
+        if (!awaited.isEmpty()) {
+            return awaited.getFirst();
+        }
+        return !background.isEmpty()
+                ? background.first()
+                : lent.isEmpty() ? null : lent.firstEntry().getValue();
     }
 
-    void promote(Task task) {
+    @Override
+    void finishFirst(int[] reply) {
+        OwnTask task = requireNonNull(first());
+        costs.observe(task.spentNs, task.argumentWords + reply.length);
+        finish(task, reply);
+    }
+
+    @Override
+    void rotate() {
+        awaited.addLast(awaited.removeFirst());
+    }
+
+    /** One that is lent stays so, and is finished by whoever is first. */
+    void promote(OwnTask task) {
         background.remove(task);
         task.awaited = true;
         awaited.addLast(task);
     }
 
-    /** Lets the other awaited tasks go before the first, which may never end. */
-    void rotate() {
-        awaited.addLast(awaited.removeFirst());
-    }
-
     /** Removes a task, and fills its future with the words of a reply. */
-    void finish(Task task, int[] reply) {
+    void finish(OwnTask task, int[] reply) {
         var _ = task.awaited ? awaited.remove(task) : background.remove(task);
+        lent.remove(task.name);
+        size--;
         task.finished = true;
-        finished++;
+        task.argument = Task.NO_WORDS;
+        task.frames = null;
         task.statics = null;
-        futures.reply(task.future.name(), reply, Cell.NONE);
+        futures.reply(task.name, reply, Cell.NONE);
     }
 
-    List<Task> unfinished() {
-        List<Task> tasks = new ArrayList<>(awaited);
+    List<OwnTask> unfinished() {
+        List<OwnTask> tasks = new ArrayList<>(awaited);
         tasks.addAll(background);
+        lent.values().stream().filter(task -> !task.awaited).forEach(tasks::add);
         return tasks;
+    }
+
+    private List<Loan.Call> take(Iterator<OwnTask> tasks, long most) {
+        List<Loan.Call> calls = new ArrayList<>();
+        for (int words = 0; calls.size() < most && words < Loan.MOST_WORDS && tasks.hasNext(); ) {
+            OwnTask task = tasks.next();
+            if (task.frames == null && task.argumentWords <= Loan.MOST_WORDS) {
+                tasks.remove();
+                lent.put(task.name, task);
+                calls.add(new Loan.Call(task.name, task.function.getName(), task.argument));
+                words += task.argumentWords;
+            }
+        }
+        return calls;
     }
 }

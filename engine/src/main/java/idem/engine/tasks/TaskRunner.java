@@ -17,7 +17,7 @@ import java.util.function.Function;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
-/** Runs a shard's tasks, a slice at a time. */
+/** Runs a shard's tasks, or borrowed ones, a slice at a time. */
 public final class TaskRunner implements Dispatcher {
     /** One turn of a task's loop may take nanoseconds or tens of microseconds, so polls are spaced by time. */
     private static final int LOOKS_PER_SLICE = 32;
@@ -28,7 +28,7 @@ public final class TaskRunner implements Dispatcher {
     private static final int SLICES_PER_STINT = 8;
 
     private final LoadedProgram program;
-    private final TaskQueue queue;
+    private final TaskSource queue;
     private final BooleanSupplier sliceOver;
     private final LongSupplier nanoClock;
     private final long sliceNs;
@@ -50,7 +50,7 @@ public final class TaskRunner implements Dispatcher {
      */
     public TaskRunner(
             LoadedProgram program,
-            TaskQueue queue,
+            TaskSource queue,
             BooleanSupplier sliceOver,
             LongSupplier nanoClock,
             long sliceNs,
@@ -91,7 +91,7 @@ public final class TaskRunner implements Dispatcher {
                     return;
                 }
                 // Another shard may have an older one, but asking costs more than a few short tasks do.
-                if (next.future.number() > task.future.number() && endNs - startNs > sliceNs / LOOKS_PER_SLICE) {
+                if (next.name.number() > task.name.number() && endNs - startNs > sliceNs / LOOKS_PER_SLICE) {
                     return;
                 }
                 task = next;
@@ -103,10 +103,13 @@ public final class TaskRunner implements Dispatcher {
     }
 
     private long runAndTime(Task task, long startNs) {
-        run(task);
+        int[] reply = run(task);
         long endNs = nanoClock.getAsLong();
+        task.spentNs += endNs - startNs;
         task.stintNs += endNs - startNs;
-        if (task.awaited && !task.finished && task.stintNs >= SLICES_PER_STINT * sliceNs) {
+        if (reply != null) {
+            queue.finishFirst(reply);
+        } else if (task.awaited && task.stintNs >= SLICES_PER_STINT * sliceNs) {
             task.stintNs = 0;
             queue.rotate();
         }
@@ -124,10 +127,11 @@ public final class TaskRunner implements Dispatcher {
         return over;
     }
 
+    /** Returns the words of its reply, or null if it was suspended. */
     @SuppressWarnings("unchecked") // The compiler matched the argument to the function at the call of Idem.task.
-    private void run(Task task) {
+    private int @Nullable [] run(Task task) {
         steps++;
-        latestCaller = task.future.caller();
+        latestCaller = task.name.caller();
         Activity.enter(task);
         Continuation frames = task.frames;
         task.frames = null;
@@ -141,8 +145,7 @@ public final class TaskRunner implements Dispatcher {
             failure = thrown;
         }
         if (!strand.suspending()) {
-            queue.finish(task, reply(result, failure));
-            return;
+            return reply(result, failure);
         }
         task.frames = strand.takeContinuation();
         if (failure != null) {
@@ -151,6 +154,7 @@ public final class TaskRunner implements Dispatcher {
         if (roundTrips) {
             TaskImage.roundTrip(task, program.statics());
         }
+        return null;
     }
 
     private @Nullable Object takeArgument(Task task) {

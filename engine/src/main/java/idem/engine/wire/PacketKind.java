@@ -16,7 +16,9 @@ public enum PacketKind {
     REFERRAL,
     /** Asks a host whether it can be reached. */
     KNOCK,
-    ECHO;
+    ECHO,
+    /** Tasks or their results; an encoded record follows. */
+    LOAN;
 
     private static final PacketKind[] ALL = values();
 

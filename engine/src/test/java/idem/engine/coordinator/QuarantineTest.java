@@ -86,6 +86,8 @@ class QuarantineTest {
                 new Progress(0, 0),
                 Exposure.NONE,
                 List.of(),
+                0,
+                0,
                 List.of());
     }
 }

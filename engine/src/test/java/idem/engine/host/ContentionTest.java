@@ -12,7 +12,7 @@ class ContentionTest {
     private long deniedInTick(boolean behind) {
         var shard = new Queued(behind);
         nowNs += 20;
-        contention.sample(List.of(shard));
+        contention.sample(List.of(shard), 0);
         return shard.deniedNs;
     }
 

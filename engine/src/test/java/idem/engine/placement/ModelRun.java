@@ -121,7 +121,7 @@ final class ModelRun {
                     long busyNs = (long) (done * jitter * slowness.applyAsDouble(member.node()) * SECOND);
                     int[] next = {(shard + 1) % owners.length};
                     var traffic = new Traffic(next, new long[] {(long) (rounds * Traffic.SECONDS)}, 0);
-                    loads.add(new ShardLoad(shard, SECOND, busyNs, busyNs, (long) (done / STEP_SECONDS), traffic));
+                    loads.add(new ShardLoad(shard, SECOND, busyNs, (long) (done / STEP_SECONDS), 0, traffic));
                 }
             }
             rebalancer.hear(member.node(), roomBytes, loads, nowNs);

@@ -1,0 +1,104 @@
+package idem.engine.host;
+
+import idem.engine.ports.Network;
+import idem.engine.scheduling.Demand;
+import idem.engine.scheduling.ShardScheduler;
+import idem.engine.shard.Surroundings;
+import idem.engine.tasks.Borrowing;
+import idem.engine.tasks.Loan;
+import idem.engine.tasks.NextTask;
+import idem.engine.tasks.TaskRunner;
+import java.lang.System.Logger.Level;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
+
+/** Runs other nodes' tasks among this node's background ones. It is thread-safe. */
+final class Borrower {
+    private static final System.Logger LOG = System.getLogger(Borrower.class.getName());
+
+    private final Network network;
+    private final ShardScheduler scheduler;
+    private final AtomicLong owedNs = new AtomicLong();
+    private final AtomicLong tasksRun = new AtomicLong();
+    private final AtomicInteger running = new AtomicInteger();
+    private volatile boolean closed;
+
+    Borrower(Network network, ShardScheduler scheduler) {
+        this.network = network;
+        this.scheduler = scheduler;
+    }
+
+    void borrow(int lender, Loan.Out loan, Surroundings world) {
+        new Job(lender, loan, world).queue();
+    }
+
+    /** Estimates how long what it has borrowed will take. */
+    long owedNs() {
+        return owedNs.get();
+    }
+
+    /** Counts the workers that it has just now. */
+    int running() {
+        return running.get();
+    }
+
+    long tasksRun() {
+        return tasksRun.get();
+    }
+
+    void close() {
+        closed = true;
+    }
+
+    private final class Job {
+        private final int lender;
+        private final long taskNs;
+        private final Surroundings world;
+        private final Borrowing tasks;
+        private final TaskRunner runner;
+        private final ShardScheduler.Seat seat = scheduler.newSeat(() -> false);
+        private long sliceEndNs;
+
+        Job(int lender, Loan.Out loan, Surroundings world) {
+            this.lender = lender;
+            this.world = world;
+            taskNs = loan.taskNs();
+            tasks = new Borrowing(loan, world.program());
+            runner = world.newTaskRunner(tasks, this::isSliceOver);
+            owedNs.addAndGet(taskNs * tasks.size());
+        }
+
+        void queue() {
+            NextTask next = tasks.next();
+            if (next == null) {
+                Loan.Back back = tasks.results();
+                tasksRun.addAndGet(back.results().size());
+                network.toHost(lender, back.toPacket());
+            } else if (!closed) {
+                seat.execute(this::runSlice, new Demand(false, null, next));
+            }
+        }
+
+        private void runSlice() {
+            int before = tasks.size();
+            sliceEndNs = world.nanoClock().getAsLong() + world.tuning().sliceNs();
+            running.incrementAndGet();
+            try {
+                runner.runSlice();
+            } catch (Throwable thrown) {
+                // If the task is to blame, it fails the run when its own shard comes to it.
+                LOG.log(Level.DEBUG, "gives up borrowed tasks", thrown);
+                owedNs.addAndGet(-taskNs * before);
+                return;
+            } finally {
+                running.decrementAndGet();
+            }
+            owedNs.addAndGet(-taskNs * (before - tasks.size()));
+            queue();
+        }
+
+        private boolean isSliceOver() {
+            return closed || world.nanoClock().getAsLong() - sliceEndNs >= 0 || seat.areUrgentlyWanted();
+        }
+    }
+}

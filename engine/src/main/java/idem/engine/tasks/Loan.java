@@ -1,0 +1,30 @@
+package idem.engine.tasks;
+
+import idem.engine.futures.FutureName;
+import idem.engine.wire.PacketKind;
+import idem.engine.wire.RecordCodec;
+import java.util.List;
+
+/**
+ * Some of a shard's tasks on their way to a node that has less to do, or their results on the way back. A task's name
+ * fixes its result in every replay, so neither names an incarnation. Either may be lost, since the shard keeps the tasks.
+ */
+public sealed interface Loan {
+    RecordCodec<Loan> CODEC = RecordCodec.of(Loan.class);
+
+    /** A packet of more would hold up those behind it. */
+    int MOST_WORDS = 1 << 17;
+
+    default byte[] toPacket() {
+        return PacketKind.LOAN.wrap(CODEC.encode(this));
+    }
+
+    /** Tasks, oldest first, each of which would take its shard about {@code taskNs}. */
+    record Out(int shard, long taskNs, List<Call> calls) implements Loan {}
+
+    record Back(int shard, List<Result> results) implements Loan {}
+
+    record Call(FutureName name, String function, int[] argument) {}
+
+    record Result(FutureName name, int[] reply) {}
+}

@@ -1,0 +1,22 @@
+package idem.engine.tasks;
+
+import idem.engine.futures.Cell;
+
+/** A task in its caller's shard, where it has a future to fill. */
+final class OwnTask extends Task implements Cell.Producer {
+    private final TaskQueue queue;
+    final Cell future;
+
+    OwnTask(TaskQueue queue, Cell future, Class<?> function, int[] argument) {
+        super(future.name(), function, argument);
+        this.queue = queue;
+        this.future = future;
+    }
+
+    @Override
+    public void hurry() {
+        if (!awaited && !finished) {
+            queue.promote(this);
+        }
+    }
+}

@@ -1,0 +1,27 @@
+package idem.engine.tasks;
+
+/** What a shard's tasks have lately cost, and so whether they are worth sending elsewhere. */
+final class TaskCosts {
+    private static final int TASKS_REMEMBERED = 64;
+
+    /** Several times what it costs both ends to send a task, and each of its words. */
+    private static final long LEAST_TASK_NS = 20_000;
+
+    private static final long LEAST_NS_PER_WORD = 500;
+
+    private int seen;
+    private double meanNs;
+    private double meanWords;
+
+    void observe(long ns, int words) {
+        seen = Math.min(seen + 1, TASKS_REMEMBERED);
+        meanNs += ((double) ns - meanNs) / seen;
+        meanWords += (words - meanWords) / seen;
+    }
+
+    /** Returns the time that a task takes, or 0 if they are too short for their size, or none has finished yet. */
+    long lendableNs() {
+        boolean pays = meanNs >= LEAST_TASK_NS + LEAST_NS_PER_WORD * meanWords && meanWords < Loan.MOST_WORDS;
+        return pays ? (long) meanNs : 0;
+    }
+}
