@@ -47,6 +47,7 @@ final class Assignment {
     private final double[] work;
     private final double[] heaviest;
     private final long[] bytes;
+    private final double taskShare;
     private double crossing;
     private double powers;
 
@@ -68,6 +69,8 @@ final class Assignment {
                 connect(shard, forecast.shards().get(shard).traffic());
             }
         }
+        double cores = forecast.nodes().stream().mapToInt(Forecast.Node::cores).sum();
+        taskShare = forecast.lendableCores() / cores;
         sumPowers();
     }
 
@@ -94,9 +97,14 @@ final class Assignment {
         return pressure(node, 0, heaviest[node]);
     }
 
-    /** Returns the true maximum of the pressures. */
+    /** Returns the share of all cores that lendable tasks take. No move can make the run faster than they allow. */
+    double taskShare() {
+        return taskShare;
+    }
+
+    /** Returns the true maximum of the pressures, or the tasks' share if that is more. */
     double peak() {
-        return IntStream.range(0, work.length).mapToDouble(this::pressure).max().orElseThrow();
+        return IntStream.range(0, work.length).mapToDouble(this::pressure).reduce(taskShare, Math::max);
     }
 
     double waiting() {
@@ -188,7 +196,7 @@ final class Assignment {
 
     /** It is summed afresh, since taking the largest power away would leave only its rounding error. */
     private void sumPowers() {
-        powers = Math.pow(CALM, 8)
+        powers = Math.pow(Math.max(CALM, taskShare), 8)
                 + IntStream.range(0, work.length)
                         .mapToDouble(node -> power(node, 0, heaviest[node]))
                         .sum();

@@ -6,9 +6,10 @@ import java.util.List;
  * All that {@link Placer} goes by. Rates are those of the run's present pace.
  *
  * @param nodes those that may run shards
+ * @param lendableCores what the run uses besides its shards, for tasks that may run anywhere
  * @param waitSeconds how long the run as a whole waits for each batch that crosses between nodes
  */
-record Forecast(List<Node> nodes, List<Shard> shards, double waitSeconds) {
+record Forecast(List<Node> nodes, List<Shard> shards, double lendableCores, double waitSeconds) {
     static final int NOWHERE = -1;
 
     /**
@@ -33,6 +34,6 @@ record Forecast(List<Node> nodes, List<Shard> shards, double waitSeconds) {
     }
 
     Forecast withWait(double seconds) {
-        return new Forecast(nodes, shards, seconds);
+        return new Forecast(nodes, shards, lendableCores, seconds);
     }
 }

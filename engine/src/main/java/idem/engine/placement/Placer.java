@@ -66,7 +66,7 @@ final class Placer {
             }
             cores -= nodes.get(node).cores();
         }
-        return house(new Forecast(nodes, placed, 0));
+        return house(new Forecast(nodes, placed, 0, 0));
     }
 
     /**
@@ -127,7 +127,7 @@ final class Placer {
     private void search() {
         for (boolean moved = true; moved; ) {
             moved = false;
-            double stuckPressure = 0;
+            double stuckPressure = assignment.taskShare() / NEAR_PEAK;
             untried.addAll(idlestFirst);
             while (!untried.isEmpty() && weighed < MOST_SHARDS_WEIGHED) {
                 int from = untried.removeLast();

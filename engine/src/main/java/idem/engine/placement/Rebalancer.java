@@ -191,7 +191,7 @@ public final class Rebalancer {
             long roomBytes = closed ? -1 : (long) (fullest * roomOf(member));
             nodes.add(new Forecast.Node(member.cores(), loads.slownessOf(member.node()), roomBytes));
         }
-        return new Forecast(nodes, shards, 0);
+        return new Forecast(nodes, shards, loads.lendableCores(), 0);
     }
 
     /** A node that has yet to report is taken to have room. */

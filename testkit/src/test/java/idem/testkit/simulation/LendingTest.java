@@ -1,0 +1,65 @@
+package idem.testkit.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import idem.engine.run.Phase;
+import idem.engine.shard.Tuning;
+import idem.engine.tasks.Loan;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+
+/** One object starts all its tasks at once, and then reads them in order. */
+class LendingTest {
+    private static final int TASKS = 120;
+    private static final Workload SHORT_VALUES = tasksOf(1);
+
+    @Test
+    void oneObjectsTasksAreSharedAmongTheNodes() {
+        Script alone = calm(SHORT_VALUES, 1);
+        alone.runUntilSaved(TASKS);
+        Script shared = calm(SHORT_VALUES, 5);
+        shared.runUntilSaved(TASKS);
+        assertThat(shared.cluster.timeline.nowNs()).isLessThan(alone.cluster.timeline.nowNs() * 6 / 10);
+        assertThat(shared.finish().violations()).isEmpty();
+        assertThat(shared.count("tasks_borrowed")).isGreaterThan(TASKS / 2);
+    }
+
+    @Test
+    void tasksThatCostLessThanTheirBytesStayAtHome() {
+        Script script = calm(tasksOf(Loan.MOST_WORDS / 4), 5);
+        assertThat(script.finish().violations()).isEmpty();
+        assertThat(script.count("tasks_borrowed")).isZero();
+    }
+
+    @Test
+    void aShardRunsWhatItHasLentIfTheBorrowerDies() {
+        Script script = calm(SHORT_VALUES, 5);
+        script.runUntil(() -> script.count("tasks_borrowed") > 0);
+        Machine lender = script.machineOf("worker");
+        script.cluster.machines.stream()
+                .filter(machine -> machine != lender)
+                .limit(2)
+                .forEach(script.cluster::crash);
+        assertThat(script.finish().violations()).isEmpty();
+        assertThat(script.state().phase()).isEqualTo(Phase.FINISHED);
+    }
+
+    @Test
+    void loansChangeNoResultUnderRandomFaults() {
+        Subject subject = Workload.sized(TasksTest.Paced.class, "steps=40", "lag=40", "work=20000")
+                .subject();
+        LongStream.range(0, Long.getLong("idem.lending.schedules", 12))
+                .parallel()
+                .forEach(seed -> assertThat(Simulation.run(subject, seed).violations())
+                        .as("seed " + seed)
+                        .isEmpty());
+    }
+
+    private static Workload tasksOf(int words) {
+        return Workload.sized(TasksTest.Paced.class, "steps=" + TASKS, "lag=" + TASKS, "work=6000", "words=" + words);
+    }
+
+    private static Script calm(Workload workload, int machines) {
+        return new Script(workload, Conditions.calm(machines, machines, new Tuning(Timeline.MS, 8, 1 << 20, false)));
+    }
+}
