@@ -3,8 +3,8 @@ package idem.engine.placement;
 import static idem.engine.placement.Forecast.NOWHERE;
 
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.Collection;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;

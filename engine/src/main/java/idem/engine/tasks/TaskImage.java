@@ -23,6 +23,9 @@ import org.jspecify.annotations.Nullable;
  * <p>The arguments or results of the tasks of one age make one array. Tasks start, finish and are read roughly by age, so
  * nearly all of those arrays are as they were in the last image, which then supplies them.
  *
+ * <p>A task that finished before anybody waited for it is written as if it had not begun. Its argument is stored already,
+ * and few results are ever lost, so computing those again costs less than storing them all.
+ *
  * <pre>
  * count | count x (number, words, count | count x (caller, function, length, finished, awaited, entered, frames if so))
  * </pre>
@@ -46,6 +49,9 @@ public final class TaskImage {
         }
     };
 
+    /** A restored shard may have so much work to do again. Nobody waits for most of it, and other nodes can help. */
+    private static final long MOST_REDONE_NS = 4_000_000_000L;
+
     private TaskImage() {}
 
     /** Writes the queue, and the finished ones among the tasks whose futures the shard's objects hold. */
@@ -55,6 +61,15 @@ public final class TaskImage {
         held.forEach(producer -> tasks.add((OwnTask) producer));
         tasks.forEach(task -> byAge.computeIfAbsent(task.future.number(), _ -> new TreeSet<>())
                 .add(task));
+        long redoneNs = 0;
+        for (TreeSet<OwnTask> peers : byAge.values()) {
+            for (OwnTask task : peers) {
+                redoneNs += task.finished && task.recipe != null ? queue.costOf(task) : 0;
+                if (task.finished && redoneNs > MOST_REDONE_NS) {
+                    task.recipe = null;
+                }
+            }
+        }
         out.writeInt(byAge.size());
         byAge.forEach((number, peers) -> {
             out.writeLong(number);
@@ -88,7 +103,7 @@ public final class TaskImage {
     }
 
     private static int[] wordsOf(OwnTask task) {
-        return task.finished ? task.future.reply() : task.argument;
+        return !task.finished ? task.argument : task.recipe != null ? task.recipe : task.future.reply();
     }
 
     private static void writeWords(Collection<OwnTask> tasks, ImageWriter out) {
@@ -107,7 +122,7 @@ public final class TaskImage {
         out.writeLong(task.future.caller());
         out.writeSymbol(task.function.getName());
         out.writeInt(wordsOf(task).length);
-        out.writeBoolean(task.finished);
+        out.writeBoolean(task.finished && task.recipe == null);
         out.writeBoolean(task.awaited);
         out.writeBoolean(task.frames != null);
         if (task.frames != null) {
@@ -117,6 +132,7 @@ public final class TaskImage {
 
     private static void readState(TaskQueue queue, OwnTask task, ImageReader in) {
         if (in.readBoolean()) {
+            task.recipe = null;
             queue.finish(task, task.argument);
         }
         if (in.readBoolean()) {

@@ -22,6 +22,9 @@ public final class TaskQueue extends TaskSource {
     /** Results come back a loan at a time, so one holds about this much work. */
     private static final long LOAN_NS = 250_000_000;
 
+    /** An argument is kept beside its result only if that costs little memory. */
+    private static final long MOST_WORDS_KEPT_PER_WORD = 4;
+
     private final FutureTable futures;
     private final ArrayDeque<OwnTask> awaited = new ArrayDeque<>();
     private final TreeSet<OwnTask> background = new TreeSet<>();
@@ -98,6 +101,7 @@ public final class TaskQueue extends TaskSource {
     OwnTask add(FutureName name, Class<?> function, int[] argument) {
         var task = new OwnTask(this, futures.call(name, "Idem", "task"), function, argument);
         task.future.producedBy(task);
+        task.recipe = costs.lendableNs() > 0 ? argument : null;
         background.add(task);
         size++;
         return task;
@@ -139,10 +143,18 @@ public final class TaskQueue extends TaskSource {
         lent.remove(task.name);
         size--;
         task.finished = true;
+        if (task.awaited || task.argumentWords > MOST_WORDS_KEPT_PER_WORD * reply.length) {
+            task.recipe = null;
+        }
         task.argument = Task.NO_WORDS;
         task.frames = null;
         task.statics = null;
         futures.reply(task.name, reply, Cell.NONE);
+    }
+
+    /** Estimates how long a finished task would take again. */
+    long costOf(OwnTask task) {
+        return Math.max(task.spentNs, costs.lendableNs());
     }
 
     List<OwnTask> unfinished() {

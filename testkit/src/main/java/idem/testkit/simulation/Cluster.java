@@ -5,6 +5,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Predicate;
 
 /** The simulated machines and all that joins them, with one run submitted. */
 final class Cluster {
@@ -14,6 +15,10 @@ final class Cluster {
     final Conditions conditions;
     final Layout layout;
     final Wires wires;
+
+    /** The packets for hosts that a test wants lost. */
+    Predicate<byte[]> lost = _ -> false;
+
     final Storage storage;
     final ControlLog log;
     final List<Machine> machines = new ArrayList<>();

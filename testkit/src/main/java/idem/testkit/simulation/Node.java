@@ -93,6 +93,9 @@ final class Node implements Network, Threads {
     public void toHost(int node, byte[] packet) {
         timeline.witness(Arrays.hashCode(packet));
         Node receiver = cluster.nodes.get(node);
+        if (cluster.lost.test(packet)) {
+            return;
+        }
         cluster.wires.send(machine, receiver, () -> {
             receiver.bytesFromOthers += node == number ? 0 : packet.length;
             receiver.receive(number, packet);

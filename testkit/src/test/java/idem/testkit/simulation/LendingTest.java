@@ -45,6 +45,15 @@ class LendingTest {
     }
 
     @Test
+    void resultsThatNobodyHasWaitedForAreComputedAgainAfterALoss() {
+        Script script = calm(Workload.sized(TasksTest.Paced.class, "steps=" + TASKS, "lag=30", "work=3000"), 5);
+        script.runUntil(() -> script.state().committedEpoch() > 2 && script.count("tasks_borrowed") > 0);
+        script.cluster.crash(script.machineOf("worker"));
+        assertThat(script.finish().violations()).isEmpty();
+        assertThat(script.state().phase()).isEqualTo(Phase.FINISHED);
+    }
+
+    @Test
     void loansChangeNoResultUnderRandomFaults() {
         Subject subject = Workload.sized(TasksTest.Paced.class, "steps=40", "lag=40", "work=20000")
                 .subject();

@@ -8,8 +8,10 @@ import idem.api.Idem;
 import idem.api.Program;
 import idem.api.Publisher;
 import idem.api.Wiring;
+import idem.engine.protocol.Direction;
 import idem.engine.run.Phase;
 import idem.engine.shard.Tuning;
+import idem.engine.wire.PacketKind;
 import idem.examples.common.Scramble;
 import idem.examples.common.Sizes;
 import idem.examples.tangle.Tangle;
@@ -24,6 +26,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 class TasksTest {
     private static final int STEPS = 60;
     private static final int LAST_STEPS = 15;
+    private static final long STALL_NS = SECOND * 3 / 4;
 
     /** How much later the last results came: the median of them, and the very last, which ends the user's wait. */
     private record Loss(long medianNs, long lastNs) {}
@@ -35,6 +38,13 @@ class TasksTest {
         assertThat(Math.min(inStep.medianNs(), inStep.lastNs())).isGreaterThan(SECOND / 2);
         assertThat(ahead.medianNs()).isLessThan(inStep.medianNs() / 4);
         assertThat(ahead.lastNs()).isLessThan(inStep.lastNs() / 4);
+    }
+
+    @Test
+    void lendingDoesNotSlowARunWhoseBorrowerStalls() {
+        long[] withNs = timesOfLastResults(STEPS / 2, STALL_NS, true);
+        long[] withoutNs = timesOfLastResults(STEPS / 2, STALL_NS, false);
+        assertThat(withNs[LAST_STEPS - 1]).isLessThanOrEqualTo(withoutNs[LAST_STEPS - 1]);
     }
 
     @Test
@@ -86,16 +96,20 @@ class TasksTest {
     }
 
     private static Loss timeLostToAStall(int lag) {
-        long[] stalledNs = timesOfLastResults(lag, SECOND * 3 / 4);
-        long[] calmNs = timesOfLastResults(lag, 0);
+        long[] stalledNs = timesOfLastResults(lag, STALL_NS, false);
+        long[] calmNs = timesOfLastResults(lag, 0, false);
         long[] lostNs = IntStream.range(0, LAST_STEPS)
                 .mapToLong(i -> stalledNs[i] - calmNs[i])
                 .toArray();
         return new Loss(LongStream.of(lostNs).sorted().toArray()[LAST_STEPS / 2], lostNs[LAST_STEPS - 1]);
     }
 
-    private static long[] timesOfLastResults(int lag, long stallNs) {
+    /** With {@code lending}, idle nodes speed the calm run up, so that less work is left to fill a stall with. */
+    private static long[] timesOfLastResults(int lag, long stallNs, boolean lending) {
         var script = paced(Workload.sized(Paced.class, "lag=" + lag), 3, 3);
+        script.cluster.lost = packet -> !lending
+                && PacketKind.of(packet) == PacketKind.DIRECTION
+                && Direction.CODEC.decode(PacketKind.body(packet)) instanceof Direction.Lend;
         script.runUntilSaved(STEPS / 4);
         Node clock = script.machineOf("clock").node;
         assertThat(clock).isNotSameAs(script.machineOf("worker").node);
