@@ -5,8 +5,8 @@ import idem.engine.scheduling.Demand;
 import idem.engine.scheduling.ShardScheduler;
 import idem.engine.shard.Surroundings;
 import idem.engine.tasks.Borrowing;
-import idem.engine.tasks.Loan;
 import idem.engine.tasks.NextTask;
+import idem.engine.tasks.TaskLoan;
 import idem.engine.tasks.TaskRunner;
 import java.lang.System.Logger.Level;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -28,7 +28,7 @@ final class Borrower {
         this.scheduler = scheduler;
     }
 
-    void borrow(int lender, Loan.Out loan, Surroundings world) {
+    void borrow(int lender, TaskLoan.Out loan, Surroundings world) {
         new Job(lender, loan, world).queue();
     }
 
@@ -59,7 +59,7 @@ final class Borrower {
         private final ShardScheduler.Seat seat = scheduler.newSeat(() -> false);
         private long sliceEndNs;
 
-        Job(int lender, Loan.Out loan, Surroundings world) {
+        Job(int lender, TaskLoan.Out loan, Surroundings world) {
             this.lender = lender;
             this.world = world;
             taskNs = loan.taskNs();
@@ -71,7 +71,7 @@ final class Borrower {
         void queue() {
             NextTask next = tasks.next();
             if (next == null) {
-                Loan.Back back = tasks.results();
+                TaskLoan.Back back = tasks.results();
                 tasksRun.addAndGet(back.results().size());
                 network.toHost(lender, back.toPacket());
             } else if (!closed) {

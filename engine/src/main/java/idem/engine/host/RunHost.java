@@ -22,7 +22,7 @@ import idem.engine.run.RunCommand;
 import idem.engine.scheduling.ShardScheduler;
 import idem.engine.shard.Outlook;
 import idem.engine.shard.Surroundings;
-import idem.engine.tasks.Loan;
+import idem.engine.tasks.TaskLoan;
 import idem.engine.trace.Birth;
 import idem.engine.trace.NodeTrace;
 import idem.engine.trace.RunClock;
@@ -166,7 +166,7 @@ public final class RunHost implements AutoCloseable {
             case KNOCK -> silences.answerKnock(fromNode);
             case ECHO -> {}
             case DIRECTION -> obey(Direction.CODEC.decode(PacketKind.body(packet)));
-            case LOAN -> receive(fromNode, Loan.CODEC.decode(PacketKind.body(packet)));
+            case LOAN -> receive(fromNode, TaskLoan.CODEC.decode(PacketKind.body(packet)));
             case VALUES -> relay.receive(packet);
             case REFERRAL -> relay.receiveReferral(packet);
             case SUBSCRIPTION, BATCH, PROBE, ACK -> switchboard.receive(fromNode, packet);
@@ -298,12 +298,12 @@ public final class RunHost implements AutoCloseable {
         }
     }
 
-    private void receive(int fromNode, Loan loan) {
+    private void receive(int fromNode, TaskLoan loan) {
         switch (loan) {
-            case Loan.Out out -> {
+            case TaskLoan.Out out -> {
                 var _ = world.thenAccept(surroundings -> borrower.borrow(fromNode, out, surroundings));
             }
-            case Loan.Back back -> {
+            case TaskLoan.Back back -> {
                 ShardRunner runner = runners.get(back.shard());
                 if (runner != null) {
                     runner.send(shard -> shard.takeBack(back));

@@ -39,8 +39,8 @@ import idem.engine.serving.Services;
 import idem.engine.snapshot.Image;
 import idem.engine.snapshot.ImageReader;
 import idem.engine.snapshot.ImageWriter;
-import idem.engine.tasks.Loan;
 import idem.engine.tasks.TaskImage;
+import idem.engine.tasks.TaskLoan;
 import idem.engine.tasks.TaskQueue;
 import idem.engine.tasks.TaskRunner;
 import idem.engine.trace.Arrival;
@@ -225,7 +225,7 @@ public final class Shard {
         tasks.lend(index, ns, keptNs).forEach(loan -> world.network().toHost(node, loan.toPacket()));
     }
 
-    public void takeBack(Loan.Back loan) {
+    public void takeBack(TaskLoan.Back loan) {
         tasks.takeBack(loan);
     }
 

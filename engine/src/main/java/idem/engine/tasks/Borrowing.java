@@ -11,10 +11,10 @@ import org.jspecify.annotations.Nullable;
 public final class Borrowing extends TaskSource {
     private final int shard;
     private final Queue<Task> tasks = new ArrayDeque<>();
-    private final List<Loan.Result> results = new ArrayList<>();
+    private final List<TaskLoan.Result> results = new ArrayList<>();
     private int resultWords;
 
-    public Borrowing(Loan.Out loan, LoadedProgram program) {
+    public Borrowing(TaskLoan.Out loan, LoadedProgram program) {
         shard = loan.shard();
         loan.calls()
                 .forEach(
@@ -29,8 +29,8 @@ public final class Borrowing extends TaskSource {
         return tasks.isEmpty() ? null : new NextTask(tasks.element().name.number(), false);
     }
 
-    public Loan.Back results() {
-        return new Loan.Back(shard, results);
+    public TaskLoan.Back results() {
+        return new TaskLoan.Back(shard, results);
     }
 
     @Override
@@ -44,11 +44,11 @@ public final class Borrowing extends TaskSource {
     void finishFirst(int[] reply) {
         Task task = tasks.remove();
         task.finished = true;
-        if (reply.length > 2 * Loan.MOST_WORDS - resultWords) {
+        if (reply.length > 2 * TaskLoan.MOST_WORDS - resultWords) {
             tasks.clear();
         } else {
             resultWords += reply.length;
-            results.add(new Loan.Result(task.name, reply));
+            results.add(new TaskLoan.Result(task.name, reply));
         }
     }
 }

@@ -21,7 +21,7 @@ final class TaskCosts {
 
     /** Returns the time that a task takes, or 0 if they are too short for their size, or none has finished yet. */
     long lendableNs() {
-        boolean pays = meanNs >= LEAST_TASK_NS + LEAST_NS_PER_WORD * meanWords && meanWords < Loan.MOST_WORDS;
+        boolean pays = meanNs >= LEAST_TASK_NS + LEAST_NS_PER_WORD * meanWords && meanWords < TaskLoan.MOST_WORDS;
         return pays ? (long) meanNs : 0;
     }
 }

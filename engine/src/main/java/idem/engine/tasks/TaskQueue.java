@@ -68,29 +68,29 @@ public final class TaskQueue extends TaskSource {
     }
 
     /** Sets aside about {@code ns} of work. It is the oldest after the first {@code keptNs}, which would be back too late. */
-    public List<Loan.Out> lend(int shard, long ns, long keptNs) {
+    public List<TaskLoan.Out> lend(int shard, long ns, long keptNs) {
         long taskNs = costs.lendableNs();
         if (taskNs == 0) {
             return List.of();
         }
-        List<Loan.Out> loans = new ArrayList<>();
+        List<TaskLoan.Out> loans = new ArrayList<>();
         Iterator<OwnTask> tasks = background.iterator();
         for (long passedNs = 0; passedNs < keptNs && tasks.hasNext(); passedNs += taskNs) {
             tasks.next();
         }
         for (long leftNs = ns; leftNs > 0 && tasks.hasNext(); ) {
-            List<Loan.Call> calls = take(tasks, Math.ceilDiv(Math.min(leftNs, LOAN_NS), taskNs));
+            List<TaskLoan.Call> calls = take(tasks, Math.ceilDiv(Math.min(leftNs, LOAN_NS), taskNs));
             leftNs -= taskNs * calls.size();
             if (!calls.isEmpty()) {
-                loans.add(new Loan.Out(shard, taskNs, calls));
+                loans.add(new TaskLoan.Out(shard, taskNs, calls));
             }
         }
         return loans;
     }
 
     /** Takes results that another node computed, unless the shard has come to them first. */
-    public void takeBack(Loan.Back loan) {
-        for (Loan.Result result : loan.results()) {
+    public void takeBack(TaskLoan.Back loan) {
+        for (TaskLoan.Result result : loan.results()) {
             OwnTask task = lent.get(result.name());
             if (task != null) {
                 finish(task, result.reply());
@@ -164,14 +164,14 @@ public final class TaskQueue extends TaskSource {
         return tasks;
     }
 
-    private List<Loan.Call> take(Iterator<OwnTask> tasks, long most) {
-        List<Loan.Call> calls = new ArrayList<>();
-        for (int words = 0; calls.size() < most && words < Loan.MOST_WORDS && tasks.hasNext(); ) {
+    private List<TaskLoan.Call> take(Iterator<OwnTask> tasks, long most) {
+        List<TaskLoan.Call> calls = new ArrayList<>();
+        for (int words = 0; calls.size() < most && words < TaskLoan.MOST_WORDS && tasks.hasNext(); ) {
             OwnTask task = tasks.next();
-            if (task.frames == null && task.argumentWords <= Loan.MOST_WORDS) {
+            if (task.frames == null && task.argumentWords <= TaskLoan.MOST_WORDS) {
                 tasks.remove();
                 lent.put(task.name, task);
-                calls.add(new Loan.Call(task.name, task.function.getName(), task.argument));
+                calls.add(new TaskLoan.Call(task.name, task.function.getName(), task.argument));
                 words += task.argumentWords;
             }
         }

@@ -4,7 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import idem.engine.run.Phase;
 import idem.engine.shard.Tuning;
-import idem.engine.tasks.Loan;
+import idem.engine.tasks.TaskLoan;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
@@ -26,7 +26,7 @@ class LendingTest {
 
     @Test
     void tasksThatCostLessThanTheirBytesStayAtHome() {
-        Script script = calm(tasksOf(Loan.MOST_WORDS / 4), 5);
+        Script script = calm(tasksOf(TaskLoan.MOST_WORDS / 4), 5);
         assertThat(script.finish().violations()).isEmpty();
         assertThat(script.count("tasks_borrowed")).isZero();
     }

@@ -9,8 +9,8 @@ import java.util.List;
  * Some of a shard's tasks on their way to a node that has less to do, or their results on the way back. A task's name
  * fixes its result in every replay, so neither names an incarnation. Either may be lost, since the shard keeps the tasks.
  */
-public sealed interface Loan {
-    RecordCodec<Loan> CODEC = RecordCodec.of(Loan.class);
+public sealed interface TaskLoan {
+    RecordCodec<TaskLoan> CODEC = RecordCodec.of(TaskLoan.class);
 
     /** A packet of more would hold up those behind it. */
     int MOST_WORDS = 1 << 17;
@@ -20,9 +20,9 @@ public sealed interface Loan {
     }
 
     /** Tasks, oldest first, each of which would take its shard about {@code taskNs}. */
-    record Out(int shard, long taskNs, List<Call> calls) implements Loan {}
+    record Out(int shard, long taskNs, List<Call> calls) implements TaskLoan {}
 
-    record Back(int shard, List<Result> results) implements Loan {}
+    record Back(int shard, List<Result> results) implements TaskLoan {}
 
     record Call(FutureName name, String function, int[] argument) {}
 
