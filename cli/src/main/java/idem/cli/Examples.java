@@ -16,6 +16,7 @@ import idem.examples.tally.Tally;
 import idem.examples.tangle.Tangle;
 import idem.examples.transpose.Transpose;
 import idem.examples.tree.Tree;
+import idem.examples.turnover.Turnover;
 import idem.examples.turns.Arbiter;
 import idem.examples.turns.Rally;
 import idem.examples.turns.Ring;
@@ -33,6 +34,7 @@ final class Examples implements Iterable<String> {
             Oasis.class,
             Fanout.class,
             Tally.class,
+            Turnover.class,
             Stencil.class,
             Tree.class,
             Firehose.class,

@@ -11,6 +11,7 @@ import idem.examples.tally.Tally;
 import idem.examples.tangle.Tangle;
 import idem.examples.transpose.Transpose;
 import idem.examples.tree.Tree;
+import idem.examples.turnover.Turnover;
 import idem.examples.turns.Arbiter;
 import idem.examples.turns.Rally;
 import idem.examples.turns.Ring;
@@ -40,6 +41,7 @@ public enum Workload {
     TREE(Tree.class, "root", "report", "below,30000000", "leaf,1000"),
     STENCIL(Stencil.class, "cell-0-0", "observer", "width,64", "height,64", "steps,2000", "report_every,50"),
     TALLY(Tally.class, "till-0", "ledger", "senders,64", "requests,40000000", "state_mib,64", "reports,400"),
+    TURNOVER(Turnover.class, "office", "office", "shops,8", "sales,40000000", "customers,5000000", "reports,400"),
     FANOUT(Fanout.class, "origin", "source", "holders,50000", "forwarders,1000", "value_bytes,100000", "work,0"),
     FIREHOSE(Firehose.class, "producer", "consumer", "requests,10000000", "futures,10000000"),
     RALLY(Rally.class, "callee", "caller", "rounds,5000000"),

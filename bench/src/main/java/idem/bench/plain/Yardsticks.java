@@ -6,6 +6,7 @@ import idem.bench.jobs.Job;
 import idem.examples.auction.Auction;
 import idem.examples.scenarios.Scenarios;
 import idem.examples.transpose.Transpose;
+import idem.examples.turnover.Turnover;
 import idem.examples.turns.Arbiter;
 import idem.examples.turns.Rally;
 import idem.examples.turns.Ring;
@@ -18,6 +19,7 @@ public final class Yardsticks {
     private static final Map<Class<? extends Program>, Function<Input, Map<String, byte[]>>> LOOPS = Map.of(
             Transpose.class, ArrayLoops::transpose,
             Scenarios.class, ArrayLoops::scenarios,
+            Turnover.class, TurnoverLoop::run,
             Rally.class, RoundLoops::rally,
             Ring.class, RoundLoops::ring,
             Arbiter.class, RoundLoops::arbiter,

@@ -15,6 +15,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 class YardsticksTest {
     @ParameterizedTest
     @CsvSource({
+        "TURNOVER, sales, 5000",
         "RALLY, rounds, 105",
         "RING, rounds, 25",
         "ARBITER, rounds, 25",
