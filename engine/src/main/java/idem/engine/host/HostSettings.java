@@ -1,6 +1,7 @@
 package idem.engine.host;
 
 import idem.engine.shard.Tuning;
+import idem.engine.snapshot.Paging;
 
 /**
  * The limits of one run on one node.
@@ -14,6 +15,9 @@ public record HostSettings(int cores, long backlogBytes, Tuning tuning) {
     private static final int POLL_QUANTUM = 256;
 
     public static HostSettings of(int cores, long heapBytes) {
-        return new HostSettings(cores, heapBytes / 4, new Tuning(SLICE_NS, POLL_QUANTUM, heapBytes / 256, false));
+        return new HostSettings(
+                cores,
+                heapBytes / 4,
+                new Tuning(SLICE_NS, POLL_QUANTUM, heapBytes / 256, false).with(Paging.on(cores)));
     }
 }

@@ -9,6 +9,7 @@ import idem.engine.channels.Outbox;
 import idem.engine.frames.Strand;
 import idem.engine.futures.Cell;
 import idem.engine.futures.FutureName;
+import idem.engine.snapshot.Tracker;
 import idem.engine.trace.Traced;
 import idem.verifier.outcome.Failure;
 import idem.verifier.outcome.Milestones;
@@ -27,6 +28,7 @@ final class ActiveObject extends Traced implements Caller, Runnable {
 
     final long id;
     private final Population population;
+    final Tracker tracker = new Tracker();
 
     /** Those of other objects, in wiring order. A child's only one is its parent's. */
     final Inbox[] inboxes;

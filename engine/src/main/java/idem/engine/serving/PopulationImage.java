@@ -109,7 +109,7 @@ public final class PopulationImage {
     @SuppressWarnings("EnumOrdinal") // An image is only read by the build that wrote it.
     private static void writeHeap(ActiveObject object, Externals externals, ImageWriter out) {
         List<Suspended> stack = ObjectHeap.stack(object);
-        out.writeGraph(ObjectHeap.root(object, stack), externals);
+        out.writeGraph(ObjectHeap.root(object, stack), externals, object.tracker);
         for (Suspended request : stack) {
             out.writeInt(request.method());
             out.writeLong(request.sender());
@@ -120,7 +120,7 @@ public final class PopulationImage {
     }
 
     private static void readHeap(ActiveObject object, Externals externals, ImageReader in) {
-        Object[] root = (Object[]) requireNonNull(in.readGraph(externals));
+        Object[] root = (Object[]) requireNonNull(in.readGraph(externals, object.tracker));
         ObjectHeap.restore(object, root);
         for (int depth = 0; depth < ObjectHeap.depth(root); depth++) {
             object.suspended = new Suspended(

@@ -145,7 +145,10 @@ public final class Shard {
         List<byte[]> contents = IntStream.range(0, layers.size())
                 .mapToObj(i -> layers.get(i).within(blobs.get(i)))
                 .toList();
-        var in = new ImageReader(world.program().statics(), LayerBlob.images(contents));
+        var in = new ImageReader(
+                world.program().statics(),
+                LayerBlob.images(contents),
+                world.tuning().paging());
         LayerBlob.resend(contents.getLast(), links);
         PostImage.read(post, links, in);
         PopulationImage.read(population, services, in);
@@ -441,7 +444,10 @@ public final class Shard {
     }
 
     private Snapshot snapshot() {
-        var out = new ImageWriter(world.program().statics(), checkpoints.foundation(standing));
+        var out = new ImageWriter(
+                world.program().statics(),
+                checkpoints.foundation(standing),
+                world.tuning().paging());
         var held = CellWriter.forCheckpointOf(futures);
         PostImage.write(post, held, out);
         PopulationImage.write(population, services, held, out);

@@ -1,5 +1,7 @@
 package idem.engine.shard;
 
+import idem.engine.snapshot.Paging;
+
 /**
  * How shards share threads and memory. Nothing here can change a run's results.
  *
@@ -9,12 +11,17 @@ package idem.engine.shard;
  * @param roundTrips whether every object is replaced by a snapshot of itself whenever it is suspended, as a test
  * @param eagerInterims whether interim checkpoints are taken far more often than they pay, as a test
  */
-public record Tuning(long sliceNs, int pollQuantum, long queueBytes, boolean roundTrips, boolean eagerInterims) {
+public record Tuning(
+        long sliceNs, int pollQuantum, long queueBytes, boolean roundTrips, boolean eagerInterims, Paging paging) {
     public Tuning(long sliceNs, int pollQuantum, long queueBytes, boolean roundTrips) {
-        this(sliceNs, pollQuantum, queueBytes, roundTrips, false);
+        this(sliceNs, pollQuantum, queueBytes, roundTrips, false, Paging.on(1));
     }
 
     public Tuning withEagerInterims() {
-        return new Tuning(sliceNs, pollQuantum, queueBytes, roundTrips, true);
+        return new Tuning(sliceNs, pollQuantum, queueBytes, roundTrips, true, paging);
+    }
+
+    public Tuning with(Paging other) {
+        return new Tuning(sliceNs, pollQuantum, queueBytes, roundTrips, eagerInterims, other);
     }
 }

@@ -114,6 +114,10 @@ final class Blob {
         return starts[numberOf(place) + 1];
     }
 
+    ChunkName name(int place) {
+        return names.get(numberOf(place));
+    }
+
     long seal() {
         return seal;
     }

@@ -54,13 +54,13 @@ final class ChunkReader {
     }
 
     /** Returns a copy of the next chunk that is not part of the stream. */
-    byte[] nextWhole() {
+    Sealed nextWhole() {
         if (zerosLeft > 0 || nextArray == newest.arrayPlaces.length || newest.arrayPlaces[nextArray] < 0) {
             throw ImageException.misread("it has no sealed bytes here");
         }
         int place = newest.arrayPlaces[nextArray++];
         Blob blob = holderOf(place);
-        return Arrays.copyOfRange(blob.bytes, blob.start(place), blob.end(place));
+        return new Sealed(Arrays.copyOfRange(blob.bytes, blob.start(place), blob.end(place)), blob.name(place));
     }
 
     /** Fills a primitive array that is still all zeros. */

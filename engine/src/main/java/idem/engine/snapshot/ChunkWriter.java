@@ -59,12 +59,18 @@ final class ChunkWriter {
     }
 
     void addSealed(Sealed sealed) {
-        int length = sealed.bytes().length;
-        heapBytes += (long) HEAP_BYTES_PER_SEALED_BYTE * length;
-        Chunk chunk = distinct.get(sealed.name);
-        chunk = chunk != null ? chunk : admit(new Chunk(sealed.name, sealed.bytes(), 0, length));
-        chunk.queued = true;
-        arrays.add(chunk);
+        heapBytes += (long) HEAP_BYTES_PER_SEALED_BYTE * sealed.bytes().length;
+        addWhole(sealed).queued = true;
+    }
+
+    /** Appends sealed bytes that may last for good. */
+    void addBlock(Sealed block) {
+        heapBytes += block.bytes().length;
+        addWhole(block);
+    }
+
+    void expectHeap(long bytes) {
+        heapBytes += bytes;
     }
 
     Image finish() {
@@ -96,6 +102,13 @@ final class ChunkWriter {
         Blob blob = Blob.assemble(fresh, new ImageChain(chain), stream, arrays);
         chain.add(blob.index());
         return new Image(apart == null ? null : apart.bytes, blob.bytes, plan.kept(), new ImageChain(chain), heapBytes);
+    }
+
+    private Chunk addWhole(Sealed sealed) {
+        Chunk chunk = distinct.get(sealed.name);
+        chunk = chunk != null ? chunk : admit(new Chunk(sealed.name, sealed.bytes(), 0, sealed.bytes().length));
+        arrays.add(chunk);
+        return chunk;
     }
 
     private static void place(Chunk chunk, int age, List<Chunk> blob) {

@@ -35,6 +35,7 @@ final class GraphReader {
     /** The number of the object whose body is being read. */
     private int current;
 
+    private boolean abandoned;
     private boolean anyConstants;
 
     GraphReader(StaticObjects statics, ImageReader image, StreamReader in) {
@@ -46,9 +47,10 @@ final class GraphReader {
     @Nullable
     Object read(Externals externals) {
         current = 0;
+        abandoned = false;
         Object root = readReference(externals);
         List<Object> hashTables = new ArrayList<>();
-        for (; current < met.size(); current++) {
+        for (; current < met.size() && !abandoned; current++) {
             Shape shape = bodies.get(current);
             if (shape != null) {
                 readBody(met.get(current), shape, externals);
@@ -57,12 +59,17 @@ final class GraphReader {
                 }
             }
         }
-        if (root != null && !hashTables.isEmpty()) {
+        if (root != null && !abandoned && !hashTables.isEmpty()) {
             root = HashTables.repair(hashTables, met, root);
         }
         met.clear();
         bodies.clear();
         return root;
+    }
+
+    /** Says whether the writer gave the last graph up, so that what was read of it is of no use. */
+    boolean wasAbandoned() {
+        return abandoned;
     }
 
     private void readBody(Object object, Shape shape, Externals externals) {
@@ -85,10 +92,16 @@ final class GraphReader {
     }
 
     private @Nullable Object readReference(Externals externals) {
+        if (abandoned) {
+            return null;
+        }
         long tag = in.readCount();
         int number = (int) (tag >>> Tag.BITS);
         return switch ((int) tag & Tag.MASK) {
-            case Tag.CONSTANT -> number == 0 ? null : readConstant(number - 1);
+            case Tag.CONSTANT -> {
+                abandoned = number == Tag.ABANDONED;
+                yield number < Tag.FIRST_STATIC ? null : readConstant(number - Tag.FIRST_STATIC);
+            }
             case Tag.FROM_START -> met.get(number);
             case Tag.FROM_HERE -> met.get(current + (number % 2 == 0 ? number / 2 : -(number + 1) / 2));
             default -> readNew(readClass(number), externals);
@@ -166,17 +179,8 @@ final class GraphReader {
 
     private @Nullable Shape readClass(int number) {
         if (number == classes.size()) {
-            classes.add(image.readBoolean() ? null : readShape());
+            classes.add(image.readBoolean() ? null : Shape.named(in.readString(), in.readNumber(), statics.loader()));
         }
         return classes.get(number);
-    }
-
-    private Shape readShape() {
-        Shape shape = Shape.of(ClassNames.find(in.readString(), statics.loader()));
-        if (in.readNumber() != shape.fingerprint) {
-            throw new ImageException("the image was written when " + shape.type.getName() + " had other fields;"
-                    + " read it with the same program and JDK");
-        }
-        return shape;
     }
 }

@@ -22,6 +22,9 @@ final class GraphWriter {
     /** The number of the object whose body is being written. */
     private int current;
 
+    /** How many more references this graph may have. Below zero, it has been abandoned. */
+    private long referencesLeft;
+
     private int classesWritten;
     private boolean anyConstants;
 
@@ -45,16 +48,22 @@ final class GraphWriter {
         this.out = out;
     }
 
-    void write(@Nullable Object root, Externals externals) {
+    /** Writes a graph, or abandons it if it turns out to have more than {@code mostReferences}. */
+    void write(@Nullable Object root, Externals externals, long mostReferences) {
         if (met.count() > 0) {
             throw new IllegalStateException("a graph was begun inside another, or after one that failed");
         }
         current = 0;
+        referencesLeft = mostReferences;
         writeReference(root, externals);
-        for (; current < met.count(); current++) {
+        for (; current < met.count() && !wasAbandoned(); current++) {
             writeBody(met.get(current), externals);
         }
         met.clear();
+    }
+
+    boolean wasAbandoned() {
+        return referencesLeft < 0;
     }
 
     private void writeBody(Object object, Externals externals) {
@@ -83,8 +92,14 @@ final class GraphWriter {
     }
 
     private void writeReference(@Nullable Object object, Externals externals) {
+        if (--referencesLeft < 0) {
+            if (referencesLeft == -1) {
+                writeTag(Tag.CONSTANT, Tag.ABANDONED);
+            }
+            return;
+        }
         if (object == null) {
-            writeTag(Tag.CONSTANT, 0);
+            writeTag(Tag.CONSTANT, Tag.NULL);
             return;
         }
         ImageClass type = classOf(object, externals);
@@ -132,7 +147,7 @@ final class GraphWriter {
     }
 
     private void writeConstant(int number) {
-        writeTag(Tag.CONSTANT, number + 1L);
+        writeTag(Tag.CONSTANT, (long) Tag.FIRST_STATIC + number);
         if (!anyConstants) {
             anyConstants = true;
             out.writeCount(statics.size());

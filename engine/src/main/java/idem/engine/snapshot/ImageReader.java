@@ -5,8 +5,10 @@ import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** Reads one image, on one thread, by the calls that match those that wrote it. */
+/** Reads one image, by the calls that match those that wrote it. */
 public final class ImageReader {
+    private final StaticObjects statics;
+    private final Paging paging;
     private final ChunkReader chunks;
     private final StreamReader in;
     private final GraphReader graphs;
@@ -18,6 +20,13 @@ public final class ImageReader {
      * @throws ImageException if a blob that it needs is missing or damaged; every byte is checked here
      */
     public ImageReader(StaticObjects statics, List<byte[]> blobsOldestFirst) {
+        this(statics, blobsOldestFirst, Paging.on(1));
+    }
+
+    /** Does the same, and treats large graphs as {@code paging} says. */
+    public ImageReader(StaticObjects statics, List<byte[]> blobsOldestFirst, Paging paging) {
+        this.paging = paging;
+        this.statics = statics;
         chunks = new ChunkReader(blobsOldestFirst);
         in = new StreamReader(chunks);
         graphs = new GraphReader(statics, this, in);
@@ -77,7 +86,7 @@ public final class ImageReader {
     }
 
     public Sealed readSealed() {
-        return new Sealed(chunks.nextWhole());
+        return chunks.nextWhole();
     }
 
     /**
@@ -86,5 +95,15 @@ public final class ImageReader {
      */
     public @Nullable Object readGraph(Externals externals) {
         return graphs.read(externals);
+    }
+
+    /** Reads a graph that was written with a tracker, and sets up a new {@code tracker} to go on from there. */
+    public @Nullable Object readGraph(Externals externals, Tracker tracker) {
+        Object root = graphs.read(externals);
+        if (!graphs.wasAbandoned()) {
+            return root;
+        }
+        tracker.graph = new PagedGraph(statics, paging);
+        return tracker.graph.read(externals, this, in);
     }
 }

@@ -7,12 +7,15 @@ import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Writes one image, on one thread. The same calls over the same heap and chain give the same bytes.
+ * Writes one image. Unless {@link Paging} allows several threads, the same calls over the same heap and chain give the same
+ * bytes.
  *
  * <p>Large arrays are copied only by {@link #finish}, and only where they are new. So <b>no array that was written,
  * alone or within a graph, may change until then.</b>
  */
 public final class ImageWriter {
+    private final StaticObjects statics;
+    private final Paging paging;
     private final StreamWriter out;
     private final GraphWriter graphs;
     private final Map<String, Integer> symbols = new HashMap<>();
@@ -24,6 +27,13 @@ public final class ImageWriter {
 
     /** Starts an image that may leave out whatever {@code previous} holds. */
     public ImageWriter(StaticObjects statics, ImageChain previous) {
+        this(statics, previous, Paging.on(1));
+    }
+
+    /** Does the same, and treats large graphs as {@code paging} says. */
+    public ImageWriter(StaticObjects statics, ImageChain previous, Paging paging) {
+        this.statics = statics;
+        this.paging = paging;
         out = new StreamWriter(previous);
         graphs = new GraphWriter(statics, this, out);
     }
@@ -88,7 +98,21 @@ public final class ImageWriter {
      * @throws ImageException if it reaches something that belongs to this JVM, such as a thread
      */
     public void writeGraph(@Nullable Object root, Externals externals) {
-        graphs.write(root, externals);
+        graphs.write(root, externals, Long.MAX_VALUE);
+    }
+
+    /**
+     * Writes a graph that later images will write again with the same {@code tracker}. Once it is no longer small, they
+     * write only what has changed. They may then name an external for a few images after the graph has dropped it.
+     */
+    public void writeGraph(Object root, Externals externals, Tracker tracker) {
+        graphs.write(root, externals, tracker.graph == null ? paging.smallReferences() : 0);
+        if (graphs.wasAbandoned()) {
+            if (tracker.graph == null) {
+                tracker.graph = new PagedGraph(statics, paging);
+            }
+            tracker.graph.write(root, externals, this, out);
+        }
     }
 
     /** Ends the image. The writer is of no use afterwards. */

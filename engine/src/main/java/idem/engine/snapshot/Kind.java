@@ -34,7 +34,7 @@ enum Kind {
     /** Not at all, since they hold on to this JVM, or have a layout that depends on it. No checked program has one. */
     BOUND_TO_JVM;
 
-    private static final List<Class<?>> BOXES = List.of(
+    static final List<Class<?>> BOXES = List.of(
             Integer.class,
             Long.class,
             Double.class,

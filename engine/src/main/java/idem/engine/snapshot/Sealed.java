@@ -10,8 +10,12 @@ public final class Sealed {
 
     /** Takes over an array. */
     public Sealed(byte[] bytes) {
+        this(bytes, ChunkName.of(bytes, 0, bytes.length));
+    }
+
+    Sealed(byte[] bytes, ChunkName name) {
         this.bytes = bytes;
-        name = ChunkName.of(bytes, 0, bytes.length);
+        this.name = name;
     }
 
     public byte[] bytes() {

@@ -5,17 +5,12 @@ import idem.verifier.heap.Layout;
 import idem.verifier.heap.Layout.Slot;
 import idem.verifier.heap.RawFields;
 import idem.verifier.runtime.StableMap;
-import java.lang.reflect.Field;
 import java.lang.reflect.Modifier;
-import java.nio.Buffer;
 import java.util.ArrayList;
 import java.util.List;
 
 /** A class as an image sees it. Its fields go in the order of their {@link Layout}, so offsets may differ by JVM. */
 final class Shape {
-    /** The type of a heap buffer's address. It counts its array's header, whose size depends on the JVM's flags. */
-    private static final char ADDRESS = 'A';
-
     private static final ClassValue<Shape> SHAPES = new ClassValue<>() {
         @Override
         protected Shape computeValue(Class<?> type) {
@@ -25,6 +20,8 @@ final class Shape {
 
     final Class<?> type;
     final Kind kind;
+    final PrimitiveField[] primitives;
+    final List<Slot> references;
     final long[] referenceOffsets;
     final boolean isThrowable;
     final boolean isHashTable;
@@ -32,10 +29,6 @@ final class Shape {
 
     /** A hash of the fields' names and types, by which a reader notices that it has another class of the same name. */
     final int fingerprint;
-
-    private final long[] primitiveOffsets;
-    private final char[] primitiveTypes;
-    private final long arrayHeaderBytes;
 
     private Shape(Class<?> type) {
         this.type = type;
@@ -45,61 +38,47 @@ final class Shape {
         isHashTable = HashTables.includes(type);
         boolean hasFields = kind == Kind.FIELDS || kind == Kind.BOX;
         Layout layout = Layout.of(hasFields ? type : Object.class);
-        List<Slot> references = portable(layout.references());
-        List<Slot> primitives = portable(layout.primitives());
+        references = portable(layout.references());
+        List<Slot> primitiveSlots = portable(layout.primitives());
         // A builder's bytes mean something else in a JVM that does not compact its strings.
         boolean wideText = (type == StringBuilder.class || type == StringBuffer.class) && !compactsStrings();
-        fingerprint = 31 * fingerprint(references) + fingerprint(primitives) + (wideText ? 1 : 0);
+        fingerprint = 31 * fingerprint(references) + fingerprint(primitiveSlots) + (wideText ? 1 : 0);
         referenceOffsets = offsets(references);
-        primitiveOffsets = offsets(primitives);
-        primitiveTypes = new char[primitives.size()];
-        for (int i = 0; i < primitiveTypes.length; i++) {
-            Field field = primitives.get(i).field();
-            boolean isAddress =
-                    field.getDeclaringClass() == Buffer.class && field.getName().equals("address");
-            primitiveTypes[i] =
-                    isAddress ? ADDRESS : field.getType().descriptorString().charAt(0);
+        primitives = new PrimitiveField[primitiveSlots.size()];
+        for (int i = 0; i < primitives.length; i++) {
+            primitives[i] = new PrimitiveField(type, primitiveSlots.get(i));
         }
-        boolean wide =
-                type.getName().startsWith("java.nio.HeapLong") || type.getName().startsWith("java.nio.HeapDouble");
-        arrayHeaderBytes = ArrayBytes.base(wide ? new long[0] : new byte[0]);
+    }
+
+    /** Finds the class that a writer named, and checks that it has the same fields here. */
+    static Shape named(String name, long fingerprint, ClassLoader programLoader) {
+        Shape shape = of(ClassNames.find(name, programLoader));
+        if (fingerprint != shape.fingerprint) {
+            throw new ImageException("the image was written when " + shape.type.getName() + " had other fields;"
+                    + " read it with the same program and JDK");
+        }
+        return shape;
     }
 
     static Shape of(Class<?> type) {
         return SHAPES.get(type);
     }
 
-    void writePrimitives(Object object, StreamWriter out) {
-        for (int i = 0; i < primitiveOffsets.length; i++) {
-            long offset = primitiveOffsets[i];
-            switch (primitiveTypes[i]) {
-                case 'I', 'F' -> out.writeNumber(RawFields.getInt(object, offset));
-                case 'J' -> out.writeNumber(RawFields.getLong(object, offset));
-                case ADDRESS -> out.writeNumber(RawFields.getLong(object, offset) - arrayHeaderBytes);
-                case 'D' -> out.writeWord(RawFields.getLong(object, offset));
-                case 'S', 'C' -> out.writeNumber(RawFields.getShort(object, offset));
-                default -> out.writeNumber(RawFields.getByte(object, offset));
-            }
+    void writePrimitives(Object object, ValueWriter out) {
+        for (PrimitiveField field : primitives) {
+            field.write(field.get(object), out);
         }
     }
 
-    void readPrimitives(Object object, StreamReader in) {
-        for (int i = 0; i < primitiveOffsets.length; i++) {
-            long offset = primitiveOffsets[i];
-            switch (primitiveTypes[i]) {
-                case 'I', 'F' -> RawFields.putInt(object, offset, (int) in.readNumber());
-                case 'J' -> RawFields.putLong(object, offset, in.readNumber());
-                case ADDRESS -> RawFields.putLong(object, offset, in.readNumber() + arrayHeaderBytes);
-                case 'D' -> RawFields.putLong(object, offset, in.readWord());
-                case 'S', 'C' -> RawFields.putShort(object, offset, (short) in.readNumber());
-                default -> RawFields.putByte(object, offset, (byte) in.readNumber());
-            }
+    void readPrimitives(Object object, ValueReader in) {
+        for (PrimitiveField field : primitives) {
+            field.put(object, field.read(in));
         }
     }
 
     /** Reads what {@link #writePrimitives} wrote of a box, and returns the JDK's shared one where there is one. */
-    Object readBox(StreamReader in) {
-        return switch (primitiveTypes[0]) {
+    Object readBox(ValueReader in) {
+        return switch (primitives[0].type) {
             case 'I' -> Integer.valueOf((int) in.readNumber());
             case 'J' -> Long.valueOf(in.readNumber());
             case 'D' -> Double.valueOf(Double.longBitsToDouble(in.readWord()));

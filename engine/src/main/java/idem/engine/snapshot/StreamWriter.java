@@ -4,16 +4,9 @@ import java.util.Arrays;
 
 /**
  * Writes an image's stream, and cuts it where its content says, so that an insertion changes only the chunk around it.
- *
- * <pre>
- * count  = seven bits a byte, lowest first; the top bit says that more follow
- * number = a count, zigzag-coded
- * word   = eight bytes, lowest first
- * string = count:(length * 2 + wide) then a byte for each char, or a count for each if wide
- * array  = its memory, in the stream if small and else as chunks of its own
- * </pre>
+ * A large array is not in the stream, but has chunks of its own.
  */
-final class StreamWriter {
+final class StreamWriter extends ValueWriter {
     /** The size from which an array has its own chunks. Below it, a chunk's bookkeeping would be 1% or more. */
     static final int LARGE_BYTES = 4096;
 
@@ -23,64 +16,21 @@ final class StreamWriter {
     private static final int MIN_CHUNK_BYTES = 16 * 1024;
     private static final int MAX_CHUNK_BYTES = 64 * 1024;
     private static final int CUT_BITS = 13;
-    private static final int MAX_COUNT_BYTES = 10;
 
     private final ChunkWriter chunks;
-    private byte[] buffer = new byte[512];
-    private int used;
 
     StreamWriter(ImageChain previous) {
+        super(512);
         chunks = new ChunkWriter(previous);
-    }
-
-    void writeCount(long count) {
-        reserve(MAX_COUNT_BYTES);
-        long rest = count;
-        for (; rest >>> 7 != 0; rest >>>= 7) {
-            buffer[used++] = (byte) (rest | 0x80);
-        }
-        buffer[used++] = (byte) rest;
-    }
-
-    void writeNumber(long number) {
-        writeCount(number << 1 ^ number >> 63);
-    }
-
-    void writeWord(long word) {
-        reserve(Long.BYTES);
-        for (int shift = 0; shift < Long.SIZE; shift += Byte.SIZE) {
-            buffer[used++] = (byte) (word >>> shift);
-        }
-    }
-
-    /** Writes chars rather than UTF-8, which would lose unpaired surrogates. */
-    void writeString(String text) {
-        int allBits = 0;
-        for (int i = 0; i < text.length(); i++) {
-            allBits |= text.charAt(i);
-        }
-        boolean wide = allBits > 0xFF;
-        writeCount(2L * text.length() + (wide ? 1 : 0));
-        for (int i = 0; i < text.length(); i++) {
-            if (wide) {
-                writeCount(text.charAt(i));
-            } else {
-                reserve(1);
-                buffer[used++] = (byte) text.charAt(i);
-            }
-        }
     }
 
     /** Writes part of a primitive array, which must not change before {@link #finish}. */
     void writeArray(Object array, long fromBytes, long lengthBytes) {
         if (lengthBytes >= LARGE_BYTES) {
             chunks.addArray(array, fromBytes, lengthBytes, false);
-            return;
+        } else {
+            writeMemory(array, fromBytes, (int) lengthBytes);
         }
-        int length = (int) lengthBytes;
-        reserve(length);
-        ArrayBytes.copy(array, fromBytes, buffer, used, length);
-        used += length;
     }
 
     void writeQueuedArray(Object array, long lengthBytes) {
@@ -95,6 +45,16 @@ final class StreamWriter {
         chunks.addSealed(bytes);
     }
 
+    /** Writes a block of a {@link Page}. */
+    void writeBlock(Sealed block) {
+        chunks.addBlock(block);
+    }
+
+    /** Notes memory that a reader will need, and that the bytes written don't show. */
+    void expectHeap(long bytes) {
+        chunks.expectHeap(bytes);
+    }
+
     Image finish() {
         while (used > 0) {
             cut();
@@ -102,13 +62,8 @@ final class StreamWriter {
         return chunks.finish();
     }
 
-    private void reserve(int bytes) {
-        if (used + bytes > buffer.length) {
-            makeRoom(bytes);
-        }
-    }
-
-    private void makeRoom(int bytes) {
+    @Override
+    void makeRoom(int bytes) {
         if (used >= MAX_CHUNK_BYTES) {
             cut();
         } else {

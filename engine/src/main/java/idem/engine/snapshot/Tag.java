@@ -6,7 +6,8 @@ package idem.engine.snapshot;
  *
  * <pre>
  * reference = 0                        null
- *           | 4(n+1) [count]           the nth static object; the image's first says how many there are
+ *           | 4                        the graph is abandoned, and a {@link PagedGraph} follows this body
+ *           | 4(n+2) [count]           the nth static object; the image's first says how many there are
  *           | 4n+1                     the graph's nth object
  *           | 4n+2                     the object n (zigzag-coded) from the one whose body this is
  *           | 4n+3 [class] head        a new object of the image's nth class, which follows the first time
@@ -27,6 +28,10 @@ final class Tag {
     static final int FROM_START = 1;
     static final int FROM_HERE = 2;
     static final int NEW = 3;
+
+    static final int NULL = 0;
+    static final int ABANDONED = 1;
+    static final int FIRST_STATIC = 2;
 
     private Tag() {}
 }

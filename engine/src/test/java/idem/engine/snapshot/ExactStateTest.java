@@ -16,10 +16,11 @@ import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A restored state must behave as one that was never written. */
 class ExactStateTest {
@@ -32,15 +33,24 @@ class ExactStateTest {
                 .toList();
     }
 
+    /** A state is written whole, in pages, or in pages once it has been begun whole. */
+    private static final List<Integer> SMALL_REFERENCES = List.of(Integer.MAX_VALUE, 0, 5);
+
+    static Stream<Arguments> cases() {
+        return states().stream().flatMap(name -> SMALL_REFERENCES.stream().map(small -> Arguments.of(name, small)));
+    }
+
     @ParameterizedTest
-    @MethodSource("states")
-    void survivesTwoMovesBetweenLoaders(String name) throws Exception {
+    @MethodSource("cases")
+    void survivesTwoMovesBetweenLoaders(String name, int small) throws Exception {
         StaticObjects first = load();
         StaticObjects second = load();
         StaticObjects third = load();
         Object original = create(name, first);
 
-        Object moved = read(write(read(write(original, first), second), second), third);
+        var tracker = new Tracker();
+        Object once = read(write(original, first, new Tracker(), small), second, tracker);
+        Object moved = read(write(once, second, tracker, small), third, new Tracker());
 
         String expected = observe(create(name, load()));
         assertThat(moved.getClass().getClassLoader()).isSameAs(third.loader());
@@ -48,11 +58,12 @@ class ExactStateTest {
         assertThat(observe(original)).as("the state that was written").isEqualTo(expected);
     }
 
-    @Test
-    void survivesAMoveToAJvmWithOtherHashesAndFieldOffsets(@TempDir Path folder) throws Exception {
+    @ParameterizedTest
+    @ValueSource(ints = {Integer.MAX_VALUE, 0})
+    void survivesAMoveToAJvmWithOtherHashesAndFieldOffsets(int small, @TempDir Path folder) throws Exception {
         for (String name : states()) {
             StaticObjects program = load();
-            Files.write(folder.resolve(name), write(create(name, program), program));
+            Files.write(folder.resolve(name), write(create(name, program), program, new Tracker(), small));
         }
 
         Process other = new ProcessBuilder(
@@ -80,7 +91,7 @@ class ExactStateTest {
         public static void main(String[] arguments) throws Exception {
             for (String name : states()) {
                 Path file = Path.of(arguments[0], name);
-                Files.writeString(file, observe(read(Files.readAllBytes(file), load())));
+                Files.writeString(file, observe(read(Files.readAllBytes(file), load(), new Tracker())));
             }
         }
     }
@@ -93,14 +104,14 @@ class ExactStateTest {
         return (String) ((Supplier<?>) state).get();
     }
 
-    private static byte[] write(Object state, StaticObjects program) {
-        ImageWriter out = new ImageWriter(program);
-        out.writeGraph(state, NONE);
+    private static byte[] write(Object state, StaticObjects program, Tracker tracker, int smallReferences) {
+        ImageWriter out = new ImageWriter(program, ImageChain.EMPTY, new Paging(smallReferences, 1));
+        out.writeGraph(state, NONE, tracker);
         return out.finish().blob();
     }
 
-    private static Object read(byte[] blob, StaticObjects program) {
-        return new ImageReader(program, List.of(blob)).readGraph(NONE);
+    private static Object read(byte[] blob, StaticObjects program, Tracker tracker) {
+        return new ImageReader(program, List.of(blob)).readGraph(NONE, tracker);
     }
 
     private static StaticObjects load() throws Exception {

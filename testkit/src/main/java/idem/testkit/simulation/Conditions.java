@@ -54,12 +54,14 @@ public record Conditions(
     }
 
     Conditions withEagerInterims() {
-        var eager = new HostSettings(
-                settings.cores(), settings.backlogBytes(), settings.tuning().withEagerInterims());
+        return with(settings.tuning().withEagerInterims());
+    }
+
+    Conditions with(Tuning tuning) {
         return new Conditions(
                 machines,
                 shards,
-                eager,
+                new HostSettings(settings.cores(), settings.backlogBytes(), tuning),
                 clockStepNs,
                 workerDelayNs,
                 latencyNs,

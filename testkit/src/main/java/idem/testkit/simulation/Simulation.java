@@ -59,7 +59,7 @@ public final class Simulation {
         return run(subject, Conditions.calm(3, 3, new Tuning(0, 1, 1 << 20, true)), 1);
     }
 
-    private static Verdict run(Subject subject, Conditions conditions, long seed) {
+    static Verdict run(Subject subject, Conditions conditions, long seed) {
         return CompletableFuture.supplyAsync(
                         () -> new Simulation(subject, conditions, seed).finish(),
                         task -> new StrandThread(task, "schedule").start())

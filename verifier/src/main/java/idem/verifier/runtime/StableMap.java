@@ -16,6 +16,7 @@ import java.util.function.BiConsumer;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -70,6 +71,20 @@ public class StableMap<K, V> extends LinkedTable<K, V> {
         // A key that changes the map from within a lookup can leave the links in a loop.
         for (int left = map.count; left > 0 && node != null; left--, node = node.after) {
             visitor.accept(node);
+        }
+    }
+
+    /** If {@code object} is an entry, shows a snapshot those before it and then those after it, each way until it says no. */
+    public static void forEachNeighbour(Object object, Predicate<Object> visitor) {
+        if (object instanceof Node<?, ?> start) {
+            Node<?, ?> node = start.before;
+            while (node != null && visitor.test(node)) {
+                node = node.before;
+            }
+            node = start.after;
+            while (node != null && visitor.test(node)) {
+                node = node.after;
+            }
         }
     }
 
