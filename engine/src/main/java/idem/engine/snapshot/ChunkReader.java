@@ -80,8 +80,8 @@ final class ChunkReader {
             }
             Blob blob = holderOf(place);
             int length = blob.end(place) - blob.start(place);
-            if (length != Math.min(Chunk.ARRAY_BYTES, lengthBytes - done)) {
-                throw ImageException.misread("a large array has another length");
+            if (length > Math.min(Chunk.ARRAY_BYTES, lengthBytes - done)) {
+                throw ImageException.misread("a large array is shorter");
             }
             ArrayBytes.copy(blob.bytes, blob.start(place), array, done, length);
         }

@@ -11,6 +11,9 @@ import org.jspecify.annotations.Nullable;
 final class ChunkWriter {
     private static final byte[] ZEROS = new byte[Chunk.ARRAY_BYTES];
 
+    /** The zeros at the end of a chunk, where an array is still being filled, are left off so many at a time. */
+    private static final int TRIM_BYTES = 256;
+
     /** About the most that a byte of the stream becomes in the heap, as it does in a map of small boxed numbers. */
     private static final int HEAP_BYTES_PER_STREAM_BYTE = 12;
 
@@ -49,6 +52,9 @@ final class ChunkWriter {
             if (Arrays.equals(window, 0, length, ZEROS, 0, length)) {
                 arrays.add(null);
                 continue;
+            }
+            while (length > TRIM_BYTES && Arrays.equals(window, length - TRIM_BYTES, length, ZEROS, 0, TRIM_BYTES)) {
+                length -= TRIM_BYTES;
             }
             ChunkName name = ChunkName.of(window, 0, length);
             Chunk chunk = distinct.get(name);

@@ -101,8 +101,17 @@ class ImageTest {
         assertThat(checkpoint(state).blob().length).isBetween(4_000_000, 4_040_000);
         assertThat(checkpoint(state).blob().length).isLessThan(5_000);
         state[2][4_000_000] = -0.0;
-        assertThat(checkpoint(state).blob().length).isBetween(Chunk.ARRAY_BYTES, Chunk.ARRAY_BYTES + 5_000);
+        assertThat(checkpoint(state).blob().length).isLessThan(Chunk.ARRAY_BYTES);
         assertThat(Arrays.deepEquals((double[][]) restore(), state)).isTrue();
+    }
+
+    @Test
+    void theZerosAfterWhatAnArrayHasSoFarAreNotStored() {
+        long[] filling = new long[100_000];
+        Arrays.fill(filling, 0, 100, 7);
+
+        assertThat(checkpoint(filling).blob().length).isLessThan(1500);
+        assertThat((long[]) restore()).isEqualTo(filling);
     }
 
     @Test
