@@ -6,7 +6,7 @@ import org.jspecify.annotations.Nullable;
 
 /** What a disk can be asked. */
 public sealed interface BlobRequest {
-    /** Blobs move in pieces of this size, so that no frame holds up a connection or needs much memory. */
+    /** Blobs move in pieces of at most this size, so that no frame holds up a connection or needs much memory. */
     int PIECE_BYTES = 1 << 20;
 
     /** Names the disk that is meant, since another may have taken its address. */

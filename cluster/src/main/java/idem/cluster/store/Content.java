@@ -20,8 +20,7 @@ record Content(
     }
 
     static byte[] pieceAt(byte[] bytes, int offset) {
-        int length = Math.min(BlobRequest.PIECE_BYTES, bytes.length - offset);
-        return length == bytes.length ? bytes : Arrays.copyOfRange(bytes, offset, offset + length);
+        return cut(bytes, offset, BlobRequest.PIECE_BYTES);
     }
 
     static int checksum(byte[] piece) {
@@ -30,32 +29,26 @@ record Content(
         return (int) crc.getValue();
     }
 
-    /** Returns where each piece starts. An empty blob has one, empty, piece. */
-    static int[] offsets(int size) {
-        return IntStream.range(0, Math.max(1, Math.ceilDiv(size, BlobRequest.PIECE_BYTES)))
-                .map(i -> i * BlobRequest.PIECE_BYTES)
-                .toArray();
-    }
-
     /** Lists the writes of the upload with this random number, whose pieces are cut as they are needed. */
     Iterable<BlobRequest.Write> writes(long upload) {
-        return () -> IntStream.of(offsets(bytes.length))
-                .mapToObj(offset -> {
-                    byte[] piece = pieceAt(bytes, offset);
-                    return new BlobRequest.Write(
-                            upload,
-                            shelf,
-                            sha256,
-                            bytes.length,
-                            offset,
-                            checksum(piece),
-                            piece,
-                            offset == 0 ? label : null);
-                })
+        return () -> IntStream.range(0, Math.max(1, Math.ceilDiv(bytes.length, BlobRequest.PIECE_BYTES)))
+                .mapToObj(piece -> write(upload, piece * BlobRequest.PIECE_BYTES, BlobRequest.PIECE_BYTES))
                 .iterator();
+    }
+
+    /** Cuts one piece of an upload. An empty blob has one, empty, piece. */
+    BlobRequest.Write write(long upload, int offset, int mostBytes) {
+        byte[] piece = cut(bytes, offset, mostBytes);
+        return new BlobRequest.Write(
+                upload, shelf, sha256, bytes.length, offset, checksum(piece), piece, offset == 0 ? label : null);
     }
 
     long syncAllowanceNs() {
         return bytes.length * SYNC_NS_PER_BYTE;
+    }
+
+    private static byte[] cut(byte[] bytes, int offset, int mostBytes) {
+        int length = Math.min(mostBytes, bytes.length - offset);
+        return length == bytes.length ? bytes : Arrays.copyOfRange(bytes, offset, offset + length);
     }
 }

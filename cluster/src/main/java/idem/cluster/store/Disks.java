@@ -44,6 +44,7 @@ final class Disks {
     private final DiskDirectory directory;
     private final FetchWindow window;
     private final Loop loop;
+    private final Map<Integer, UploadWindow> uploadWindows = new HashMap<>();
     private final Map<Integer, Long> answeredNs = new ConcurrentHashMap<>();
     private final Map<Integer, Long> shunnedNs = new ConcurrentHashMap<>();
     private volatile View view = new View(List.of(), List.of(), Set.of(), Map.of(), 1, 1);
@@ -65,6 +66,16 @@ final class Disks {
 
     FetchWindow window() {
         return window;
+    }
+
+    /** In a small cluster, a connection is mostly full of the run's own bytes, and what waits is the next commit. */
+    boolean pacesCheckpoints() {
+        return transport.sharesWrites();
+    }
+
+    /** Only the loop may call it. */
+    UploadWindow uploadWindow(Disk disk) {
+        return uploadWindows.computeIfAbsent(disk.id(), _ -> new UploadWindow(loop));
     }
 
     /** Never fails: whatever goes wrong, the answer is {@link BlobAnswer.Silence}. */

@@ -1,7 +1,6 @@
 package idem.cluster.store;
 
 import java.time.Duration;
-import java.util.Iterator;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -20,9 +19,11 @@ final class Upload {
     private final Disks disks;
     private final Disk disk;
     private final Content content;
-    private final Iterator<BlobRequest.Write> writes;
+    private final long number;
     private final Runnable onEnd;
     private State state = State.SENDING;
+    private int sentBytes;
+    private boolean queued;
     private long progressNs;
     private String why = "";
 
@@ -32,7 +33,7 @@ final class Upload {
         this.disk = disk;
         this.content = content;
         this.onEnd = onEnd;
-        writes = content.writes(disks.loop().random().nextLong()).iterator();
+        number = disks.loop().random().nextLong();
         progressNs = disks.loop().nanoTime();
         sendNext();
     }
@@ -56,19 +57,33 @@ final class Upload {
 
     boolean isStalled(long patienceNs) {
         return state == State.SENDING
-                && (disks.silentForNs(disk, progressNs) > patienceNs || idleNs() > BUSY_FACTOR * patienceNs);
+                && (disks.silentForNs(disk, progressNs) > patienceNs
+                        || (!queued && idleNs() > BUSY_FACTOR * patienceNs));
     }
 
     private void sendNext() {
+        if (content.shelf() instanceof Shelf.Checkpoint && disks.pacesCheckpoints()) {
+            queued = true;
+            disks.uploadWindow(disk).enter(this::send);
+        } else {
+            var _ = send(BlobRequest.PIECE_BYTES);
+        }
+    }
+
+    private CompletableFuture<BlobAnswer> send(int mostBytes) {
+        queued = false;
+        progressNs = disks.loop().nanoTime();
+        int offset = sentBytes;
+        sentBytes += Math.min(mostBytes, content.bytes().length - offset);
         Duration timeout = Disks.LONG_TIMEOUT.plusNanos(content.syncAllowanceNs());
-        var _ = CompletableFuture.completedFuture(writes)
-                .thenCompose(_ -> disks.ask(disk, writes.next(), timeout))
+        return CompletableFuture.completedFuture(content)
+                .thenCompose(_ -> disks.ask(disk, content.write(number, offset, mostBytes), timeout))
                 .whenCompleteAsync((answer, _) -> hear(answer), disks.loop());
     }
 
     private void hear(@Nullable BlobAnswer answer) {
         progressNs = disks.loop().nanoTime();
-        if (answer instanceof BlobAnswer.Done && writes.hasNext()) {
+        if (answer instanceof BlobAnswer.Done && sentBytes < content.bytes().length) {
             sendNext();
             return;
         }
