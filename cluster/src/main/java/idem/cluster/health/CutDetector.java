@@ -191,7 +191,10 @@ final class CutDetector {
 
     private long overdueMs(Case open, long graceMs) {
         AdaptiveTimeout own = windows.get(open.node.node());
-        long windowMs = Math.max(MARGIN * rollCall.usualDelayMs(nowMs), own == null ? LEAST_WINDOW_MS : own.millis());
+        // The judges' probes have gone unanswered for a part of that time already.
+        long probedMs = open.weight() > 0 ? FailureDetector.LEAST_TIMEOUT_MS : 0;
+        long windowMs = Math.max(
+                MARGIN * rollCall.usualDelayMs(nowMs) - probedMs, own == null ? LEAST_WINDOW_MS : own.millis());
         return nowMs - Math.max(open.sinceMs + windowMs + graceMs, crowdDueMs);
     }
 

@@ -26,7 +26,10 @@ final class FailureDetector {
     /** How long a node may be quiet before it is probed, and the first gap before anything is repeated. */
     private static final long REPEAT_MS = 200;
 
-    private static final long LEAST_TIMEOUT_MS = 600;
+    static final long LEAST_TIMEOUT_MS = 600;
+    /** A node whose connection was reset may have lost all of them, and a small machine needs this long to open them again. */
+    private static final long RECONNECTING_MS = 2_500;
+
     /** A complaint that the leader ignores for this long has probably gone to one that has fallen. */
     private static final long UNHEEDED_MS = 10_000;
 
@@ -34,6 +37,7 @@ final class FailureDetector {
         final NodeRecord node;
         long bytes;
         long quietMs;
+        long excusedUntilMs;
         boolean refused;
         boolean accused;
 
@@ -83,10 +87,14 @@ final class FailureDetector {
         }
     }
 
-    /** If the peer was killed, this probe's connection is refused, long before its silence would tell. */
+    /**
+     * If the peer was killed, this probe's connection is refused, long before its silence would tell. A pause or a cut
+     * breaks no connection so soon, so neither is found any later for the excuse.
+     */
     void connectionBroke(Address peer) {
         Watch watch = watches.get(peer);
-        if (watch != null && watch.quietMs < REPEAT_MS && !watch.refused) {
+        if (watch != null && watch.quietMs <= REPEAT_MS && !watch.refused) {
+            watch.excusedUntilMs = nowMs + RECONNECTING_MS;
             probe(peer);
         }
     }
@@ -138,7 +146,7 @@ final class FailureDetector {
     private boolean review(Watch watch) {
         long bytes = bytesFrom(watch.node);
         if (bytes != watch.bytes) {
-            timeout.observe(watch.quietMs - REPEAT_MS);
+            timeout.observe(nowMs < watch.excusedUntilMs ? 0 : watch.quietMs - REPEAT_MS);
             watch.bytes = bytes;
             watch.quietMs = 0;
             watch.refused = false;
@@ -150,7 +158,7 @@ final class FailureDetector {
         if (isRepeatDue(watch.quietMs)) {
             probe(watch.node.address());
         }
-        boolean due = !watch.accused && watch.quietMs - REPEAT_MS >= timeout.millis();
+        boolean due = !watch.accused && nowMs >= watch.excusedUntilMs && watch.quietMs - REPEAT_MS >= timeout.millis();
         watch.accused |= due;
         return due;
     }

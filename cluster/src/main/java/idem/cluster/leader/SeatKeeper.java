@@ -261,11 +261,9 @@ final class SeatKeeper {
         }
         changing = false;
         offered = null;
-        List<Address> addresses = next.stream().map(Seat::address).toList();
-        if (failure == null) {
-            LOG.info("the voters are now {}", addresses);
-        } else {
+        if (failure != null) {
             pause();
+            List<Address> addresses = next.stream().map(Seat::address).toList();
             LOG.info("could not make {} the voters: {}", addresses, failure.toString());
         }
     }

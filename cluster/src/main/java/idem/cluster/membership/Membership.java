@@ -148,6 +148,9 @@ public final class Membership {
     private void follow(View news) {
         directory.update(news.changed());
         search.votersAre(news.voters());
+        if (!news.voters().equals(transport.grid().voters())) {
+            LOG.info("the voters are now {}", news.voters());
+        }
         if (view == null
                 || !news.changed().isEmpty()
                 || !news.voters().equals(transport.grid().voters())) {

@@ -41,6 +41,7 @@ public final class Grid {
     private final boolean[] live;
     private final List<Address> voters;
     private final boolean large;
+    private final Set<Address> returning;
 
     /**
      * @param places every node, alive or not, in an order that lasts
@@ -51,10 +52,34 @@ public final class Grid {
         this.live = new boolean[places.size()];
         this.voters = List.copyOf(voters);
         this.large = large;
+        returning = Set.of();
         for (int place = 0; place < places.size(); place++) {
             placeByKey.put(places.get(place).key(), place);
         }
         live.stream().mapToInt(this::placeOf).filter(place -> place >= 0).forEach(place -> this.live[place] = true);
+    }
+
+    private Grid(Grid same, Set<Address> returning) {
+        places = same.places;
+        placeByKey.putAll(same.placeByKey);
+        live = same.live;
+        voters = same.voters;
+        large = same.large;
+        this.returning = Set.copyOf(returning);
+    }
+
+    /** Returns this grid, with some nodes that are spared other nodes' frames even more than voters are. */
+    Grid sparing(Set<Address> justBack) {
+        return justBack.isEmpty() && returning.isEmpty() ? this : new Grid(this, justBack);
+    }
+
+    /** Lists the live nodes that an {@code earlier} grid knew, and took for lost. */
+    List<Address> returnedSince(Grid earlier) {
+        return IntStream.range(0, earlier.places.size())
+                .filter(place -> !earlier.live[place])
+                .mapToObj(earlier.places::get)
+                .filter(node -> isLive(node.key()))
+                .toList();
     }
 
     public boolean isLarge() {
@@ -137,10 +162,13 @@ public final class Grid {
     Path usual(Address from, Address to) {
         RandomGenerator ofPair = new SplittableRandom(from.key() + to.key());
         List<Path> shortest = shortest(from, to);
-        List<Path> sparing = shortest.stream()
-                .filter(path -> !voters.contains(path.firstHop()))
+        List<Path> warm = shortest.stream()
+                .filter(path -> !returning.contains(path.firstHop()))
                 .toList();
+        List<Path> sparing =
+                warm.stream().filter(path -> !voters.contains(path.firstHop())).toList();
         return oneOf(sparing, ofPair)
+                .or(() -> oneOf(warm, ofPair))
                 .or(() -> oneOf(shortest, ofPair))
                 .or(() -> detour(from, to, 1, ofPair))
                 .orElseGet(() -> Path.of(List.of(from, to)));

@@ -1,5 +1,6 @@
 package idem.cluster.overlay;
 
+import idem.cluster.time.Loop;
 import idem.cluster.transport.Address;
 import idem.cluster.transport.Envelope;
 import idem.cluster.transport.Frame;
@@ -10,9 +11,11 @@ import idem.cluster.transport.Route;
 import idem.cluster.transport.Service;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -23,6 +26,12 @@ import java.util.stream.Stream;
 public final class Router {
     private static final int MOST_PROBES_PER_SWEEP = 64;
 
+    /**
+     * A node that returns has no connections, and may have compiled nothing. It passes on no frames until gossip has
+     * opened them one by one, or whatever went through it would wait for all those handshakes.
+     */
+    private static final Duration WARM_UP = Duration.ofSeconds(20);
+
     private final Address self;
     private final long ownKey;
     private final Links links;
@@ -30,6 +39,7 @@ public final class Router {
     private final AtomicBoolean tickPending = new AtomicBoolean();
     private final SearchLimits limits;
     private final Map<Address, Pair> pairs = new ConcurrentHashMap<>();
+    private final Map<Address, Loop.Timer> warming = new HashMap<>();
     private volatile Grid grid = Grid.UNKNOWN;
 
     public Router(Address self, Links links, Handlers handlers) {
@@ -45,8 +55,8 @@ public final class Router {
     }
 
     /** Routes by a new grid. What was on its way through a node that has failed is reported lost within a round trip. */
-    public void follow(Grid latest) {
-        grid = latest;
+    public void follow(Grid view) {
+        Grid latest = adopt(view);
         links.neighboursAre(Set.copyOf(latest.neighboursOf(self)));
         pairs.forEach((peer, pair) -> {
             if (pair.gridChanged(latest)) {
@@ -117,6 +127,20 @@ public final class Router {
 
     public void close() {
         pairs.values().forEach(pair -> pair.calls().fail(new IOException("this end is shutting down")));
+    }
+
+    private synchronized Grid adopt(Grid view) {
+        for (Address node : view.returnedSince(grid)) {
+            Optional.ofNullable(warming.put(node, links.loop().after(WARM_UP, () -> warmed(node))))
+                    .ifPresent(Loop.Timer::cancel);
+        }
+        grid = view.sparing(warming.keySet());
+        return grid;
+    }
+
+    private synchronized void warmed(Address node) {
+        warming.remove(node);
+        grid = grid.sparing(warming.keySet());
     }
 
     /** Starts the timers, which stop whenever no pair needs them: a thousand idle nodes on one machine must cost little. */

@@ -4,11 +4,13 @@ import static idem.engine.placement.Forecast.NOWHERE;
 
 import idem.engine.partition.Line;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.NavigableSet;
 import java.util.TreeSet;
+import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -74,6 +76,20 @@ final class Placer {
      * their replays, so no node gets more than its share of them, unless the others lack the memory.
      */
     static int[] house(Forecast forecast) {
+        return house(forecast, _ -> false);
+    }
+
+    /** As {@link #house}, but a node that runs nothing comes last: it may have compiled nothing, and the run is waiting. */
+    static int[] recover(Forecast forecast) {
+        var warm = new BitSet();
+        forecast.shards().stream()
+                .mapToInt(Forecast.Shard::node)
+                .filter(node -> node != NOWHERE)
+                .forEach(warm::set);
+        return house(forecast, node -> !warm.get(node));
+    }
+
+    private static int[] house(Forecast forecast, IntPredicate shunned) {
         var assignment = new Assignment(forecast);
         List<Integer> homeless = IntStream.range(0, forecast.shards().size())
                 .filter(shard -> forecast.shards().get(shard).node() == NOWHERE)
@@ -90,9 +106,12 @@ final class Placer {
             int best = 0;
             int bestFlaws = Integer.MAX_VALUE;
             for (int node = 0; node < quotas.length; node++) {
-                int flaws = (assignment.hasRoom(node, needs.bytes()) ? 0 : 2) + (quotas[node] > 0 ? 0 : 1);
+                int flaws = (assignment.hasRoom(node, needs.bytes()) ? 0 : 4)
+                        + (quotas[node] > 0 ? 0 : 2)
+                        + (shunned.test(node) ? 1 : 0);
                 if (flaws < bestFlaws
-                        || (flaws == bestFlaws && assignment.share(node, 0) < assignment.share(best, 0))) {
+                        || (flaws == bestFlaws
+                                && assignment.share(node, needs.work()) < assignment.share(best, needs.work()))) {
                     best = node;
                     bestFlaws = flaws;
                 }

@@ -87,7 +87,7 @@ public final class Rebalancer {
     /** Finds nodes for the shards whose owners are not among {@code members}. */
     public Map<Integer, Integer> house(int[] owners, List<Member> members) {
         List<Member> willing = willing(members);
-        Map<Integer, Integer> moves = moves(owners, Placer.house(forecast(owners, willing)), willing);
+        Map<Integer, Integer> moves = moves(owners, Placer.recover(forecast(owners, willing)), willing);
         // Those of a node that should run nothing are in no hurry, and are left to improve.
         Set<Integer> present = members.stream().map(Member::node).collect(Collectors.toSet());
         moves.keySet().removeIf(shard -> present.contains(owners[shard]));

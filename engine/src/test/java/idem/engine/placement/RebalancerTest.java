@@ -58,7 +58,8 @@ class RebalancerTest {
         run.run(3);
         assertThat(run.shrinkTo(members(NODES + 1).subList(1, NODES + 1)).values())
                 .hasSize(6)
-                .doesNotHaveDuplicates();
+                .doesNotHaveDuplicates()
+                .doesNotContain(NODES);
     }
 
     @Test

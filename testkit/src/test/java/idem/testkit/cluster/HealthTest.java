@@ -188,6 +188,36 @@ class HealthTest {
         assertThat(results.size() - before - usual).isGreaterThan(usual * 2 / 3);
     }
 
+    /** On small VMs, the handshakes of a node that has lost all its connections take over a second. */
+    @Test
+    void nodesThatAreSlowToReconnectAfterAResetAreNotSuspected() {
+        var scene = new Scene(LIGHT, LARGE, SEED);
+        scene.pass(3);
+        for (Server victim : scene.spares().subList(0, LARGE / 10)) {
+            scene.world.reset(victim);
+            scene.world.timeline.after(seconds(0.001), () -> scene.world.pause(victim, seconds(1.6)));
+        }
+        scene.pass(6);
+        assertThat(scene.verdicts.entries()).isZero();
+    }
+
+    @Test
+    void aNodeThatReturnsPassesNothingOnUntilItHasConnections() {
+        var scene = new Scene(LIGHT, 64, SEED);
+        Server victim = scene.spares().getFirst();
+        long usual = pairsThrough(scene, victim);
+        assertThat(usual).isGreaterThan(20);
+        scene.world.kill(victim, true);
+        scene.pass(2);
+        scene.world.boot(victim);
+        scene.await("its return", 10, () -> live(scene) == 64);
+        scene.pass(1);
+        assertThat(pairsThrough(scene, victim)).isZero();
+        scene.pass(20);
+        assertThat(pairsThrough(scene, victim)).isEqualTo(usual);
+        assertThat(victim.node.links.peers()).isGreaterThanOrEqualTo(14);
+    }
+
     /** Each node's speed changes every second, and it also stands still now and then, as in a long collection. Voters that are spared
      * can commit a verdict at any moment. Those that are not take seconds to answer each other, and Raft holds elections.
      */
@@ -233,6 +263,16 @@ class HealthTest {
                 .toList();
         world.pause(next.getFirst(), seconds(60));
         scene.await("a verdict as quick as ever", 2.9, () -> scene.verdicts.cover(next));
+    }
+
+    private static long pairsThrough(Scene scene, Server corner) {
+        List<Server> ends = scene.world.others(List.of(corner));
+        return ends.stream()
+                .flatMap(from -> ends.stream()
+                        .filter(to -> to != from)
+                        .map(to -> from.node.transport.grid().firstHop(from.address, to.address)))
+                .filter(corner.address::equals)
+                .count();
     }
 
     private static long busyNs(World world) {
