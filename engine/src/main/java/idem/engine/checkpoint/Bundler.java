@@ -59,13 +59,6 @@ public final class Bundler {
         return parts.stream().map(Part::stored).toList();
     }
 
-    /** Stores the layers of an interim checkpoint, for which no other shard's will come. */
-    public List<CompletableFuture<Layer>> storeApart(int epoch, List<byte[]> contents) {
-        List<Part> parts = Part.of(contents);
-        parts.forEach(part -> put(epoch, part.content, List.of(part)));
-        return parts.stream().map(Part::stored).toList();
-    }
-
     private void add(Part part) {
         if (part.content.length > MOST_SMALL_BYTES) {
             put(openEpoch, part.content, List.of(part));

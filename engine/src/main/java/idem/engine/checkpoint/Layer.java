@@ -17,6 +17,15 @@ public record Layer(int epoch, BlobRef blob, int offsetBytes, int lengthBytes) {
         return new Layer(0, IN_PACKS, 0, lengthBytes);
     }
 
+    /** Stands for a part of an interim checkpoint, which no disk has. Its {@code name} must be unique within its shard. */
+    public static Layer inMemory(int epoch, String name, int lengthBytes) {
+        return new Layer(epoch, new BlobRef(name, lengthBytes, List.of()), 0, lengthBytes);
+    }
+
+    public boolean isInMemory() {
+        return !isInitial() && blob.holders().isEmpty();
+    }
+
     public boolean isInitial() {
         return epoch == 0;
     }

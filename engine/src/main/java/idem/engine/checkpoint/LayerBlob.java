@@ -30,9 +30,12 @@ public final class LayerBlob {
         if (inFlight.isEmpty()) {
             return List.of(image);
         }
-        return image.length > MOST_COPIED_BYTES
-                ? List.of(image, join(new byte[0], inFlight))
-                : List.of(join(image, inFlight));
+        return image.length > MOST_COPIED_BYTES ? List.of(image, ofBatches(inFlight)) : List.of(join(image, inFlight));
+    }
+
+    /** Returns a layer that has only batches, so that an image can be built on without them. */
+    public static byte[] ofBatches(List<Links.InFlight> inFlight) {
+        return join(new byte[0], inFlight);
     }
 
     /** Returns the images in a checkpoint's layers. */

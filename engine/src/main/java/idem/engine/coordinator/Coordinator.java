@@ -1,8 +1,8 @@
 package idem.engine.coordinator;
 
-import idem.engine.checkpoint.Interim;
 import idem.engine.placement.Lending;
 import idem.engine.placement.Rebalancer;
+import idem.engine.placement.ShardLoad;
 import idem.engine.ports.Blobs;
 import idem.engine.ports.Member;
 import idem.engine.ports.Network;
@@ -56,7 +56,7 @@ public final class Coordinator {
 
     private final Handovers handovers;
     private final Lending lending;
-    private final Map<Integer, Interim> interims = new HashMap<>();
+    private final Standbys standbys;
     private final OutcomeCollector outcomes = new OutcomeCollector();
     private List<Member> live = List.of();
     private int liveCores;
@@ -79,8 +79,10 @@ public final class Coordinator {
         this.propose = propose;
         this.nanoClock = nanoClock;
         handovers = new Handovers(network);
-        lending = new Lending(nanoClock.getAsLong());
-        scheduler = new CheckpointScheduler(nanoClock.getAsLong());
+        long nowNs = nanoClock.getAsLong();
+        standbys = new Standbys(network, nowNs);
+        scheduler = new CheckpointScheduler(nowNs);
+        lending = new Lending(nowNs);
     }
 
     /** Takes the latest state and the live nodes. Call it after every change to either, and every 20 ms. */
@@ -121,7 +123,7 @@ public final class Coordinator {
         switch (Report.CODEC.decode(packet)) {
             case Report.Status status -> hear(known, node, status);
             case Report.Published published -> save(node, published);
-            case Report.Stored stored -> hear(known, stored);
+            case Report.Standbys report -> standbys.hear(node, report, known.state.course());
             case Report.Prefetched prefetched -> handovers.hear(node, prefetched, nanoClock.getAsLong());
             case Report.Ended ended -> outcomes.hear(ended);
             case Report.CheckpointLost lost -> startAfresh(known, lost);
@@ -145,6 +147,10 @@ public final class Coordinator {
         now.epoch.hear(node, status);
         lending.hear(node, status.lendableNs(), status.borrowedNs(), status.loads());
         now.rebalancer.hear(node, status.backlogLimitBytes(), status.loads(), nanoClock.getAsLong());
+        status.loads().stream()
+                .map(ShardLoad::shard)
+                .filter(shard -> now.nodes[shard] == node)
+                .forEach(handovers::hearRunning);
         int epoch = now.epoch.number();
         if (status.epoch() == epoch && status.checkpointing() && !checkpointWanted) {
             // An earlier leader called for them.
@@ -160,12 +166,6 @@ public final class Coordinator {
         if (now.epoch.isComplete()) {
             decide(now);
         }
-    }
-
-    private void hear(Known now, Report.Stored stored) {
-        stored.interims().stream()
-                .filter(now.state.course()::isCurrent)
-                .forEach(interim -> interims.put(interim.shard(), interim));
     }
 
     /** A lone node must replay its own shards, once it is back. */
@@ -194,16 +194,13 @@ public final class Coordinator {
             quarantine.judge(statuses, now.epoch.owners(), nanoClock.getAsLong());
         }
         if (now.epoch.owners().contains(Owner.NOBODY.node())) {
-            move(course, RunCommand.Cause.PLACEMENT, movesOf(now.rebalancer.deal(admitted())));
+            move(course, movesOf(now.rebalancer.deal(admitted()), RunCommand.Cause.PLACEMENT));
         } else if (lost) {
             scheduler.lost(nanoClock.getAsLong());
             handovers.abandon();
-            // The shards of a node that is only set aside are not lost, and move at the next decision.
-            Map<Integer, Integer> homes = now.rebalancer.house(now.nodes, admitted());
-            homes.keySet().removeIf(shard -> coresByNode.containsKey(now.nodes[shard]));
-            move(course, RunCommand.Cause.LOST_NODE, movesOf(homes));
+            evacuate(now);
         } else if (hasOwnersOutside(now, admitted())) {
-            move(course, RunCommand.Cause.PLACEMENT, movesOf(now.rebalancer.house(now.nodes, admitted())));
+            evacuate(now);
         } else if (course.ended()) {
             if (outcomes.parts() < course.shards().size()) {
                 outcomes.ask(course.shards(), network, nanoClock.getAsLong());
@@ -216,8 +213,38 @@ public final class Coordinator {
             }
         } else if (now.epoch.isComplete()) {
             commit(now);
-        } else if (!checkpointWanted) {
-            moveOrCall(now);
+        } else {
+            nameSuccessors(now);
+            if (!checkpointWanted) {
+                moveOrCall(now);
+            }
+        }
+    }
+
+    /** Finds new owners for the shards of the nodes that are lost or set aside. */
+    private void evacuate(Known now) {
+        Course course = now.state.course();
+        move(
+                course,
+                now.rebalancer.house(now.nodes, admitted(), standbys.successors(course)).entrySet().stream()
+                        .map(home -> new RunCommand.Move(
+                                home.getKey(),
+                                home.getValue(),
+                                coresByNode.containsKey(now.nodes[home.getKey()])
+                                        ? RunCommand.Cause.PLACEMENT
+                                        : RunCommand.Cause.LOST_NODE))
+                        .toList());
+    }
+
+    private void nameSuccessors(Known now) {
+        long nowNs = nanoClock.getAsLong();
+        Set<Integer> shards = standbys.due(nowNs);
+        if (!shards.isEmpty()) {
+            Course course = now.state.course();
+            standbys.name(
+                    now.rebalancer.successors(now.nodes, admitted(), shards, standbys.successors(course)),
+                    course,
+                    nowNs);
         }
     }
 
@@ -225,18 +252,27 @@ public final class Coordinator {
     private void moveOrCall(Known now) {
         long nowNs = nanoClock.getAsLong();
         Course course = now.state.course();
+        boolean due = seemsOver || now.epoch.isUrgent() || scheduler.isDue(nowNs);
         if (handovers.areUnderWay()) {
             handovers.review(course, admitted().stream().map(Member::node).collect(Collectors.toSet()), nowNs);
-        } else {
-            handovers.begin(movesOf(now.rebalancer.improve(now.nodes, admitted(), nowNs)), course, nowNs);
+        } else if (handovers.haveSettled() && !(due && movedSinceCommit(course))) {
+            handovers.begin(
+                    movesOf(now.rebalancer.improve(now.nodes, admitted(), nowNs), RunCommand.Cause.PLACEMENT),
+                    course,
+                    nowNs);
         }
         List<RunCommand.Move> ready = handovers.due(nowNs);
         if (!ready.isEmpty()) {
-            move(course, RunCommand.Cause.PLACEMENT, ready);
+            move(course, ready);
 
-        } else if (!handovers.areImminent(nowNs) && (seemsOver || now.epoch.isUrgent() || scheduler.isDue(nowNs))) {
+        } else if (!handovers.areImminent(nowNs) && due) {
             callForCheckpoints(now);
         }
+    }
+
+    /** Any change of owners ends an epoch. */
+    private static boolean movedSinceCommit(Course course) {
+        return course.epoch() > course.committed() + 1;
     }
 
     private List<Member> admitted() {
@@ -283,7 +319,7 @@ public final class Coordinator {
     private void startAfresh(Known now, Report.CheckpointLost lost) {
         List<ShardRecord> shards = now.state.course().shards();
         if (!admitted().isEmpty() && shards.get(lost.shard()).owner().incarnation() == lost.incarnation()) {
-            move(now.state.course(), RunCommand.Cause.LOST_CHECKPOINT, movesOf(now.rebalancer.deal(admitted())));
+            move(now.state.course(), movesOf(now.rebalancer.deal(admitted()), RunCommand.Cause.LOST_CHECKPOINT));
         }
     }
 
@@ -298,25 +334,24 @@ public final class Coordinator {
         }
         if (now.rebalancer.wouldPart(full.shards(), admitted())) {
             handovers.abandon();
-            move(course, RunCommand.Cause.PLACEMENT, movesOf(now.rebalancer.deal(admitted())));
+            move(course, movesOf(now.rebalancer.deal(admitted()), RunCommand.Cause.PLACEMENT));
         } else {
             attempt(() -> propose.apply(new RunCommand.Fail(full.why())));
         }
     }
 
-    private static List<RunCommand.Move> movesOf(Map<Integer, Integer> nodesByShard) {
+    private static List<RunCommand.Move> movesOf(Map<Integer, Integer> nodesByShard, RunCommand.Cause cause) {
         return nodesByShard.entrySet().stream()
-                .map(move -> new RunCommand.Move(move.getKey(), move.getValue()))
+                .map(move -> new RunCommand.Move(move.getKey(), move.getValue(), cause))
                 .toList();
     }
 
-    private void move(Course course, RunCommand.Cause cause, List<RunCommand.Move> moves) {
-        LOG.log(Level.DEBUG, () -> "epoch " + course.epoch() + " moves " + moves.size() + " shards: " + cause);
-        List<Interim> newer = moves.stream()
-                .map(move -> interims.get(move.shard()))
-                .filter(interim -> interim != null && course.isCurrent(interim))
-                .toList();
-        attempt(() -> propose.apply(new RunCommand.Reassign(course.epoch(), cause, moves, newer)));
+    private void move(Course course, List<RunCommand.Move> moves) {
+        var command = new RunCommand.Reassign(course.epoch(), moves);
+        LOG.log(
+                Level.DEBUG,
+                () -> "epoch " + course.epoch() + " moves " + moves.size() + " shards: " + command.cause());
+        attempt(() -> propose.apply(command));
     }
 
     private void save(int node, Report.Published published) {

@@ -3,10 +3,12 @@ package idem.engine.coordinator;
 import idem.engine.ports.Network;
 import idem.engine.protocol.Direction;
 import idem.engine.protocol.Report;
+import idem.engine.protocol.Succession;
 import idem.engine.run.Course;
 import idem.engine.run.Owner;
 import idem.engine.run.RunCommand;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -16,8 +18,8 @@ import java.util.TreeMap;
  * Prepares voluntary moves, so that a shard stops only for as long as it takes to restore it from memory.
  *
  * <pre>
- * coordinator --HandOver--&gt; owner         stores an interim checkpoint, unless a replay would be cheaper, and runs on
- *       owner --Prefetch--&gt; successor     fetches the layers
+ * coordinator --Successors--&gt; owner         takes an interim checkpoint, unless a replay would be cheaper, and runs on
+ *       owner --Prefetch----&gt; successor     keeps that, and fetches the layers that it builds on
  *   successor --Prefetched--&gt; coordinator
  * </pre>
  *
@@ -33,6 +35,9 @@ final class Handovers {
 
     private final Network network;
     private final Map<Integer, Handover> byShard = new TreeMap<>();
+    /** Those of the last round that have yet to be seen running at their new owners. */
+    private final Set<Integer> settling = new HashSet<>();
+
     private long beganNs;
     private long askedNs;
 
@@ -54,12 +59,25 @@ final class Handovers {
 
     void begin(List<RunCommand.Move> moves, Course course, long nowNs) {
         for (RunCommand.Move move : moves) {
+            settling.add(move.shard());
             byShard.put(
                     move.shard(),
                     new Handover(move, course.shards().get(move.shard()).owner()));
         }
         beganNs = nowNs;
         ask(nowNs);
+    }
+
+    /** Says whether a round may begin. If none waited for the last one's shards to work, they could move for ever instead. */
+    boolean haveSettled() {
+        return settling.isEmpty();
+    }
+
+    /** Hears that a shard has run for long enough at its present owner to report its load. */
+    void hearRunning(int shard) {
+        if (!byShard.containsKey(shard)) {
+            settling.remove(shard);
+        }
     }
 
     boolean areUnderWay() {
@@ -107,13 +125,13 @@ final class Handovers {
 
     private void ask(long nowNs) {
         askedNs = nowNs;
-        Map<Integer, List<RunCommand.Move>> byOwner = new TreeMap<>();
+        Map<Integer, List<Succession>> byOwner = new TreeMap<>();
         for (Handover handover : byShard.values()) {
             if (!handover.ready) {
                 byOwner.computeIfAbsent(handover.from.node(), _ -> new ArrayList<>())
-                        .add(handover.move);
+                        .add(new Succession(handover.move.shard(), handover.move.node()));
             }
         }
-        byOwner.forEach((owner, moves) -> network.toHost(owner, new Direction.HandOver(moves).toPacket()));
+        byOwner.forEach((owner, moves) -> network.toHost(owner, new Direction.Successors(moves, true).toPacket()));
     }
 }

@@ -52,7 +52,7 @@ final class Views {
         return new Direction.View(since, standing, changes.owners, starts, packs, retention);
     }
 
-    /** Any layer since the last commit may be an interim's. A host that joined during this epoch tidies its disk later. */
+    /** A host that joined during this epoch tidies its disk later. */
     private Retention retentionOf(int node) {
         if (retentionsByNode.isEmpty()) {
             Map<Integer, List<Long>> layersByDisk = layersByDisk(state.course());

@@ -10,6 +10,8 @@ final class Expenses {
     private final LongAdder checkpoints = new LongAdder();
     private final LongAdder imageBytes = new LongAdder();
     private final LongAdder batchBytes = new LongAdder();
+    private final LongAdder interims = new LongAdder();
+    private final LongAdder interimBytes = new LongAdder();
     private final LongAdder snapshotNs = new LongAdder();
     private final LongAccumulator peakBacklogBytes = new LongAccumulator(Math::max, 0);
 
@@ -17,6 +19,12 @@ final class Expenses {
         checkpoints.increment();
         imageBytes.add(image);
         batchBytes.add(batches);
+        snapshotNs.add(ns);
+    }
+
+    void offered(long bytes, long ns) {
+        interims.increment();
+        interimBytes.add(bytes);
         snapshotNs.add(ns);
     }
 
@@ -30,6 +38,8 @@ final class Expenses {
         counters.put("checkpoint_image_bytes", imageBytes.sum());
         counters.put("checkpoint_batch_bytes", batchBytes.sum());
         counters.put("checkpoint_snapshot_ms", snapshotNs.sum() / 1_000_000);
+        counters.put("interims", interims.sum());
+        counters.put("interim_bytes", interimBytes.sum());
         counters.put("peak_backlog_bytes", peakBacklogBytes.get());
         return counters;
     }

@@ -5,6 +5,7 @@ import idem.engine.plan.Pack;
 import idem.engine.ports.BlobGoneException;
 import idem.engine.ports.BlobRef;
 import idem.engine.ports.Blobs;
+import idem.engine.protocol.Offer;
 import idem.engine.protocol.Report;
 import idem.engine.shard.Outlook;
 import idem.engine.shard.Shard;
@@ -13,6 +14,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.function.LongSupplier;
@@ -45,11 +47,11 @@ final class Launcher {
         }
     }
 
-    Launcher(CompletableFuture<Surroundings> world, Blobs blobs, LongSupplier nanoClock) {
+    Launcher(CompletableFuture<Surroundings> world, Blobs blobs, LongSupplier nanoClock, long standbyBytes) {
         this.world = world;
         this.blobs = blobs;
         this.nanoClock = nanoClock;
-        prefetches = new Prefetches(this::fetch, nanoClock);
+        prefetches = new Prefetches(this::fetch, nanoClock, standbyBytes);
     }
 
     void see(List<BlobRef> runPacks) {
@@ -57,17 +59,25 @@ final class Launcher {
     }
 
     /** Fetches a checkpoint that a shard will probably start from here. The future completes when that could be at once. */
-    CompletableFuture<?> prefetch(int index, List<Layer> checkpoint) {
-        return CompletableFuture.allOf(world, prefetches.begin(index, checkpoint));
+    CompletableFuture<?> prefetch(Offer offer) {
+        return CompletableFuture.allOf(world, prefetches.begin(offer));
     }
 
-    boolean isPrefetched(int index) {
-        return prefetches.has(index);
+    Prefetches prefetches() {
+        return prefetches;
     }
 
-    /** Starts a shard from a checkpoint, or as the wiring left it if that is empty. */
-    void launch(int index, ShardRunner runner, Outlook outlook, List<Layer> checkpoint) {
-        List<Layer> layers = checkpoint.isEmpty() ? List.of(Layer.initial(0)) : checkpoint;
+    /**
+     * Starts a shard from a checkpoint, or as the wiring left it if that is empty. Says whether it found an interim
+     * checkpoint here, and took that instead.
+     */
+    boolean launch(int index, ShardRunner runner, Outlook outlook, List<Layer> checkpoint) {
+        Optional<Offer> interim = prefetches
+                .complete(index)
+                .filter(offer -> offer.canReplace(checkpoint, outlook.standing().committed()));
+        List<Layer> layers =
+                interim.map(Offer::layers).orElse(checkpoint.isEmpty() ? List.of(Layer.initial(0)) : checkpoint);
+        long replayNs = interim.map(Offer::replayNs).orElse(0L);
         List<CompletableFuture<byte[]>> contents = prefetches.take(index, layers);
         boolean fromPacks = layers.getFirst().isInitial();
         fetches.put(
@@ -83,15 +93,18 @@ final class Launcher {
                 CompletableFuture.allOf(contents.toArray(CompletableFuture<?>[]::new)),
                 (surroundings, _) -> runner.launch(() -> {
                     var shard = new Shard(index, outlook, surroundings, runner);
-                    if (checkpoint.isEmpty()) {
+                    if (checkpoint.isEmpty() && interim.isEmpty()) {
                         shard.start(contents.getFirst().join());
                     } else {
                         shard.restore(
                                 checkpoint,
-                                contents.stream().map(CompletableFuture::join).toList());
+                                layers,
+                                contents.stream().map(CompletableFuture::join).toList(),
+                                replayNs);
                     }
                     return shard;
                 }));
+        return interim.isPresent();
     }
 
     void cancel(int index) {

@@ -2,47 +2,86 @@ package idem.engine.host;
 
 import idem.engine.checkpoint.Layer;
 import idem.engine.ports.BlobRef;
+import idem.engine.protocol.Offer;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.NoSuchElementException;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
 import java.util.function.LongSupplier;
 import java.util.function.Predicate;
 
-/** The checkpoints of shards that are about to move to this node. The host calls it under its own lock. */
+/** The checkpoints of the shards whose successor this node is. The host calls it under its own lock. */
 final class Prefetches {
-    /** Nobody says that a move has been called off. */
-    private static final long KEPT_NS = 10_000_000_000L;
+    /** Nobody says that a move has been called off, or that a shard has given its successor up. */
+    private static final long KEPT_NS = 20_000_000_000L;
 
     private final BiFunction<Integer, Layer, CompletableFuture<byte[]>> source;
     private final LongSupplier nanoClock;
+    private final long roomBytes;
     private final Map<Integer, Prefetch> byShard = new TreeMap<>();
 
-    private record Prefetch(Map<BlobRef, CompletableFuture<byte[]>> fetches, long sinceNs) {}
-
-    /** Takes what fetches the content of a shard's layer. */
-    Prefetches(BiFunction<Integer, Layer, CompletableFuture<byte[]>> source, LongSupplier nanoClock) {
-        this.source = source;
-        this.nanoClock = nanoClock;
+    private record Prefetch(Offer offer, Map<BlobRef, CompletableFuture<byte[]>> fetches, long sinceNs) {
+        boolean isComplete() {
+            return fetches.values().stream().allMatch(fetch -> fetch.state() == CompletableFuture.State.SUCCESS);
+        }
     }
 
-    /** Returns a future that completes once all is here. It fails if a commit has deleted a layer meanwhile. */
-    CompletableFuture<?> begin(int shard, List<Layer> checkpoint) {
-        Map<BlobRef, CompletableFuture<byte[]>> fetches = fetch(shard, checkpoint);
-        byShard.put(shard, new Prefetch(fetches, nanoClock.getAsLong()));
+    /**
+     * @param source fetches the content of a shard's layer
+     * @param roomBytes for shards that will come only if their nodes are lost
+     */
+    Prefetches(BiFunction<Integer, Layer, CompletableFuture<byte[]>> source, LongSupplier nanoClock, long roomBytes) {
+        this.source = source;
+        this.nanoClock = nanoClock;
+        this.roomBytes = roomBytes;
+    }
+
+    /** Returns a future that completes once all is here. It fails if there is no room, or a layer can't be had. */
+    CompletableFuture<?> begin(Offer offer) {
+        int shard = offer.id().shard();
+        if (!offer.moving() && bytesBesides(shard) + bytesOf(offer) > roomBytes) {
+            forget(shard);
+            return CompletableFuture.failedFuture(new IllegalStateException("there is no room to stand by"));
+        }
+        Map<BlobRef, CompletableFuture<byte[]>> fetches = fetch(shard, offer.layers(), offer.contents());
+        byShard.put(shard, new Prefetch(offer, fetches, nanoClock.getAsLong()));
         return CompletableFuture.allOf(fetches.values().toArray(CompletableFuture<?>[]::new));
     }
 
-    /** Returns the content of each layer's blob, fetching only what has not been, and keeps nothing for the shard. */
-    List<CompletableFuture<byte[]>> take(int shard, List<Layer> checkpoint) {
-        Map<BlobRef, CompletableFuture<byte[]>> fetches = fetch(shard, checkpoint);
-        return checkpoint.stream().map(Layer::blob).map(fetches::get).toList();
+    /** Returns the latest offer of a shard, if all of it is here. */
+    Optional<Offer> complete(int shard) {
+        return Optional.ofNullable(byShard.get(shard))
+                .filter(Prefetch::isComplete)
+                .map(Prefetch::offer);
     }
 
-    boolean has(int shard) {
-        return byShard.containsKey(shard);
+    /** Returns the content of each layer's blob, fetching only what has not been, and keeps nothing for the shard. */
+    List<CompletableFuture<byte[]>> take(int shard, List<Layer> layers) {
+        Map<BlobRef, CompletableFuture<byte[]>> fetches = fetch(shard, layers, List.of());
+        return layers.stream().map(Layer::blob).map(fetches::get).toList();
+    }
+
+    boolean isMovingHere(int shard) {
+        Prefetch prefetch = byShard.get(shard);
+        return prefetch != null && prefetch.offer.moving();
+    }
+
+    /** Lists what is here of the shards that are not about to come. */
+    List<Offer.Id> standbys() {
+        return byShard.values().stream()
+                .filter(prefetch -> !prefetch.offer.moving() && prefetch.isComplete())
+                .map(prefetch -> prefetch.offer.id())
+                .toList();
+    }
+
+    void forget(int shard) {
+        if (byShard.containsKey(shard)) {
+            drop(prefetch -> prefetch.offer.id().shard() == shard);
+        }
     }
 
     void dropStale() {
@@ -62,14 +101,39 @@ final class Prefetches {
         byShard.values().removeIf(which);
     }
 
-    private Map<BlobRef, CompletableFuture<byte[]>> fetch(int shard, List<Layer> checkpoint) {
+    private long bytesBesides(int shard) {
+        return byShard.values().stream()
+                .map(Prefetch::offer)
+                .filter(offer -> offer.id().shard() != shard)
+                .mapToLong(Prefetches::bytesOf)
+                .sum();
+    }
+
+    private static long bytesOf(Offer offer) {
+        return offer.layers().stream()
+                .mapToLong(layer -> Math.max(layer.lengthBytes(), layer.blob().size()))
+                .sum();
+    }
+
+    /** Takes the {@code contents} of the last few layers, if they have come along. */
+    private Map<BlobRef, CompletableFuture<byte[]>> fetch(int shard, List<Layer> layers, List<byte[]> contents) {
         Prefetch earlier = byShard.remove(shard);
         Map<BlobRef, CompletableFuture<byte[]>> spare = earlier == null ? new LinkedHashMap<>() : earlier.fetches;
+        for (int i = 0; i < contents.size(); i++) {
+            spare.put(
+                    layers.reversed().get(i).blob(),
+                    CompletableFuture.completedFuture(contents.reversed().get(i)));
+        }
         Map<BlobRef, CompletableFuture<byte[]>> fetches = new LinkedHashMap<>();
-        for (Layer layer : checkpoint) {
+        for (Layer layer : layers) {
             fetches.computeIfAbsent(layer.blob(), blob -> {
                 CompletableFuture<byte[]> begun = spare.remove(blob);
-                return begun == null || begun.isCompletedExceptionally() ? source.apply(shard, layer) : begun;
+                if (begun != null && !begun.isCompletedExceptionally()) {
+                    return begun;
+                }
+                return layer.isInMemory()
+                        ? CompletableFuture.failedFuture(new NoSuchElementException("an earlier offer was lost"))
+                        : source.apply(shard, layer);
             });
         }
         spare.values().forEach(unwanted -> unwanted.cancel(false));

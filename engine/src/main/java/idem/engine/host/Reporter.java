@@ -1,6 +1,5 @@
 package idem.engine.host;
 
-import idem.engine.checkpoint.Interim;
 import idem.engine.placement.ShardLoad;
 import idem.engine.ports.Network;
 import idem.engine.protocol.Direction;
@@ -37,11 +36,12 @@ final class Reporter {
     private final LongSupplier nanoClock;
     private final long backlogLimitBytes;
     private final Map<Integer, Report.Checkpoint> checkpoints = new TreeMap<>();
-    private final Map<Integer, Interim> interims = new TreeMap<>();
+
     private Direction.Standing standing = Direction.Standing.UNKNOWN;
     private long reportedNs;
     private boolean reportedIdle;
     private boolean reportedCrowded;
+    private long reportedUnguarded;
 
     private List<Integer> reportedUnreachable = List.of();
     private volatile boolean doubted;
@@ -63,13 +63,8 @@ final class Reporter {
             reportedIdle = false;
             reportedCrowded = false;
         }
-        interims.values().removeIf(interim -> interim.committed() < next.committed());
-        standing = next;
-    }
 
-    void stored(Interim interim) {
-        interims.put(interim.shard(), interim);
-        network.toCoordinator(new Report.Stored(List.of(interim)).toPacket());
+        standing = next;
     }
 
     /** Notes a stored checkpoint, and says whether it is the last of {@code shards} that the open epoch needs. */
@@ -89,22 +84,23 @@ final class Reporter {
     /** Says whether there is news for the coordinator, or it has heard nothing for too long. */
     boolean isDue(Collection<ShardRunner> runners, boolean crowded, List<Integer> unreachable) {
         long sinceNs = nanoClock.getAsLong() - reportedNs;
-        boolean news = isIdle(runners) != reportedIdle || doubted || !unreachable.equals(reportedUnreachable);
+        boolean news = isIdle(runners) != reportedIdle
+                || doubted
+                || unguarded(runners) > reportedUnguarded
+                || !unreachable.equals(reportedUnreachable);
         long gapNs = standing.reportGapNs();
         long routineNs = Math.max(LEAST_ROUTINE_NS, gaps * gapNs);
         return (crowded && !reportedCrowded) || sinceNs >= (news ? gapNs : routineNs);
     }
 
     void report(Collection<ShardRunner> runners, long borrowedNs, boolean crowded, List<Integer> unreachable) {
-        if (doubted && !interims.isEmpty()) {
-            network.toCoordinator(new Report.Stored(List.copyOf(interims.values())).toPacket());
-        }
         doubted = false;
 
         reportedUnreachable = unreachable;
         reportedNs = nanoClock.getAsLong();
         reportedIdle = isIdle(runners);
         reportedCrowded = crowded;
+        reportedUnguarded = unguarded(runners);
         gaps = Math.min(
                 gaps + 1, reportedIdle && borrowedNs == 0 ? MOST_GAPS_BETWEEN_REPORTS : MOST_GAPS_WHILE_WORKING);
         var progress = new Progress(
@@ -144,6 +140,10 @@ final class Reporter {
             exposure = exposure.plus(runner.isYetToTrim(standing.epoch()) ? 0 : runner.exposureNs());
         }
         return runners.stream().anyMatch(ShardRunner::isAhead) ? exposure.whileAhead() : exposure;
+    }
+
+    private static long unguarded(Collection<ShardRunner> runners) {
+        return runners.stream().filter(ShardRunner::wantsSuccessor).count();
     }
 
     private boolean isIdle(Collection<ShardRunner> runners) {

@@ -1,8 +1,6 @@
 package idem.engine.host;
 
 import idem.engine.checkpoint.Bundler;
-import idem.engine.checkpoint.Interim;
-import idem.engine.checkpoint.Layer;
 import idem.engine.futures.FutureName;
 import idem.engine.futures.Parcel;
 import idem.engine.futures.Relay;
@@ -15,12 +13,14 @@ import idem.engine.ports.Blobs;
 import idem.engine.ports.Network;
 import idem.engine.ports.Threads;
 import idem.engine.protocol.Direction;
+import idem.engine.protocol.Offer;
 import idem.engine.protocol.Report;
+import idem.engine.protocol.Succession;
 import idem.engine.run.Course;
 import idem.engine.run.Owner;
-import idem.engine.run.RunCommand;
 import idem.engine.scheduling.ShardScheduler;
 import idem.engine.shard.Outlook;
+import idem.engine.shard.Shard;
 import idem.engine.shard.Surroundings;
 import idem.engine.tasks.TaskLoan;
 import idem.engine.trace.Birth;
@@ -39,6 +39,7 @@ import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.LongSupplier;
 import java.util.stream.Collectors;
@@ -90,6 +91,8 @@ public final class RunHost implements AutoCloseable {
     private boolean closed;
     private long shardsStarted;
     private long shardsRestored;
+    private long movesFromInterims;
+    private long recoveriesFromInterims;
 
     public RunHost(
             int node,
@@ -150,7 +153,7 @@ public final class RunHost implements AutoCloseable {
                         nanoClock,
                         settings.tuning()),
                 workers);
-        launcher = new Launcher(world, blobs, nanoClock);
+        launcher = new Launcher(world, blobs, nanoClock, settings.backlogBytes() / 4);
     }
 
     public BlobRef plan() {
@@ -254,6 +257,10 @@ public final class RunHost implements AutoCloseable {
                 shardsRestored,
                 "tasks_borrowed",
                 borrower.tasksRun(),
+                "moves_from_interims",
+                movesFromInterims,
+                "recoveries_from_interims",
+                recoveriesFromInterims,
                 "backlog_bytes",
                 backlog.heldBytes(),
                 "future_values_received",
@@ -286,15 +293,12 @@ public final class RunHost implements AutoCloseable {
                 }
             }
             case Direction.SendFindings wanted -> sendFindings(wanted.shards());
-            case Direction.HandOver handOver -> handOver.moves().forEach(this::handOver);
             case Direction.Lend lend -> Lender.lend(lend.shares(), runners.values());
-            case Direction.Prefetch prefetch -> prefetch(prefetch.shard(), prefetch.checkpoint());
-            case Direction.Saved saved -> {
-                ShardRunner runner = runners.get(saved.shard());
-                if (runner != null && runner.incarnation() == saved.incarnation()) {
-                    runner.send(shard -> shard.saved(saved.last()));
-                }
-            }
+            case Direction.Successors named -> named.successions().forEach(each -> nameSuccessor(each, named.moving()));
+            case Direction.Prefetch(Offer offer) -> prefetch(offer);
+            case Direction.Prefetched(Offer.Id id) ->
+                tell(id.shard(), id.incarnation(), shard -> shard.prefetched(id.number()));
+            case Direction.Saved saved -> tell(saved.shard(), saved.incarnation(), shard -> shard.saved(saved.last()));
         }
     }
 
@@ -312,18 +316,31 @@ public final class RunHost implements AutoCloseable {
         }
     }
 
-    private void handOver(RunCommand.Move move) {
-        ShardRunner runner = runners.get(move.shard());
-        if (runner != null) {
-            runner.send(shard -> shard.handOver(move.node()));
+    private void tell(int shard, int incarnation, Consumer<Shard> event) {
+        ShardRunner runner = runners.get(shard);
+        if (runner != null && runner.incarnation() == incarnation) {
+            runner.send(event);
         }
     }
 
-    private void prefetch(int shard, List<Layer> checkpoint) {
-        if (outlook.standing().epoch() > 0 && !runners.containsKey(shard)) {
-            var _ = launcher.prefetch(shard, checkpoint).whenComplete((_, thrown) -> {
-                if (thrown == null) {
-                    network.toCoordinator(new Report.Prefetched(shard).toPacket());
+    private void nameSuccessor(Succession succession, boolean moving) {
+        ShardRunner runner = runners.get(succession.shard());
+        if (runner != null) {
+            runner.send(shard -> shard.nameSuccessor(succession.node(), moving));
+        }
+    }
+
+    private void prefetch(Offer offer) {
+        Offer.Id id = offer.id();
+        if (outlook.owners().isEmpty() || runners.containsKey(id.shard()) || lackOfMemory != null) {
+            return;
+        }
+        Owner owner = outlook.owners().get(id.shard());
+        if (owner.incarnation() == id.incarnation()) {
+            var _ = launcher.prefetch(offer).thenRun(() -> {
+                network.toHost(owner.node(), new Direction.Prefetched(id).toPacket());
+                if (offer.moving()) {
+                    network.toCoordinator(new Report.Prefetched(id.shard()).toPacket());
                 }
             });
         }
@@ -377,6 +394,7 @@ public final class RunHost implements AutoCloseable {
             launcher.see(view.packs());
         }
         mine.forEach(start -> launch(start, next));
+        changes.keySet().forEach(launcher.prefetches()::forget);
         if (!changes.isEmpty()) {
             // A node that was lost may have been in any value's tree.
             Set<Integer> newHomes = changes.values().stream().map(Owner::node).collect(Collectors.toSet());
@@ -393,7 +411,7 @@ public final class RunHost implements AutoCloseable {
         int former = outlook.owners().isEmpty()
                 ? Span.NO_NODE
                 : outlook.owners().get(shard).node();
-        boolean lost = !launcher.isPrefetched(shard) && (former == Span.NO_NODE || emptied.get(former));
+        boolean lost = !launcher.prefetches().isMovingHere(shard) && (former == Span.NO_NODE || emptied.get(former));
         WaitKind after =
                 incarnation == Course.FIRST_INCARNATION ? WaitKind.START : lost ? WaitKind.FAILOVER : WaitKind.UNTRACED;
         return new Birth(after, former, runClock.localNs());
@@ -428,12 +446,15 @@ public final class RunHost implements AutoCloseable {
                 Level.DEBUG,
                 () -> "starts shard " + start.shard() + ", with "
                         + String.join(" ", surroundings.program().namesIn(start.shard()))));
-        if (start.checkpoint().isEmpty()) {
+        boolean moving = launcher.prefetches().isMovingHere(start.shard());
+        boolean interim = launcher.launch(start.shard(), runner, next, start.checkpoint());
+        if (start.checkpoint().isEmpty() && !interim) {
             shardsStarted++;
         } else {
             shardsRestored++;
         }
-        launcher.launch(start.shard(), runner, next, start.checkpoint());
+        movesFromInterims += interim && moving ? 1 : 0;
+        recoveriesFromInterims += interim && !moving ? 1 : 0;
     }
 
     private void dismiss(int shard) {
@@ -454,6 +475,7 @@ public final class RunHost implements AutoCloseable {
 
     private void report() {
         reporter.report(runners.values(), borrower.owedNs(), isCrowded(), silences.unreachable());
+        reportStandbys();
         launcher.losses().forEach(loss -> network.toCoordinator(loss.toPacket()));
         if (failure != null) {
             network.toCoordinator(new Report.Failed(failure).toPacket());
@@ -461,6 +483,17 @@ public final class RunHost implements AutoCloseable {
             network.toCoordinator(
                     new Report.OutOfMemory(outlook.standing().epoch(), List.copyOf(recentShards), lackOfMemory)
                             .toPacket());
+        }
+    }
+
+    private void reportStandbys() {
+        List<Integer> wanted = runners.entrySet().stream()
+                .filter(runner -> runner.getValue().wantsSuccessor())
+                .map(Map.Entry::getKey)
+                .toList();
+        List<Offer.Id> held = launcher.prefetches().standbys();
+        if (!wanted.isEmpty() || !held.isEmpty()) {
+            network.toCoordinator(new Report.Standbys(wanted, held).toPacket());
         }
     }
 
@@ -518,10 +551,8 @@ public final class RunHost implements AutoCloseable {
         }
 
         @Override
-        public void stored(Interim interim) {
-            synchronized (RunHost.this) {
-                reporter.stored(interim);
-            }
+        public void offered(long bytes, long snapshotNs) {
+            expenses.offered(bytes, snapshotNs);
         }
 
         @Override

@@ -1,6 +1,5 @@
 package idem.engine.host;
 
-import idem.engine.checkpoint.Interim;
 import idem.engine.insight.Occupation;
 import idem.engine.insight.Silence;
 import idem.engine.placement.ShardLoad;
@@ -62,6 +61,7 @@ final class ShardRunner implements Driver, Contention.Contender {
     private volatile long activity;
     private volatile long exposureNs;
     private volatile long lendableNs;
+    private volatile boolean wantsSuccessor;
     private volatile boolean ahead;
     private volatile boolean behind;
     private volatile boolean objectsWait;
@@ -78,7 +78,7 @@ final class ShardRunner implements Driver, Contention.Contender {
 
         void checkpointed(int epoch, Report.Checkpoint checkpoint);
 
-        void stored(Interim interim);
+        void offered(long bytes, long snapshotNs);
 
         void wrote(long imageBytes, long batchBytes, long snapshotNs);
 
@@ -162,6 +162,10 @@ final class ShardRunner implements Driver, Contention.Contender {
 
     long lendableNs() {
         return lendableNs;
+    }
+
+    boolean wantsSuccessor() {
+        return wantsSuccessor;
     }
 
     long exposureNs() {
@@ -250,8 +254,8 @@ final class ShardRunner implements Driver, Contention.Contender {
     }
 
     @Override
-    public void stored(Interim interim) {
-        overseer.stored(interim);
+    public void offered(long bytes, long snapshotNs) {
+        overseer.offered(bytes, snapshotNs);
     }
 
     @Override
@@ -341,6 +345,7 @@ final class ShardRunner implements Driver, Contention.Contender {
         account(running.backlogBytes());
         wantsTick = running.hasTimers();
         lendableNs = running.lendableNs();
+        wantsSuccessor = running.wantsSuccessor();
         idle = running.isIdle();
         long now = running.activity();
         if (now != activity && (idle || ++slices % SLICES_BETWEEN_COUNTS == 0)) {

@@ -4,13 +4,12 @@ import static idem.engine.placement.Forecast.NOWHERE;
 
 import idem.engine.partition.Line;
 import java.util.ArrayList;
-import java.util.BitSet;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.NavigableSet;
 import java.util.TreeSet;
-import java.util.function.IntPredicate;
+import java.util.function.IntBinaryOperator;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -23,6 +22,14 @@ final class Placer {
     private static final double NEAR_PEAK = 0.8;
 
     private static final int IDLEST_TRIED = 4;
+
+    /** What counts against a node when a shard is housed. Each outweighs all the lesser ones together. */
+    static final int COLD = 1;
+
+    static final int OVER_QUOTA = 2;
+    static final int UNPREPARED = 4;
+    static final int NO_ROOM = 8;
+    static final int OWN_NODE = 16;
 
     /** Bounds a search to a small part of a second. The next one goes on from where it ended. */
     private static final int MOST_SHARDS_WEIGHED = 100_000;
@@ -76,20 +83,11 @@ final class Placer {
      * their replays, so no node gets more than its share of them, unless the others lack the memory.
      */
     static int[] house(Forecast forecast) {
-        return house(forecast, _ -> false);
+        return house(forecast, (_, _) -> 0);
     }
 
-    /** As {@link #house}, but a node that runs nothing comes last: it may have compiled nothing, and the run is waiting. */
-    static int[] recover(Forecast forecast) {
-        var warm = new BitSet();
-        forecast.shards().stream()
-                .mapToInt(Forecast.Shard::node)
-                .filter(node -> node != NOWHERE)
-                .forEach(warm::set);
-        return house(forecast, node -> !warm.get(node));
-    }
-
-    private static int[] house(Forecast forecast, IntPredicate shunned) {
+    /** As {@link #house}, with the caller's objections to each pair of a shard and a node, which count for less than memory. */
+    static int[] house(Forecast forecast, IntBinaryOperator objections) {
         var assignment = new Assignment(forecast);
         List<Integer> homeless = IntStream.range(0, forecast.shards().size())
                 .filter(shard -> forecast.shards().get(shard).node() == NOWHERE)
@@ -103,15 +101,16 @@ final class Placer {
                 .toArray();
         for (int shard : homeless) {
             Forecast.Shard needs = forecast.shards().get(shard);
+            // A hub sets the pace, so it needs a fast node more than an idle one.
+            double pace = needs.hub() ? needs.work() : 0;
             int best = 0;
             int bestFlaws = Integer.MAX_VALUE;
             for (int node = 0; node < quotas.length; node++) {
-                int flaws = (assignment.hasRoom(node, needs.bytes()) ? 0 : 4)
-                        + (quotas[node] > 0 ? 0 : 2)
-                        + (shunned.test(node) ? 1 : 0);
+                int flaws = (assignment.hasRoom(node, needs.bytes()) ? 0 : NO_ROOM)
+                        + (quotas[node] > 0 ? 0 : OVER_QUOTA)
+                        + objections.applyAsInt(shard, node);
                 if (flaws < bestFlaws
-                        || (flaws == bestFlaws
-                                && assignment.share(node, needs.work()) < assignment.share(best, needs.work()))) {
+                        || (flaws == bestFlaws && assignment.share(node, pace) < assignment.share(best, pace))) {
                     best = node;
                     bestFlaws = flaws;
                 }

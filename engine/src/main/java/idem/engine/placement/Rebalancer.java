@@ -6,6 +6,7 @@ import idem.engine.partition.Line;
 import idem.engine.ports.Member;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
@@ -84,15 +85,46 @@ public final class Rebalancer {
         return moves(nobody, Placer.deal(line, traffic.length, nodes), willing);
     }
 
-    /** Finds nodes for the shards whose owners are not among {@code members}. */
-    public Map<Integer, Integer> house(int[] owners, List<Member> members) {
+    /**
+     * Finds nodes for the shards whose owners are not among {@code members}. The run is waiting, so a shard goes to its
+     * successor if it has one, and a node that runs nothing comes last: it may have compiled nothing.
+     */
+    public Map<Integer, Integer> house(int[] owners, List<Member> members, Map<Integer, Integer> successors) {
         List<Member> willing = willing(members);
-        Map<Integer, Integer> moves = moves(owners, Placer.recover(forecast(owners, willing)), willing);
+        int[] nodes = willing.stream().mapToInt(Member::node).toArray();
+        BitSet warm = setOf(IntStream.of(owners));
+        int[] prepared = IntStream.range(0, owners.length)
+                .map(shard -> successors.getOrDefault(shard, NOWHERE))
+                .toArray();
+        int[] chosen = Placer.house(
+                forecast(owners, willing),
+                (shard, position) -> (prepared[shard] == nodes[position] ? 0 : Placer.UNPREPARED)
+                        + (warm.get(nodes[position]) ? 0 : Placer.COLD));
+        Map<Integer, Integer> moves = moves(owners, chosen, willing);
         // Those of a node that should run nothing are in no hurry, and are left to improve.
         Set<Integer> present = members.stream().map(Member::node).collect(Collectors.toSet());
         moves.keySet().removeIf(shard -> present.contains(owners[shard]));
         returnToRestarted(moves, owners, willing);
         return moves;
+    }
+
+    /** Chooses where some {@code shards} should go if their nodes are lost, apart from each other and from the {@code known} successors. */
+    public Map<Integer, Integer> successors(
+            int[] owners, List<Member> members, Set<Integer> shards, Map<Integer, Integer> known) {
+        List<Member> willing = willing(members);
+        int[] nodes = willing.stream().mapToInt(Member::node).toArray();
+        BitSet warm = setOf(IntStream.of(owners));
+        BitSet taken = setOf(known.values().stream().mapToInt(node -> node));
+        int[] without = owners.clone();
+        shards.forEach(shard -> without[shard] = NOWHERE);
+        int[] chosen = Placer.house(
+                forecast(without, willing),
+                (shard, position) -> (owners[shard] == nodes[position] ? Placer.OWN_NODE : 0)
+                        + (taken.get(nodes[position]) ? Placer.OVER_QUOTA : 0)
+                        + (warm.get(nodes[position]) ? 0 : Placer.COLD));
+        Map<Integer, Integer> successors = moves(owners, chosen, willing);
+        successors.keySet().retainAll(shards);
+        return successors;
     }
 
     /** Returns the moves that are worth making now, which are mostly none. Ask as often as they could be made. */
@@ -197,6 +229,10 @@ public final class Rebalancer {
     /** A node that has yet to report is taken to have room. */
     private double roomOf(Member member) {
         return (double) roomBytesByNode.getOrDefault(member.node(), Long.MAX_VALUE);
+    }
+
+    private static BitSet setOf(IntStream nodes) {
+        return nodes.collect(BitSet::new, BitSet::set, BitSet::or);
     }
 
     static List<Member> willing(List<Member> live) {

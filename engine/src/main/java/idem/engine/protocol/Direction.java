@@ -4,7 +4,6 @@ import idem.engine.checkpoint.Layer;
 import idem.engine.placement.Lending;
 import idem.engine.ports.BlobRef;
 import idem.engine.ports.Retention;
-import idem.engine.run.RunCommand;
 import idem.engine.wire.PacketKind;
 import idem.engine.wire.RecordCodec;
 import java.util.List;
@@ -37,11 +36,14 @@ public sealed interface Direction {
     /** The run has ended, and the coordinator lacks these shards' parts of the outcome. */
     record SendFindings(List<Integer> shards) implements Direction {}
 
-    /** These shards of the host's are about to move. */
-    record HandOver(List<RunCommand.Move> moves) implements Direction {}
+    /** Names successors for some of the host's shards, which are either about to move or should be guarded against a loss. */
+    record Successors(List<Succession> successions, boolean moving) implements Direction {}
 
-    /** A shard is about to move to this host, and will probably start from that checkpoint. Its owner passes this on. */
-    record Prefetch(int shard, List<Layer> checkpoint) implements Direction {}
+    /** From a shard to its successor. */
+    record Prefetch(Offer offer) implements Direction {}
+
+    /** From a successor to the shard, once it has all that was offered. */
+    record Prefetched(Offer.Id offer) implements Direction {}
 
     /** The host has more tasks waiting than others do. */
     record Lend(List<Lending.Share> shares) implements Direction {}

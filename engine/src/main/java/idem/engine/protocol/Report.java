@@ -1,6 +1,5 @@
 package idem.engine.protocol;
 
-import idem.engine.checkpoint.Interim;
 import idem.engine.checkpoint.NewLayers;
 import idem.engine.placement.ShardLoad;
 import idem.engine.run.Progress;
@@ -57,8 +56,13 @@ public sealed interface Report {
     /** A shard's part of the outcome, when it is asked for; {@code ids} are those of its histories. */
     record Ended(int shard, int[] ids, Outcome part) implements Report {}
 
-    /** The latest interim checkpoints of some of the host's shards. */
-    record Stored(List<Interim> interims) implements Report {}
+    /**
+     * Goes with a status, unless it would be empty.
+     *
+     * @param wanted the host's shards that would be dear to lose, and have no successor
+     * @param held what the host has in memory of other hosts' shards
+     */
+    record Standbys(List<Integer> wanted, List<Offer.Id> held) implements Report {}
 
     /** The host has what it needs to start a shard that is to move there. */
     record Prefetched(int shard) implements Report {}

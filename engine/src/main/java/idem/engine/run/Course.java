@@ -1,12 +1,9 @@
 package idem.engine.run;
 
-import idem.engine.checkpoint.Interim;
 import idem.engine.checkpoint.Layer;
 import java.util.ArrayList;
 import java.util.Collections;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 
 /**
  * The part of a run's state that changes from epoch to epoch.
@@ -47,28 +44,19 @@ public record Course(
             return this;
         }
         List<ShardRecord> next = new ArrayList<>(shards);
-        Map<Integer, List<Layer>> newer = new HashMap<>();
-        for (Interim interim : command.interims()) {
-            if (isCurrent(interim)) {
-                newer.put(
-                        interim.shard(),
-                        interim.layer().on(shards.get(interim.shard()).checkpoint()));
-            }
-        }
         for (RunCommand.Move move : command.moves()) {
-            List<Layer> checkpoint = afresh
-                    ? List.of()
-                    : newer.getOrDefault(move.shard(), shards.get(move.shard()).checkpoint());
+            List<Layer> checkpoint =
+                    afresh ? List.of() : shards.get(move.shard()).checkpoint();
             next.set(move.shard(), new ShardRecord(new Owner(move.node(), epoch + 1), checkpoint));
         }
-        boolean loss = command.cause() != RunCommand.Cause.PLACEMENT;
+        long lost = command.moves().size() - command.count(RunCommand.Cause.PLACEMENT);
         return new Course(
                 epoch + 1,
                 committed,
                 slackWords,
                 ended && !afresh,
-                recoveries + (loss ? 1 : 0),
-                rollbacks + (loss ? command.moves().size() : 0),
+                recoveries + (lost > 0 ? 1 : 0),
+                rollbacks + lost,
                 next);
     }
 
@@ -86,12 +74,6 @@ public record Course(
                 : slackWords;
         boolean last = command.verdict() == RunCommand.Verdict.ENDED;
         return new Course(epoch + 1, epoch, slack, last, recoveries, rollbacks, next);
-    }
-
-    /** Says whether an interim checkpoint can still stand in for its shard's. */
-    public boolean isCurrent(Interim interim) {
-        return interim.committed() == committed
-                && interim.incarnation() == shards.get(interim.shard()).owner().incarnation();
     }
 
     Course withoutShards() {

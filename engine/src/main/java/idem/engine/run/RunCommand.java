@@ -1,15 +1,27 @@
 package idem.engine.run;
 
-import idem.engine.checkpoint.Interim;
 import idem.engine.checkpoint.NewLayers;
 import idem.engine.ports.BlobRef;
 import idem.engine.trace.ResultTrace;
+import java.util.Comparator;
 import java.util.List;
 
 /** An entry in the control group's log. One that names an epoch has no effect in any other, so repeats are harmless. */
 public sealed interface RunCommand {
-    /** Gives shards new owners. Any {@code interims} of theirs take the place of their committed checkpoints. */
-    record Reassign(int epoch, Cause cause, List<Move> moves, List<Interim> interims) implements RunCommand {}
+    /** Gives shards new owners. */
+    record Reassign(int epoch, List<Move> moves) implements RunCommand {
+        public long count(Cause cause) {
+            return moves.stream().filter(move -> move.cause() == cause).count();
+        }
+
+        /** Returns the gravest of the causes. */
+        public Cause cause() {
+            return moves.stream()
+                    .map(Move::cause)
+                    .max(Comparator.naturalOrder())
+                    .orElse(Cause.PLACEMENT);
+        }
+    }
 
     /** Commits a checkpoint of every shard, in shard order. */
     record Commit(int epoch, List<NewLayers> layers, Verdict verdict) implements RunCommand {}
@@ -24,9 +36,9 @@ public sealed interface RunCommand {
 
     record Cancel() implements RunCommand {}
 
-    record Move(int shard, int node) {}
+    record Move(int shard, int node, Cause cause) {}
 
-    /** Why shards get new owners. */
+    /** Why a shard gets a new owner, from the mildest to the gravest. */
     enum Cause {
         /** Their first placement, or a better one. */
         PLACEMENT,

@@ -6,6 +6,6 @@ import java.util.List;
 /**
  * The control group's record of one shard.
  *
- * @param checkpoint its latest committed one, or the {@link Interim} that its owner began with; oldest layer first; empty means the state that the wiring left
+ * @param checkpoint its latest committed one, oldest layer first; empty means the state that the wiring left
  */
 public record ShardRecord(Owner owner, List<Layer> checkpoint) {}

@@ -5,7 +5,6 @@ import idem.engine.checkpoint.LayerBlob;
 import idem.engine.checkpoint.NewLayers;
 import idem.engine.links.Links;
 import idem.engine.protocol.Census;
-import idem.engine.protocol.Direction;
 import idem.engine.protocol.Report;
 import idem.engine.snapshot.Image;
 import idem.engine.snapshot.ImageChain;
@@ -26,7 +25,13 @@ final class Checkpoints {
     private final Surroundings world;
     private final Driver driver;
     private final Links links;
-    private List<Layer> committed = List.of();
+    /** The checkpoint that the control group names. */
+    private List<Layer> recorded = List.of();
+
+    /** Has a layer for each blob of the chain. It differs from the record if the shard began with the wiring's image, or an interim. */
+    private List<Layer> builtOn = List.of();
+
+    private long committedBytes;
     private ImageChain chain = ImageChain.EMPTY;
 
     private @Nullable Taken unsealed;
@@ -47,35 +52,43 @@ final class Checkpoints {
     /** Builds on the wiring's image only if it is large. A small one would cost each restore more than it saves. */
     void startFromInitial(int lengthBytes, ImageChain initial) {
         if (lengthBytes >= LEAST_INITIAL_BYTES) {
-            startFrom(List.of(Layer.initial(lengthBytes)), initial);
+            startFrom(List.of(), List.of(Layer.initial(lengthBytes)), initial);
         }
     }
 
-    void startFrom(List<Layer> layers, ImageChain restored) {
-        committed = layers;
+    void startFrom(List<Layer> checkpoint, List<Layer> layers, ImageChain restored) {
+        recorded = checkpoint;
+        builtOn = layers;
         chain = restored;
+        committedBytes = committed().stream().mapToLong(Layer::lengthBytes).sum();
     }
 
+    /** Lists what another node would have to fetch to start the shard. */
     List<Layer> committed() {
-        return committed;
+        return recorded.isEmpty() ? builtOn.stream().filter(Layer::isInitial).toList() : recorded;
     }
 
-    /**
-     * Returns what an image may build on. Storing anew what a layer holds repairs a lost copy, and sheds the batches
-     * that fill an interim's.
-     */
-    ImageChain foundation(Direction.Standing standing) {
-        int epoch = standing.epoch();
+    long committedBytes() {
+        return committedBytes;
+    }
+
+    List<Layer> builtOn() {
+        return builtOn;
+    }
+
+    /** Returns what an image may build on. Storing anew what a layer holds repairs a lost copy. */
+    ImageChain foundation(int epoch) {
         ImageChain usable = chain;
         for (int position = 0; position < chain.length(); position++) {
-            Layer layer = committed.get(position);
+            Layer layer = builtOn.get(position);
             // Shards take turns, to spread the cost.
             boolean old = epoch - layer.epoch() > LEAST_LAYER_EPOCHS + shard % LEAST_LAYER_EPOCHS;
-            boolean interim = layer.epoch() > standing.committed();
+
             usable = usable.stored(
                     position,
                     layer.lengthBytes(),
-                    layer.isInitial() || (!old && !interim && world.blobs().isFullyHeld(layer.epoch(), layer.blob())));
+                    layer.isInitial()
+                            || (!old && !layer.isInMemory() && world.blobs().isFullyHeld(layer.epoch(), layer.blob())));
         }
         return usable;
     }
@@ -116,7 +129,7 @@ final class Checkpoints {
     }
 
     /** Returns the content of the new layers of a checkpoint, and accounts for them. */
-    List<byte[]> layersOf(Image image, List<Links.InFlight> batches, long snapshotNs) {
+    private List<byte[]> layersOf(Image image, List<Links.InFlight> batches, long snapshotNs) {
         List<byte[]> contents = new ArrayList<>(LayerBlob.of(image.blob(), batches));
         if (image.survivors() != null) {
             contents.addFirst(image.survivors());
@@ -126,11 +139,10 @@ final class Checkpoints {
         return contents;
     }
 
-    /** Describes layers that build on those of {@link #committed} that are {@code kept}, as the control group knows them. */
-    NewLayers onTop(List<Layer> layers, int kept) {
+    /** Describes layers that build on those of {@link #builtOn} that are {@code kept}, as the control group knows them. */
+    private NewLayers onTop(List<Layer> layers, int kept) {
         var added = new NewLayers(layers, kept);
-        boolean unrecorded = !committed.isEmpty() && committed.getLast().isInitial();
-        return unrecorded ? new NewLayers(added.on(committed), 0) : added;
+        return builtOn.equals(recorded) ? added : new NewLayers(added.on(builtOn), 0);
     }
 
     /** Ends the open epoch, and says whether it did so by committing this shard's checkpoint. */
@@ -143,8 +155,8 @@ final class Checkpoints {
         if (last == null || last.epoch() != committedEpoch) {
             return false;
         }
-        committed = last.layer().on(committed);
-        chain = last.chain();
+        List<Layer> layers = last.layer().on(recorded);
+        startFrom(layers, layers, last.chain());
         return true;
     }
 }

@@ -1,6 +1,5 @@
 package idem.engine.shard;
 
-import idem.engine.checkpoint.Interim;
 import idem.engine.protocol.Report;
 import idem.engine.trace.Birth;
 
@@ -23,7 +22,8 @@ public interface Driver {
     /** The shard's checkpoint of {@code epoch} is stored. */
     void checkpointed(int epoch, Report.Checkpoint checkpoint);
 
-    void stored(Interim interim);
+    /** The shard has sent its successor an interim checkpoint. */
+    void offered(long bytes, long snapshotNs);
 
     /** The shard is storing a checkpoint, whose image kept it from running for {@code snapshotNs}. */
     void wrote(long imageBytes, long batchBytes, long snapshotNs);

@@ -27,6 +27,11 @@ final class Meter {
         newer = older;
     }
 
+    /** Hears how much work that no committed checkpoint holds was done by earlier owners. */
+    void inherit(long replayNs) {
+        committedUrgentNs = -replayNs;
+    }
+
     /** Returns the total. */
     long spent(long ns) {
         busyNs += ns;

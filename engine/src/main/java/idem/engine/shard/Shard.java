@@ -37,6 +37,7 @@ import idem.engine.serving.PopulationImage;
 import idem.engine.serving.Server;
 import idem.engine.serving.Services;
 import idem.engine.snapshot.Image;
+import idem.engine.snapshot.ImageChain;
 import idem.engine.snapshot.ImageReader;
 import idem.engine.snapshot.ImageWriter;
 import idem.engine.tasks.TaskImage;
@@ -130,7 +131,7 @@ public final class Shard {
         server = new Server(
                 population, services, this::isSliceOver, world.tuning().roundTrips());
         checkpoints = new Checkpoints(index, world, driver, links);
-        interims = new Interims(index, incarnation, world, driver, checkpoints);
+        interims = new Interims(index, incarnation, world, checkpoints);
     }
 
     public void start(byte[] initialImage) {
@@ -140,8 +141,12 @@ public final class Shard {
         begin();
     }
 
-    /** Takes the content of each layer's blob. */
-    public void restore(List<Layer> layers, List<byte[]> blobs) {
+    /**
+     * Takes the content of the blob of each of {@code layers}, which are the committed {@code checkpoint}'s or an interim's.
+     *
+     * @param replayNs the work between the two
+     */
+    public void restore(List<Layer> checkpoint, List<Layer> layers, List<byte[]> blobs, long replayNs) {
         List<byte[]> contents = IntStream.range(0, layers.size())
                 .mapToObj(i -> layers.get(i).within(blobs.get(i)))
                 .toList();
@@ -156,8 +161,9 @@ public final class Shard {
         futures.restore(in);
         results.read(in);
         links.resume(in.readLongs());
-        checkpoints.startFrom(layers, in.chain());
-        interims.observe(0, layers.getLast().lengthBytes());
+        checkpoints.startFrom(checkpoint, layers, in.chain());
+        interims.observe(0, layers.get(in.chain().length() - 1).lengthBytes());
+        meter.inherit(replayNs);
         begin();
     }
 
@@ -218,9 +224,18 @@ public final class Shard {
         results.saved(lastResult);
     }
 
-    /** Has {@code node} fetch what it needs to take this shard over. */
-    public void handOver(int node) {
-        interims.handOver(node);
+    /** Has {@code node} keep what it needs to take this shard over, either soon or if this one is lost. */
+    public void nameSuccessor(int node, boolean moving) {
+        interims.name(node, moving);
+    }
+
+    /** Hears that the successor has all of an offer. */
+    public void prefetched(int offer) {
+        interims.confirm(offer);
+    }
+
+    public boolean wantsSuccessor() {
+        return interims.wantsSuccessor();
     }
 
     /** Sends {@code node} about {@code ns} of its tasks, as {@link TaskQueue#lend} chooses them. */
@@ -254,11 +269,11 @@ public final class Shard {
         if (standing.checkpointWanted() && links.checkpointed() < standing.epoch()) {
             stage = Occupation.Stage.CHECKPOINT;
             checkpoint(standing.epoch());
-        } else if (interims.isDue(exposureNs(), links.logBytes(), server.steps())) {
+        } else if (interims.isDue(enteredNs, replayNs(), links.logBytes(), server.steps(), hasAwakeObjects())) {
             stage = Occupation.Stage.CHECKPOINT;
             takeInterim();
         }
-        interims.offerIfOwed();
+        interims.offerIfOwed(standing.epoch(), enteredNs);
         if (work == Work.TASKS && tasks.size() > 0) {
             beginSlice(work);
             int tasksBefore = tasks.size();
@@ -293,7 +308,7 @@ public final class Shard {
     /** Gives up whatever is being stored. */
     public void dismiss() {
         results.cancel();
-        interims.discard();
+
         var _ = checkpoints.close(-1);
     }
 
@@ -330,9 +345,9 @@ public final class Shard {
         return links.logBytes() + subscriptions.backlogBytes() + population.backlogBytes() + results.backlogBytes();
     }
 
-    /** Estimates how long a replay from the latest stored checkpoint would take. */
+    /** Estimates how long a replay from the latest checkpoint that another node has would take. */
     public long exposureNs() {
-        return meter.exposureNs(remotePackets()) - interims.savedReplayNs();
+        return replayNs() - interims.sparedReplayNs();
     }
 
     /** Returns what the shard has done since the last call, or null if that is too recent. The host may call it at any time. */
@@ -407,7 +422,7 @@ public final class Shard {
         links.flush();
         subscriptions.checkpoint(futures);
 
-        Snapshot snapshot = snapshot();
+        Snapshot snapshot = snapshot(checkpoints.foundation(epoch));
         Image image = snapshot.image();
         pin(epoch, snapshot.largeInUse());
         dispatch.flush();
@@ -431,23 +446,17 @@ public final class Shard {
         tracer.begin(WaitKind.CHECKPOINT, startNs);
         dispatch.flush();
         links.flush();
-        Image image = snapshot().image();
+        Image image = snapshot(interims.foundation(standing.epoch())).image();
         long snapshotNs = world.nanoClock().getAsLong() - startNs;
         enteredNs = startNs + snapshotNs;
         interims.observe(snapshotNs, image.newBytes());
-        interims.store(
-                standing,
-                checkpoints.layersOf(image, links.logs(), snapshotNs),
-                image.kept(),
-                exposureNs(),
-                server.steps());
+        long bytes = interims.send(image, links.logs(), standing.epoch(), enteredNs, replayNs(), server.steps());
+        driver.offered(bytes, snapshotNs);
     }
 
-    private Snapshot snapshot() {
+    private Snapshot snapshot(ImageChain foundation) {
         var out = new ImageWriter(
-                world.program().statics(),
-                checkpoints.foundation(standing),
-                world.tuning().paging());
+                world.program().statics(), foundation, world.tuning().paging());
         var held = CellWriter.forCheckpointOf(futures);
         PostImage.write(post, held, out);
         PopulationImage.write(population, services, held, out);
@@ -456,6 +465,10 @@ public final class Shard {
         results.write(out);
         out.writeLongs(links.positions());
         return new Snapshot(out.finish(), largeInUse);
+    }
+
+    private long replayNs() {
+        return meter.exposureNs(remotePackets());
     }
 
     private long remotePackets() {

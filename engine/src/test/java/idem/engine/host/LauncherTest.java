@@ -21,7 +21,7 @@ class LauncherTest {
 
     @Test
     void aCheckpointIsGivenUpOnlyOnceItsBytesHaveStoppedComing() {
-        var launcher = new Launcher(new CompletableFuture<>(), new Trickle(), () -> nowNs);
+        var launcher = new Launcher(new CompletableFuture<>(), new Trickle(), () -> nowNs, 0);
         var layer = new Layer(3, new BlobRef("0".repeat(64), 37 << 20, List.of(1, 2, 3)), 0, 37 << 20);
         launcher.launch(
                 7,

@@ -81,7 +81,7 @@ final class ModelRun {
     /** Returns where the shards of those who are no longer members went. */
     Map<Integer, Integer> shrinkTo(List<Member> survivors) {
         members = survivors;
-        Map<Integer, Integer> chosen = rebalancer.house(owners.clone(), members);
+        Map<Integer, Integer> chosen = rebalancer.house(owners.clone(), members, Map.of());
         move(chosen);
         return chosen;
     }

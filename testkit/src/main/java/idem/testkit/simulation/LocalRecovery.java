@@ -29,7 +29,9 @@ record LocalRecovery(Cluster cluster) implements Checker {
         }
         for (RunCommand.Move move : reassign.moves()) {
             Node owner = cluster.nodes.get(before.ownerOf(move.shard()));
-            if (!owner.isDead() && !cluster.suspected.contains(owner.number)) {
+            if (move.cause() == RunCommand.Cause.LOST_NODE
+                    && !owner.isDead()
+                    && !cluster.suspected.contains(owner.number)) {
                 breach.accept("shard " + move.shard() + " was rolled back, though its node was never suspected");
             }
         }

@@ -4,6 +4,8 @@ import idem.engine.host.HostSettings;
 import idem.engine.host.RunHost;
 import idem.engine.ports.Network;
 import idem.engine.ports.Threads;
+import idem.engine.protocol.Direction;
+import idem.engine.wire.PacketKind;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -24,6 +26,8 @@ final class Node implements Network, Threads {
     RunHost host;
     final NodeBlobs blobs;
     boolean draining;
+
+    /** Checkpoints are not counted, whether they come from a disk or from a shard. */
     long bytesFromOthers;
 
     private final Cluster cluster;
@@ -97,7 +101,7 @@ final class Node implements Network, Threads {
             return;
         }
         cluster.wires.send(machine, receiver, () -> {
-            receiver.bytesFromOthers += node == number ? 0 : packet.length;
+            receiver.bytesFromOthers += node == number || isCheckpoint(packet) ? 0 : packet.length;
             receiver.receive(number, packet);
         });
     }
@@ -106,6 +110,11 @@ final class Node implements Network, Threads {
     @Override
     public boolean sharesWrites() {
         return cores < 3;
+    }
+
+    private static boolean isCheckpoint(byte[] packet) {
+        return PacketKind.of(packet) == PacketKind.DIRECTION
+                && Direction.CODEC.decode(PacketKind.body(packet)) instanceof Direction.Prefetch;
     }
 
     private void receive(int from, byte[] packet) {

@@ -23,6 +23,10 @@ import org.jspecify.annotations.Nullable;
 /** One run of a program under one schedule of faults, with a checker for each promise. */
 public final class Simulation {
     private static final int MOST_VIOLATIONS = 3;
+    private static final Map<String, String> HOST_COVERAGE = Map.of(
+            "shards_restored", "shards restored from a checkpoint",
+            "moves_from_interims", "shards moved with an interim checkpoint",
+            "recoveries_from_interims", "shards recovered with an interim checkpoint");
 
     final Cluster cluster;
     private final long seed;
@@ -89,8 +93,10 @@ public final class Simulation {
         Coverage coverage = cluster.coverage;
         coverage.count("runs " + seen.phase().name().toLowerCase(Locale.ROOT));
         coverage.add("virtual seconds", cluster.timeline.nowNs() / Timeline.SECOND);
-        cluster.nodes.forEach(node -> coverage.add(
-                "shards restored from a checkpoint", node.host.counters().getOrDefault("shards_restored", 0L)));
+        for (Node node : cluster.nodes) {
+            Map<String, Long> counters = node.host.counters();
+            HOST_COVERAGE.forEach((counter, what) -> coverage.add(what, counters.getOrDefault(counter, 0L)));
+        }
         return new Verdict(seed, List.copyOf(violations), coverage, cluster.timeline.trace());
     }
 
@@ -109,13 +115,6 @@ public final class Simulation {
         checkers.forEach((promise, checker) -> checker.committed(before, entry.command, entry.state, breach(promise)));
         if (entry.command != null && seen.course().epoch() != before.course().epoch()) {
             cluster.coverage.count(describe(entry.command));
-            if (entry.command instanceof RunCommand.Reassign reassign) {
-                cluster.coverage.add(
-                        reassign.cause() == RunCommand.Cause.PLACEMENT
-                                ? "shards moved with an interim checkpoint"
-                                : "shards recovered with an interim checkpoint",
-                        reassign.interims().size());
-            }
             faults.epochEnded();
         }
     }

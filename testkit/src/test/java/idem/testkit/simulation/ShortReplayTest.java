@@ -35,12 +35,12 @@ class ShortReplayTest {
         int owner = script.state().ownerOf(0);
         script.cluster.nodes.get(owner).draining = true;
         script.runUntil(() -> script.state().ownerOf(0) != owner);
-        assertThat(startsAfterTheLastCommit()).isTrue();
         script.cluster.storage.destroyCheckpoints();
 
         assertThat(script.finish().violations()).isEmpty();
         assertThat(script.state().phase()).isEqualTo(Phase.FINISHED);
         assertThat(script.state().recoveries()).isZero();
+        assertThat(script.count("moves_from_interims")).isPositive();
     }
 
     @Test
@@ -53,9 +53,22 @@ class ShortReplayTest {
         script.cluster.crash(script.machineOf("grinder"));
         script.runUntil(() -> script.state().recoveries() == 1);
 
-        assertThat(startsAfterTheLastCommit()).isTrue();
         assertThat(script.finish().violations()).isEmpty();
         assertThat(script.state().results()).hasSize(RESULTS);
+        assertThat(script.count("recoveries_from_interims")).isEqualTo(1);
+    }
+
+    @Test
+    void anInterimThatIsLostWithItsSuccessorCostsOnlyTheReplayFromTheCommit() {
+        awaitCommits(2);
+        long committed = script.state().committedEpoch();
+        script.cluster.nodes.get(script.state().ownerOf(0)).draining = true;
+        script.runUntil(() -> script.count("moves_from_interims") == 1);
+        assertThat(script.state().committedEpoch()).isEqualTo(committed);
+        script.cluster.crash(script.machineOf("grinder"));
+        assertThat(script.finish().violations()).isEmpty();
+        assertThat(script.state().results()).hasSize(RESULTS);
+        assertThat(script.count("shards_started")).isEqualTo(1);
     }
 
     private void awaitCommits(int commits) {
@@ -63,17 +76,6 @@ class ShortReplayTest {
             long committed = script.state().committedEpoch();
             script.runUntil(() -> script.state().committedEpoch() > committed);
         }
-    }
-
-    private boolean startsAfterTheLastCommit() {
-        return script.state()
-                        .course()
-                        .shards()
-                        .getFirst()
-                        .checkpoint()
-                        .getLast()
-                        .epoch()
-                > script.state().committedEpoch();
     }
 
     public static final class Grinder implements Program {

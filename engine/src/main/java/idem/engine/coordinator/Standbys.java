@@ -1,0 +1,69 @@
+package idem.engine.coordinator;
+
+import idem.engine.ports.Network;
+import idem.engine.protocol.Direction;
+import idem.engine.protocol.Offer;
+import idem.engine.protocol.Report;
+import idem.engine.protocol.Succession;
+import idem.engine.run.Course;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+
+/** Knows which nodes have other nodes' shards in memory, in case those are lost. The hosts' reports tell a new leader. */
+final class Standbys {
+    /** Each choice looks at every shard, so those who ask are answered together. */
+    private static final long GAP_NS_PER_SHARD = 250_000;
+
+    private final Network network;
+    private final Map<Integer, Standby> byShard = new HashMap<>();
+    private final Set<Integer> wanted = new TreeSet<>();
+    private long dueNs;
+
+    private record Standby(int node, Offer.Id offer) {}
+
+    Standbys(Network network, long nowNs) {
+        this.network = network;
+        dueNs = nowNs;
+    }
+
+    void hear(int node, Report.Standbys report, Course course) {
+        wanted.addAll(report.wanted());
+        for (Offer.Id offer : report.held()) {
+            Standby known = byShard.get(offer.shard());
+            if (isCurrent(offer, course)
+                    && (known == null || !isCurrent(known.offer, course) || known.offer.number() < offer.number())) {
+                byShard.put(offer.shard(), new Standby(node, offer));
+            }
+        }
+    }
+
+    /** Returns the successor of each shard that has one. */
+    Map<Integer, Integer> successors(Course course) {
+        byShard.values().removeIf(standby -> !isCurrent(standby.offer, course));
+        Map<Integer, Integer> nodes = new TreeMap<>();
+        byShard.forEach((shard, standby) -> nodes.put(shard, standby.node));
+        return nodes;
+    }
+
+    /** Returns the shards to find successors for now. */
+    Set<Integer> due(long nowNs) {
+        return nowNs - dueNs >= 0 ? wanted : Set.of();
+    }
+
+    /** A shard that gets no answer asks again. */
+    void name(Map<Integer, Integer> nodesByShard, Course course, long nowNs) {
+        nodesByShard.forEach((shard, node) -> network.toHost(
+                course.shards().get(shard).owner().node(),
+                new Direction.Successors(List.of(new Succession(shard, node)), false).toPacket()));
+        wanted.clear();
+        dueNs = nowNs + GAP_NS_PER_SHARD * course.shards().size();
+    }
+
+    private static boolean isCurrent(Offer.Id offer, Course course) {
+        return course.shards().get(offer.shard()).owner().incarnation() == offer.incarnation();
+    }
+}
