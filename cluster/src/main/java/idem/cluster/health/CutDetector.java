@@ -16,6 +16,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 
 /**
  * Turns accusations into verdicts, for one term of a leader. A node is suspected if it leaves a challenge unanswered, for
@@ -70,6 +71,7 @@ final class CutDetector {
     private final Map<Integer, NodeRecord> members = new HashMap<>();
     private List<NodeRecord> records = List.of();
     private List<NodeRecord> live = List.of();
+    private Set<Integer> accused = Set.of();
     private long nowMs;
     /** When a crowd's time is up. It never comes sooner, or the last to answer would be suspected as the first did. */
     private long crowdDueMs;
@@ -154,6 +156,17 @@ final class CutDetector {
         }
         if (!committing) {
             decide();
+        }
+        warnOfAccused();
+    }
+
+    private void warnOfAccused() {
+        Set<Integer> latest = casesThatAre(open -> open.weight() == ENOUGH_JUDGES).stream()
+                .map(open -> open.node.node())
+                .collect(Collectors.toSet());
+        if (!latest.equals(accused)) {
+            accused = latest;
+            court.accused(latest);
         }
     }
 

@@ -10,6 +10,7 @@ import idem.cluster.transport.Service;
 import idem.cluster.transport.Transport;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -28,6 +29,9 @@ public final class Health implements LinkListener {
     /** The control group, as a leader has it. Any thread may call it. */
     public interface Court {
         Roster roster();
+
+        /** Hears which live nodes several judges accuse, whenever that changes. They have yet to fail a challenge. */
+        void accused(Set<Integer> nodes);
 
         /** Completes once the roster shows the verdict, or it has been given up on. */
         CompletableFuture<?> commit(Entry verdict);

@@ -78,6 +78,12 @@ final class Coordinators {
         });
     }
 
+    /** May be called from any thread. */
+    void accused(Set<Integer> nodes) {
+        execute(() -> List.copyOf(byRun.entrySet())
+                .forEach(run -> guarded(run.getKey(), () -> run.getValue().accused(nodes))));
+    }
+
     Progress progress(long run) {
         return progress.getOrDefault(run, new Progress(0, 0));
     }

@@ -5,6 +5,7 @@ import idem.cluster.consensus.Replica;
 import idem.cluster.health.Health;
 import idem.cluster.ledger.Entry;
 import idem.cluster.ledger.Ledger;
+import idem.cluster.ledger.Roster;
 import idem.cluster.ledger.RunRecord;
 import idem.cluster.membership.Membership;
 import idem.cluster.protocol.Calls;
@@ -50,9 +51,10 @@ public final class Leadership implements Catalogue {
         this.clock = new AwakeClock(loop.nanoTime());
         this.seats = new SeatKeeper(term, calls, clock);
         this.health = membership.health();
-        health.preside(term);
+
         this.registrar = new Registrar(term, calls, seats, membership::publish);
         this.coordinators = new Coordinators(term, ports, coordinating);
+        health.preside(new Court(term, coordinators));
         this.runs = new RunDesk(term, clock, coordinators);
         this.nodes = new NodeDesk(term, seats);
         this.recovery = new RecoveryDesk(term, calls.era());
@@ -135,6 +137,23 @@ public final class Leadership implements Catalogue {
         health.adjourn();
         coordinators.close();
         runs.close();
+    }
+
+    private record Court(Term term, Coordinators coordinators) implements Health.Court {
+        @Override
+        public Roster roster() {
+            return term.ledger().roster();
+        }
+
+        @Override
+        public void accused(Set<Integer> nodes) {
+            coordinators.accused(nodes);
+        }
+
+        @Override
+        public CompletableFuture<?> commit(Entry verdict) {
+            return term.commit(verdict);
+        }
     }
 
     private Reply status(Ledger ledger) {

@@ -1,10 +1,8 @@
 package idem.cluster.leader;
 
 import idem.cluster.consensus.Replica;
-import idem.cluster.health.Health;
 import idem.cluster.ledger.Entry;
 import idem.cluster.ledger.Ledger;
-import idem.cluster.ledger.Roster;
 import idem.cluster.protocol.Leader;
 import idem.cluster.time.Loop;
 import java.util.concurrent.CompletableFuture;
@@ -14,19 +12,13 @@ import java.util.concurrent.CompletableFuture;
  *
  * @param loop the node's control thread
  */
-record Term(Leader leader, Replica voter, Reads reads, Loop loop) implements Health.Court {
+record Term(Leader leader, Replica voter, Reads reads, Loop loop) {
     Ledger ledger() {
         return voter.ledger();
     }
 
-    @Override
-    public Roster roster() {
-        return ledger().roster();
-    }
-
     /** Completes on the control thread, once the entry has been applied. */
-    @Override
-    public CompletableFuture<Ledger> commit(Entry entry) {
+    CompletableFuture<Ledger> commit(Entry entry) {
         return onThread(voter.propose(leader.term(), entry));
     }
 

@@ -59,6 +59,7 @@ public final class Coordinator {
     private final Standbys standbys;
     private final OutcomeCollector outcomes = new OutcomeCollector();
     private List<Member> live = List.of();
+    private Set<Integer> accused = Set.of();
     private int liveCores;
     private @Nullable Known known;
     private TerminationDetector termination = TerminationDetector.UNKNOWN;
@@ -132,6 +133,14 @@ public final class Coordinator {
         }
     }
 
+    /** Hears which nodes are accused, and takes them for lost without waiting for the verdict. */
+    public synchronized void accused(Set<Integer> nodes) {
+        accused = nodes;
+        if (known != null) {
+            decide(known);
+        }
+    }
+
     public synchronized Progress progress() {
         return new Progress(
                 statuses.values().stream()
@@ -189,7 +198,7 @@ public final class Coordinator {
             return;
         }
         Course course = now.state.course();
-        boolean lost = hasOwnersOutside(now, live);
+        boolean lost = hasOwnersOutside(now, trusted());
         if (!lost) {
             quarantine.judge(statuses, now.epoch.owners(), nanoClock.getAsLong());
         }
@@ -231,6 +240,7 @@ public final class Coordinator {
                                 home.getKey(),
                                 home.getValue(),
                                 coresByNode.containsKey(now.nodes[home.getKey()])
+                                                && !accused.contains(now.nodes[home.getKey()])
                                         ? RunCommand.Cause.PLACEMENT
                                         : RunCommand.Cause.LOST_NODE))
                         .toList());
@@ -276,7 +286,11 @@ public final class Coordinator {
     }
 
     private List<Member> admitted() {
-        return quarantine.admitted(live, nanoClock.getAsLong());
+        return quarantine.admitted(trusted(), nanoClock.getAsLong());
+    }
+
+    private List<Member> trusted() {
+        return live.stream().filter(member -> !accused.contains(member.node())).toList();
     }
 
     private static boolean hasOwnersOutside(Known now, List<Member> members) {
