@@ -18,6 +18,7 @@ import idem.engine.run.ShardRecord;
 import idem.engine.wire.RecordCodec;
 import idem.verifier.outcome.Outcome;
 import java.lang.System.Logger.Level;
+import java.util.Collections;
 import java.util.DoubleSummaryStatistics;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -59,7 +60,7 @@ public final class Coordinator {
     private final Standbys standbys;
     private final OutcomeCollector outcomes = new OutcomeCollector();
     private List<Member> live = List.of();
-    private Set<Integer> accused = Set.of();
+
     private int liveCores;
     private @Nullable Known known;
     private TerminationDetector termination = TerminationDetector.UNKNOWN;
@@ -133,11 +134,22 @@ public final class Coordinator {
         }
     }
 
-    /** Hears which nodes are accused, and takes them for lost without waiting for the verdict. */
+    /**
+     * Hears which nodes are accused, and has successors fetch their shards while the verdict is awaited. If they are too
+     * many for a rack, the cluster is probably overloaded, and must not be given more to do.
+     */
     public synchronized void accused(Set<Integer> nodes) {
-        accused = nodes;
-        if (known != null) {
-            decide(known);
+        if (known == null
+                || nodes.size() > Math.ceilDiv(live.size(), 4)
+                || Collections.disjoint(nodes, known.epoch.owners())) {
+            return;
+        }
+        List<Member> trusted = admitted().stream()
+                .filter(member -> !nodes.contains(member.node()))
+                .toList();
+        if (!trusted.isEmpty()) {
+            Course course = known.state.course();
+            standbys.prepare(known.rebalancer.house(known.nodes, trusted, standbys.successors(course)), course);
         }
     }
 
@@ -198,7 +210,7 @@ public final class Coordinator {
             return;
         }
         Course course = now.state.course();
-        boolean lost = hasOwnersOutside(now, trusted());
+        boolean lost = hasOwnersOutside(now, live);
         if (!lost) {
             quarantine.judge(statuses, now.epoch.owners(), nanoClock.getAsLong());
         }
@@ -240,7 +252,6 @@ public final class Coordinator {
                                 home.getKey(),
                                 home.getValue(),
                                 coresByNode.containsKey(now.nodes[home.getKey()])
-                                                && !accused.contains(now.nodes[home.getKey()])
                                         ? RunCommand.Cause.PLACEMENT
                                         : RunCommand.Cause.LOST_NODE))
                         .toList());
@@ -286,11 +297,7 @@ public final class Coordinator {
     }
 
     private List<Member> admitted() {
-        return quarantine.admitted(trusted(), nanoClock.getAsLong());
-    }
-
-    private List<Member> trusted() {
-        return live.stream().filter(member -> !accused.contains(member.node())).toList();
+        return quarantine.admitted(live, nanoClock.getAsLong());
     }
 
     private static boolean hasOwnersOutside(Known now, List<Member> members) {

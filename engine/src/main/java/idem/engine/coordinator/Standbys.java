@@ -6,6 +6,7 @@ import idem.engine.protocol.Offer;
 import idem.engine.protocol.Report;
 import idem.engine.protocol.Succession;
 import idem.engine.run.Course;
+import idem.engine.run.ShardRecord;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -61,6 +62,20 @@ final class Standbys {
                 new Direction.Successors(List.of(new Succession(shard, node)), false).toPacket()));
         wanted.clear();
         dueNs = nowNs + GAP_NS_PER_SHARD * course.shards().size();
+    }
+
+    /** Has nodes fetch the committed checkpoints of shards that are likely to be lost, unless they are their successors already. */
+    void prepare(Map<Integer, Integer> nodesByShard, Course course) {
+        nodesByShard.forEach((shard, node) -> {
+            ShardRecord record = course.shards().get(shard);
+            Standby known = byShard.get(shard);
+            if (known == null || known.node != node) {
+                var id = new Offer.Id(shard, record.owner().incarnation(), Offer.Id.BY_COORDINATOR);
+                byShard.put(shard, new Standby(node, id));
+                var offer = new Offer(id, course.epoch(), false, 0, record.checkpoint(), List.of());
+                network.toHost(node, new Direction.Prefetch(offer).toPacket());
+            }
+        });
     }
 
     private static boolean isCurrent(Offer.Id offer, Course course) {

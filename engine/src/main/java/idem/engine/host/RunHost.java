@@ -338,7 +338,9 @@ public final class RunHost implements AutoCloseable {
         Owner owner = outlook.owners().get(id.shard());
         if (owner.incarnation() == id.incarnation()) {
             var _ = launcher.prefetch(offer).thenRun(() -> {
-                network.toHost(owner.node(), new Direction.Prefetched(id).toPacket());
+                if (id.number() != Offer.Id.BY_COORDINATOR) {
+                    network.toHost(owner.node(), new Direction.Prefetched(id).toPacket());
+                }
                 if (offer.moving()) {
                     network.toCoordinator(new Report.Prefetched(id.shard()).toPacket());
                 }

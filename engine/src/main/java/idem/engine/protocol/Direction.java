@@ -39,7 +39,7 @@ public sealed interface Direction {
     /** Names successors for some of the host's shards, which are either about to move or should be guarded against a loss. */
     record Successors(List<Succession> successions, boolean moving) implements Direction {}
 
-    /** From a shard to its successor. */
+    /** From a shard, or the coordinator, to the shard's successor. */
     record Prefetch(Offer offer) implements Direction {}
 
     /** From a successor to the shard, once it has all that was offered. */

@@ -16,7 +16,10 @@ import java.util.List;
  */
 public record Offer(Id id, int epoch, boolean moving, long replayNs, List<Layer> layers, List<byte[]> contents) {
     /** The offers of each incarnation are numbered. */
-    public record Id(int shard, int incarnation, int number) {}
+    public record Id(int shard, int incarnation, int number) {
+        /** Numbers one that the coordinator makes for a shard whose node seems to have failed. */
+        public static final int BY_COORDINATOR = -1;
+    }
 
     public boolean isInterim() {
         return !layers.isEmpty() && layers.getLast().isInMemory();
