@@ -40,6 +40,16 @@ public final class OldBugs {
         return Optional.empty();
     }
 
+    /** The client still reaches each of them, and asks for the status once a second. */
+    public static Optional<String> leadersThatAreCutOffFromTheOtherNodes() {
+        return play(new Scene(Periods.on(5, 3000), 5, 1), scene -> {
+            for (int turn = 0; turn < 20; turn++) {
+                scene.world.partition(List.of(scene.world.leader()), Scene.seconds(3));
+                scene.pass(6.05);
+            }
+        });
+    }
+
     public static Optional<String> drainAfterAHolderLostItsCopies() {
         return play(new Scene(Periods.on(3, 300), 3, 1), scene -> {
             scene.finish();

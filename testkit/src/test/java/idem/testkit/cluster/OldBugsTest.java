@@ -40,8 +40,7 @@ class OldBugsTest {
     void aDeposedLeaderThatAnswersReads() throws Exception {
         var done = new MethodInsnNode(
                 Opcodes.INVOKESTATIC, FUTURE, "completedFuture", "(Ljava/lang/Object;)L" + FUTURE + ";");
-        assertFound(
-                "P2: a read showed",
+        assertShown("leadersThatAreCutOffFromTheOtherNodes", "P2: a read showed",
                 Patch.result(CLUSTER + "leader/Reads", "confirm", new InsnNode(Opcodes.ACONST_NULL), done));
     }
 
