@@ -24,12 +24,13 @@ final class Placer {
     private static final int IDLEST_TRIED = 4;
 
     /** What counts against a node when a shard is housed. Each outweighs all the lesser ones together. */
-    static final int COLD = 1;
+    static final int TAKEN = 1;
 
-    static final int OVER_QUOTA = 2;
-    static final int UNPREPARED = 4;
-    static final int NO_ROOM = 8;
-    static final int OWN_NODE = 16;
+    static final int COLD = 2;
+    private static final int OVER_QUOTA = 4;
+    static final int UNPREPARED = 8;
+    private static final int NO_ROOM = 16;
+    static final int OWN_NODE = 32;
 
     /** Bounds a search to a small part of a second. The next one goes on from where it ended. */
     private static final int MOST_SHARDS_WEIGHED = 100_000;

@@ -42,6 +42,10 @@ public final class Rebalancer {
     private final long[] stateBytes;
     private final Map<Integer, Long> roomBytesByNode = new HashMap<>();
     private final List<LoadEstimator.Sample> unmeasured = new ArrayList<>();
+
+    /** The nodes that have run some of the shards, and so have compiled the program. */
+    private final BitSet warm = new BitSet();
+
     private int[] lastOwners = {};
     private long measuredNs;
     private long searchDueNs;
@@ -62,6 +66,9 @@ public final class Rebalancer {
     /** Hears how much state a node may be given, and what its shards have done. */
     public void hear(int node, long roomBytes, List<ShardLoad> shards, long nowNs) {
         roomBytesByNode.put(node, roomBytes);
+        if (!shards.isEmpty()) {
+            warm.set(node);
+        }
 
         unmeasured.add(new LoadEstimator.Sample(node, shards));
         if (nowNs - measuredNs >= ROUND_NS) {
@@ -87,20 +94,11 @@ public final class Rebalancer {
 
     /**
      * Finds nodes for the shards whose owners are not among {@code members}. The run is waiting, so a shard goes to its
-     * successor if it has one, and a node that runs nothing comes last: it may have compiled nothing.
+     * successor if it has one, and a node that has compiled nothing comes last.
      */
     public Map<Integer, Integer> house(int[] owners, List<Member> members, Map<Integer, Integer> successors) {
         List<Member> willing = willing(members);
-        int[] nodes = willing.stream().mapToInt(Member::node).toArray();
-        BitSet warm = setOf(IntStream.of(owners));
-        int[] prepared = IntStream.range(0, owners.length)
-                .map(shard -> successors.getOrDefault(shard, NOWHERE))
-                .toArray();
-        int[] chosen = Placer.house(
-                forecast(owners, willing),
-                (shard, position) -> (prepared[shard] == nodes[position] ? 0 : Placer.UNPREPARED)
-                        + (warm.get(nodes[position]) ? 0 : Placer.COLD));
-        Map<Integer, Integer> moves = moves(owners, chosen, willing);
+        Map<Integer, Integer> moves = moves(owners, choose(owners, owners, willing, successors), willing);
         // Those of a node that should run nothing are in no hurry, and are left to improve.
         Set<Integer> present = members.stream().map(Member::node).collect(Collectors.toSet());
         moves.keySet().removeIf(shard -> present.contains(owners[shard]));
@@ -112,17 +110,11 @@ public final class Rebalancer {
     public Map<Integer, Integer> successors(
             int[] owners, List<Member> members, Set<Integer> shards, Map<Integer, Integer> known) {
         List<Member> willing = willing(members);
-        int[] nodes = willing.stream().mapToInt(Member::node).toArray();
-        BitSet warm = setOf(IntStream.of(owners));
-        BitSet taken = setOf(known.values().stream().mapToInt(node -> node));
         int[] without = owners.clone();
         shards.forEach(shard -> without[shard] = NOWHERE);
-        int[] chosen = Placer.house(
-                forecast(without, willing),
-                (shard, position) -> (owners[shard] == nodes[position] ? Placer.OWN_NODE : 0)
-                        + (taken.get(nodes[position]) ? Placer.OVER_QUOTA : 0)
-                        + (warm.get(nodes[position]) ? 0 : Placer.COLD));
-        Map<Integer, Integer> successors = moves(owners, chosen, willing);
+        Map<Integer, Integer> others = new HashMap<>(known);
+        others.keySet().removeAll(shards);
+        Map<Integer, Integer> successors = moves(owners, choose(owners, without, willing, others), willing);
         successors.keySet().retainAll(shards);
         return successors;
     }
@@ -171,6 +163,26 @@ public final class Rebalancer {
                 .filter(member -> member.former() != member.node())
                 .forEach(member -> nodesByFormer.put(member.former(), member.node()));
         moves.replaceAll((shard, node) -> nodesByFormer.getOrDefault(owners[shard], node));
+    }
+
+    /** Houses the shards that are not {@code staying}. Replays run side by side only if each has a node to itself. */
+    private int[] choose(int[] owners, int[] staying, List<Member> willing, Map<Integer, Integer> successors) {
+        int[] nodes = willing.stream().mapToInt(Member::node).toArray();
+        IntStream.of(owners).forEach(warm::set);
+        var taken = new BitSet();
+        successors.values().forEach(taken::set);
+        int[] prepared = IntStream.range(0, owners.length)
+                .map(shard -> successors.getOrDefault(shard, NOWHERE))
+                .toArray();
+        return Placer.house(forecast(staying, willing), (shard, position) -> {
+            int node = nodes[position];
+            return node == prepared[shard]
+                    ? 0
+                    : Placer.UNPREPARED
+                            + (node == owners[shard] ? Placer.OWN_NODE : 0)
+                            + (taken.get(node) ? Placer.TAKEN : 0)
+                            + (warm.get(node) ? 0 : Placer.COLD);
+        });
     }
 
     /** Traffic that was known before the loads would make a busy run look as if it only waited. */
@@ -229,10 +241,6 @@ public final class Rebalancer {
     /** A node that has yet to report is taken to have room. */
     private double roomOf(Member member) {
         return (double) roomBytesByNode.getOrDefault(member.node(), Long.MAX_VALUE);
-    }
-
-    private static BitSet setOf(IntStream nodes) {
-        return nodes.collect(BitSet::new, BitSet::set, BitSet::or);
     }
 
     static List<Member> willing(List<Member> live) {

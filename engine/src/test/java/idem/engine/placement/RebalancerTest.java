@@ -7,8 +7,11 @@ import idem.engine.partition.Line;
 import idem.engine.ports.Member;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Random;
+import java.util.Set;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -60,6 +63,19 @@ class RebalancerTest {
                 .hasSize(6)
                 .doesNotHaveDuplicates()
                 .doesNotContain(NODES);
+    }
+
+    @Test
+    void successorsThatAreChosenOneByOneScatterAndGetTheirShards() {
+        run.run(3);
+        Map<Integer, Integer> successors = new HashMap<>();
+        IntStream.range(0, run.owners.length)
+                .filter(shard -> run.owners[shard] == 0)
+                .forEach(shard -> successors.putAll(
+                        run.rebalancer.successors(run.owners, run.members, Set.of(shard), successors)));
+        assertThat(successors.values()).hasSize(6).doesNotHaveDuplicates().doesNotContain(0);
+        assertThat(run.rebalancer.house(run.owners, run.members.subList(1, NODES), successors))
+                .isEqualTo(successors);
     }
 
     @Test

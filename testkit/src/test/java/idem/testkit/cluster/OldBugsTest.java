@@ -40,7 +40,9 @@ class OldBugsTest {
     void aDeposedLeaderThatAnswersReads() throws Exception {
         var done = new MethodInsnNode(
                 Opcodes.INVOKESTATIC, FUTURE, "completedFuture", "(Ljava/lang/Object;)L" + FUTURE + ";");
-        assertShown("leadersThatAreCutOffFromTheOtherNodes", "P2: a read showed",
+        assertShown(
+                "leadersThatAreCutOffFromTheOtherNodes",
+                "P2: a read showed",
                 Patch.result(CLUSTER + "leader/Reads", "confirm", new InsnNode(Opcodes.ACONST_NULL), done));
     }
 

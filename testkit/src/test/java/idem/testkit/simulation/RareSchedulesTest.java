@@ -24,7 +24,7 @@ class RareSchedulesTest {
     /** The shorter rings often end before a fault finds them on one node. */
     @Test
     void aRunThatGathersKeepsEveryPromise() {
-        long moves = IntStream.of(1500, 6000)
+        long moves = IntStream.of(1500, 6000, 18_000)
                 .mapToLong(
                         laps -> countMoves(smallRing(laps), RareSchedulesTest::large, RareSchedulesTest::isOnOneNode))
                 .sum();
