@@ -133,7 +133,8 @@ final class Placer {
         // Shards that seldom meet twice show few of their ties, so no small step leads to where none of them crosses.
         if (placer.waits) {
             var together = new Assignment(forecast);
-            assignment = together.gather() && together.cost() < assignment.cost() ? together : assignment;
+            assignment =
+                    together.gather() && together.cost() < (1 + WORTHWHILE) * assignment.cost() ? together : assignment;
         }
         // Among hundreds of nodes, relieving the one that the run waits for hardly shows in the norm.
         double gain = Math.max(
