@@ -3,6 +3,7 @@ package idem.cli;
 import idem.cluster.transport.Build;
 import java.io.PrintWriter;
 import java.nio.charset.StandardCharsets;
+import java.util.List;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.IVersionProvider;
@@ -16,8 +17,9 @@ import picocli.CommandLine.ScopeType;
         versionProvider = IdemCommand.Version.class,
         synopsisSubcommandLabel = "COMMAND",
         exitCodeListHeading = "Exit codes:%n",
-        exitCodeList = {"0:done", "1:the run failed", "2:bad usage or input", "3:refused by the check"},
-        subcommands = {
+        exitCodeList = {"0:done", "1:the run failed", "2:bad usage or input", "3:refused by the check"})
+public final class IdemCommand {
+    private static final List<Class<?>> SUBCOMMANDS = List.of(
             DemoCommand.class,
             CheckCommand.class,
             ReferenceCommand.class,
@@ -32,9 +34,8 @@ import picocli.CommandLine.ScopeType;
             VerifyCommand.class,
             CancelCommand.class,
             SimulateCommand.class,
-            GenerateCommand.class,
-        })
-public final class IdemCommand {
+            GenerateCommand.class);
+
     @Option(
             names = {"-h", "--help"},
             usageHelp = true,
@@ -67,7 +68,7 @@ public final class IdemCommand {
 
     /** Runs one command line, and returns its exit code. */
     public static int execute(PrintWriter out, PrintWriter err, String... arguments) {
-        CommandLine command = new CommandLine(new IdemCommand())
+        CommandLine command = commandLineFor(arguments)
                 .setOut(out)
                 .setErr(err)
                 .setExpandAtFiles(false)
@@ -81,5 +82,16 @@ public final class IdemCommand {
             out.flush();
             err.flush();
         }
+    }
+
+    /** Reading every subcommand's options would take longer than starting the JVM, so one that is named is read alone. */
+    private static CommandLine commandLineFor(String... arguments) {
+        List<Class<?>> named = SUBCOMMANDS.stream()
+                .filter(type -> arguments.length > 0
+                        && type.getAnnotation(Command.class).name().equals(arguments[0]))
+                .toList();
+        var command = new CommandLine(new IdemCommand());
+        (named.isEmpty() ? SUBCOMMANDS : named).forEach(command::addSubcommand);
+        return command;
     }
 }

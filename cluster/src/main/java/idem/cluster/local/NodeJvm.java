@@ -52,6 +52,9 @@ public final class NodeJvm {
             "-XX:CompileCommand=dontinline,idem.engine.snapshot.ChunkName::of",
             "-XX:CompileCommand=dontinline,idem.engine.trace.Chain::*",
             "-XX:CompileCommand=dontinline,idem.engine.trace.TimeSheet::add*",
+            // Less than half the usual. Inlining what is already compiled doubled the time spent compiling, for no
+            // gain.
+            "-XX:InlineSmallCode=1000",
             // Twice the usual. A program's loops are inlined among its sends, and reload what no longer fits in
             // registers.
             "-XX:LoopUnrollLimit=120",
