@@ -57,7 +57,7 @@ final class NodeCommand extends Subcommand {
     @Option(
             names = "--warm-up",
             paramLabel = "SECONDS",
-            description = "Once joined, exercise the runtime for so long, or until a run comes (default: 20).")
+            description = "Once idle, exercise the runtime for so long, or until a run comes (default: 20).")
     private int warmUpS = Crowding.isCrowded() ? 0 : 20;
 
     @Option(names = "--allow-faults", description = "Let a test inject faults into this node's links.")

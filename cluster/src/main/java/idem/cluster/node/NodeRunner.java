@@ -31,7 +31,7 @@ public final class NodeRunner implements AutoCloseable {
         return runner;
     }
 
-    /** Spends so long on having the runtime compiled, once the node has joined, unless a run comes first. */
+    /** Spends so long on having the runtime compiled, once the node is idle, unless a run comes first. */
     public synchronized void warmUp(Duration length) {
         if (node != null && length.isPositive()) {
             var _ = node.warmUp(length).whenComplete((results, failure) -> {

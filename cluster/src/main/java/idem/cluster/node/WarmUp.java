@@ -23,6 +23,9 @@ final class WarmUp implements AutoCloseable {
     private static final int SHARDS = 72;
     private static final Duration POLL = Duration.ofMillis(250);
 
+    /** A node that takes longer to join is waiting for a cluster that is still forming, and has nothing else to do. */
+    private static final Duration USUAL_JOIN = Duration.ofSeconds(3);
+
     /** A voter has joins to serve, so it waits until there has been none for this long. */
     private static final Duration VOTERS_CALM = Duration.ofSeconds(2);
 
@@ -37,7 +40,7 @@ final class WarmUp implements AutoCloseable {
         this.hosts = hosts;
     }
 
-    /** Begins once the node has joined. The future counts the results that were saved, or is cancelled by a run. */
+    /** Begins once the node is idle. The future counts the results that were saved, or is cancelled by a run. */
     CompletableFuture<Integer> start(Duration length) {
         Thread thread = Thread.ofPlatform().name("warm-up").daemon().start(() -> run(length));
         var _ = done.whenComplete((_, _) -> thread.interrupt());
@@ -70,15 +73,20 @@ final class WarmUp implements AutoCloseable {
     }
 
     private void awaitCalm() throws InterruptedException {
-        while (member.hosts().isEmpty()) {
+        long startNs = System.nanoTime();
+        while (member.hosts().isEmpty() && (isVoter() || System.nanoTime() - startNs < USUAL_JOIN.toNanos())) {
             Thread.sleep(POLL);
         }
         // A run that is under way is heard of just after joining.
         Thread.sleep(POLL);
-        for (int before = 0; !member.seats().held().isEmpty() && before < liveNodes(); ) {
+        for (int before = 0; isVoter() && before < liveNodes(); ) {
             before = liveNodes();
             Thread.sleep(VOTERS_CALM);
         }
+    }
+
+    private boolean isVoter() {
+        return !member.seats().held().isEmpty();
     }
 
     private int liveNodes() {
