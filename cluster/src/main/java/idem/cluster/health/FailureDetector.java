@@ -77,7 +77,7 @@ final class FailureDetector {
         Map<Address, Watch> kept = new LinkedHashMap<>();
         for (NodeRecord node : next.subjects()) {
             Watch old = watches.get(node.address());
-            kept.put(node.address(), old != null && old.node.node() == node.node() ? old : new Watch(node));
+            kept.put(node.address(), old != null && old.node.node() == node.node() ? old : watch(node));
         }
         watches = kept;
         duties = next;
@@ -114,6 +114,12 @@ final class FailureDetector {
             secondedMs.put(voter, nowMs);
             succeedIfAgreed();
         }
+    }
+
+    private Watch watch(NodeRecord node) {
+        var watch = new Watch(node);
+        watch.excusedUntilMs = transport.grid().isReturning(node.address()) ? nowMs + RECONNECTING_MS : 0;
+        return watch;
     }
 
     private Duration tickLength() {

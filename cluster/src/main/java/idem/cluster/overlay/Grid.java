@@ -82,6 +82,11 @@ public final class Grid {
                 .toList();
     }
 
+    /** Says whether a node has just come back, and has few connections yet. */
+    public boolean isReturning(Address node) {
+        return returning.contains(node);
+    }
+
     public boolean isLarge() {
         return large;
     }

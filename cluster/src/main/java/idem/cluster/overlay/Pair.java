@@ -34,6 +34,7 @@ final class Pair {
     private final Address peer;
     private final long life;
     private final Links links;
+    private final Hops hops;
     private final SearchLimits limits;
 
     private final PendingCalls calls;
@@ -60,12 +61,13 @@ final class Pair {
     private boolean lossUnreported;
     private long lossReportedNs;
 
-    Pair(Address self, Address peer, Grid grid, Links links, SearchLimits limits) {
+    Pair(Address self, Address peer, Grid grid, Links links, Hops hops, SearchLimits limits) {
         this.self = self;
         this.life = links.self().life();
         this.peer = peer;
         this.grid = grid;
         this.links = links;
+        this.hops = hops;
         this.limits = limits;
         calls = new PendingCalls(links.loop());
         lossReportedNs = links.loop().nanoTime() - LOSS_REPORT_GAP_NS;
@@ -291,11 +293,11 @@ final class Pair {
         long lingerMs = late ? frame.linger().millis() + Linger.LONGEST.millis() : 0;
         allowanceMs = Math.max(allowanceMs, frame.bodyBytes() / BYTES_PER_MS + path.hops() * lingerMs);
         receipts.sent(frame);
-        return links.send(path.route(), frame.in(receipts.envelope(life, ++sent, path)));
+        return hops.send(path.route(), frame.in(receipts.envelope(life, ++sent, path)));
     }
 
     private void signal(Frame signal, Path along) {
-        links.send(along.route(), signal.in(receipts.envelope(life, Envelope.UNNUMBERED, along)));
+        hops.send(along.route(), signal.in(receipts.envelope(life, Envelope.UNNUMBERED, along)));
     }
 
     private long patienceMs() {

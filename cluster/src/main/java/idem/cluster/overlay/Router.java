@@ -35,6 +35,7 @@ public final class Router {
     private final Address self;
     private final long ownKey;
     private final Links links;
+    private final Hops hops;
     private final Handlers handlers;
     private final AtomicBoolean tickPending = new AtomicBoolean();
     private final SearchLimits limits;
@@ -47,6 +48,7 @@ public final class Router {
         this.ownKey = self.key();
         this.links = links;
         this.handlers = handlers;
+        hops = new Hops(links);
         limits = new SearchLimits(links.loop());
     }
 
@@ -95,6 +97,7 @@ public final class Router {
 
     /** Takes a frame that {@code hop} has handed over. One that names a node not yet heard of here is dropped. */
     public void receive(Address hop, Frame frame, Envelope envelope) {
+        hops.release(hop);
         long[] stops = envelope.stops();
         for (int i = 1; i < stops.length - 1; i++) {
             if (stops[i] == ownKey) {
@@ -117,6 +120,9 @@ public final class Router {
     }
 
     public void connectionBroke(Address hop, boolean wasOpen, IOException why) {
+        if (wasOpen && grid.isLarge() && grid.isLive(hop.key()) && grid.areNeighbours(self, hop)) {
+            reconnect(hop);
+        }
         for (Pair pair : pairs.values()) {
             if (pair.connectionBroke(hop, wasOpen, grid)) {
                 pair.calls().fail(why);
@@ -127,6 +133,18 @@ public final class Router {
 
     public void close() {
         pairs.values().forEach(pair -> pair.calls().fail(new IOException("this end is shutting down")));
+    }
+
+    /** Each node dials half of its neighbours, and tells them so by any frame. */
+    private void reconnect(Address hop) {
+        boolean lower = ownKey < hop.key();
+        if (lower == (Long.bitCount(ownKey ^ hop.key()) % 2 == 0)) {
+            hops.await(hop);
+        } else {
+            Path direct = Path.of(List.of(self, hop));
+            var envelope = new Envelope(links.self().life(), Envelope.UNNUMBERED, 0, 0, direct.stops());
+            links.send(direct.route(), Frame.ofSignal(Frame.Kind.RECEIPT).in(envelope));
+        }
     }
 
     private synchronized Grid adopt(Grid view) {
@@ -198,12 +216,14 @@ public final class Router {
         if (next == null) {
             links.counters().framesDropped.increment();
         } else {
-            links.forward(new Route(next, Lane.BULK), frame);
+            hops.forward(new Route(next, Lane.BULK), frame);
         }
     }
 
     private Pair pairWith(Address peer) {
         Pair known = pairs.get(peer);
-        return known != null ? known : pairs.computeIfAbsent(peer, _ -> new Pair(self, peer, grid, links, limits));
+        return known != null
+                ? known
+                : pairs.computeIfAbsent(peer, _ -> new Pair(self, peer, grid, links, hops, limits));
     }
 }

@@ -188,6 +188,17 @@ class HealthTest {
         assertThat(results.size() - before - usual).isGreaterThan(usual * 2 / 3);
     }
 
+    @Test
+    void aConnectionThatIsResetIsOpenedAgainFromOneEnd() {
+        var scene = new Scene(Periods.on(64, 200), 64, SEED);
+        scene.pass(6);
+        Server victim = scene.spares().getFirst();
+        scene.world.reset(victim);
+        scene.pass(1);
+        // It has 14 neighbours, of which 4 are its judges and may probe it.
+        assertThat(victim.node.links.openConnections()).isBetween(14, 14 + 2 * 4);
+    }
+
     /** On small VMs, the handshakes of a node that has lost all its connections take over a second. */
     @Test
     void nodesThatAreSlowToReconnectAfterAResetAreNotSuspected() {
@@ -211,7 +222,12 @@ class HealthTest {
         scene.pass(2);
         scene.world.boot(victim);
         scene.await("its return", 10, () -> live(scene) == 64);
-        scene.pass(1);
+        scene.pass(0.1);
+        scene.world.pause(victim, seconds(1.6));
+        scene.pass(2);
+        assertThat(scene.verdicts.entries())
+                .as("verdicts, though it is slow at first")
+                .isEqualTo(1);
         assertThat(pairsThrough(scene, victim)).isZero();
         scene.pass(20);
         assertThat(pairsThrough(scene, victim)).isEqualTo(usual);
