@@ -7,8 +7,8 @@ import idem.cluster.transport.Label;
 import idem.cluster.transport.Linger;
 import idem.cluster.transport.Service;
 import idem.cluster.transport.Transport;
-import idem.engine.ports.Loan;
 import idem.engine.ports.Network;
+import idem.engine.ports.SharedBytes;
 import java.util.List;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -42,11 +42,11 @@ final class RunNetwork implements Network {
     }
 
     @Override
-    public void lend(int node, byte[] head, Loan rest, long lingerNs) {
+    public void toHostSharing(int node, byte[] head, SharedBytes rest, long lingerNs) {
         send(node, head, rest, lingerNs);
     }
 
-    private void send(int node, byte[] head, @Nullable Loan rest, long lingerNs) {
+    private void send(int node, byte[] head, @Nullable SharedBytes rest, long lingerNs) {
         Address address = directory.addressOf(node);
         if (address != null) {
             transport.send(address, Service.HOST, new Label(run, self, node), head, rest, Linger.upTo(lingerNs));

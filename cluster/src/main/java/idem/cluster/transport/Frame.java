@@ -1,6 +1,6 @@
 package idem.cluster.transport;
 
-import idem.engine.ports.Loan;
+import idem.engine.ports.SharedBytes;
 import io.netty.buffer.ByteBuf;
 import java.nio.charset.StandardCharsets;
 import org.jspecify.annotations.Nullable;
@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
  * </pre>
  *
  * The last three numbers are a message's {@link Label}. In a request and in its answer, the tag is the call's number.
- * Only a routed frame has stops, and an {@link Envelope}. A sender may lend the {@code rest} of its body, and may then send the
+ * Only a routed frame has stops, and an {@link Envelope}. A sender may share the {@code rest} of its body, and may then send the
  * frame only once. The receiver gets one array.
  */
 public record Frame(
@@ -26,7 +26,7 @@ public record Frame(
         byte[] body,
         @Nullable Envelope envelope,
         Linger linger,
-        @Nullable Loan rest) {
+        @Nullable SharedBytes rest) {
     static final int HEADER_BYTES = 24;
     static final int LONGEST_HEADER_BYTES = HEADER_BYTES + Envelope.bytesFor(Envelope.MOST_STOPS);
 
@@ -96,7 +96,7 @@ public record Frame(
         if (rest != null && written + count >= body.length) {
             out.writeBytes(rest.array(), rest.start() + written + own - body.length, count - own);
             if (written + count == bodyBytes()) {
-                rest.giveBack();
+                rest.release();
             }
         }
     }

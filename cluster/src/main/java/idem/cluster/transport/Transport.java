@@ -4,7 +4,7 @@ import idem.cluster.overlay.Grid;
 import idem.cluster.overlay.Handlers;
 import idem.cluster.overlay.Router;
 import idem.cluster.time.Loop;
-import idem.engine.ports.Loan;
+import idem.engine.ports.SharedBytes;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.Map;
@@ -129,8 +129,8 @@ public final class Transport implements AutoCloseable {
         send(to, service, label, body, null, linger);
     }
 
-    /** Sends a message whose {@code rest}, if there is one, is given back once it has been written. */
-    public void send(Address to, Service service, Label label, byte[] head, @Nullable Loan rest, Linger linger) {
+    /** Sends a message whose {@code rest}, if there is one, is released once it has been written. */
+    public void send(Address to, Service service, Label label, byte[] head, @Nullable SharedBytes rest, Linger linger) {
         Frame message = new Frame(Frame.Kind.MESSAGE, service, label, head, null, linger, rest);
 
         if (to.equals(self.address())) {

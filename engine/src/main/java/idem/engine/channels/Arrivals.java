@@ -5,7 +5,7 @@ import idem.engine.futures.Pin;
 import idem.engine.futures.Subscriptions;
 import idem.engine.links.Header;
 import idem.engine.links.Links;
-import idem.engine.ports.Loan;
+import idem.engine.ports.SharedBytes;
 import idem.engine.trace.Arrival;
 import idem.engine.trace.Tracer;
 import idem.engine.wire.ByteSource;
@@ -39,8 +39,8 @@ public final class Arrivals {
         return segments;
     }
 
-    /** Takes a batch as {@link BatchWriter} lays it out. Queues borrow for themselves whatever they will read later. */
-    public void apply(int fromNode, byte[] header, Loan batch, long arrivedNs, long nowNs) {
+    /** Takes a batch as {@link BatchWriter} lays it out. Queues take their own share of whatever they will read later. */
+    public void apply(int fromNode, byte[] header, SharedBytes batch, long arrivedNs, long nowNs) {
         int fromShard = Header.fromShard(header);
         var in = new ByteSource(batch.array()).seek(batch.start());
         int segmentsEnd = batch.start() + in.getInt();
@@ -79,7 +79,7 @@ public final class Arrivals {
         return cells;
     }
 
-    private void segment(Inbox inbox, ByteSource in, Loan batch, Cell[] cells) {
+    private void segment(Inbox inbox, ByteSource in, SharedBytes batch, Cell[] cells) {
         long start = in.unsigned();
         int positions = (int) in.unsigned();
         long startHash = in.getLong();

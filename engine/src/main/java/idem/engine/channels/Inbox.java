@@ -7,7 +7,7 @@ import idem.engine.calls.Protocol;
 import idem.engine.calls.Words;
 import idem.engine.futures.Cell;
 import idem.engine.futures.FutureName;
-import idem.engine.ports.Loan;
+import idem.engine.ports.SharedBytes;
 import idem.engine.snapshot.ImageReader;
 import idem.engine.snapshot.ImageWriter;
 import idem.engine.wire.ByteSource;
@@ -270,7 +270,13 @@ public final class Inbox extends WordQueue {
 
     /** Takes the new part of a segment from another shard, and says whether there was any. */
     boolean take(
-            long start, long startHash, long endHash, int positions, ByteSource in, Loan batch, List<Cell> mentioned) {
+            long start,
+            long startHash,
+            long endHash,
+            int positions,
+            ByteSource in,
+            SharedBytes batch,
+            List<Cell> mentioned) {
         int length = (int) in.unsigned();
         int packedBytes = in.getInt();
         int packedAt = in.position();

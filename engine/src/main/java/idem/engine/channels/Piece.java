@@ -1,6 +1,6 @@
 package idem.engine.channels;
 
-import idem.engine.ports.Loan;
+import idem.engine.ports.SharedBytes;
 import idem.engine.wire.ByteSource;
 import org.jspecify.annotations.Nullable;
 
@@ -15,7 +15,7 @@ final class Piece {
     Piece next;
 
     private int[] array = Buffers.NONE;
-    private @Nullable Loan packed;
+    private @Nullable SharedBytes packed;
 
     /** Takes the first so many words of an array that nobody else holds. */
     Piece(int[] array, int words, int positions) {
@@ -24,7 +24,7 @@ final class Piece {
         this.positions = positions;
     }
 
-    Piece(Loan packed, int words, int positions) {
+    Piece(SharedBytes packed, int words, int positions) {
         this.packed = packed;
         this.words = words;
         this.positions = positions;
@@ -32,17 +32,17 @@ final class Piece {
 
     /** Returns the entries as {@link EntryCodec} has packed them, or null once they are words. */
     @Nullable
-    Loan packed() {
+    SharedBytes packed() {
         return packed;
     }
 
     /** Returns an array that starts with the words. */
     int[] array(Buffers buffers) {
-        Loan bytes = packed;
+        SharedBytes bytes = packed;
         if (bytes != null) {
             array = buffers.take(words);
             EntryCodec.unpack(new ByteSource(bytes.array()).seek(bytes.start()), array, 0, words);
-            bytes.giveBack();
+            bytes.release();
             packed = null;
         }
         return array;
@@ -62,7 +62,7 @@ final class Piece {
     /** Lets go of the batch that it came in. */
     void leaveBatch() {
         if (packed != null) {
-            packed = Loan.of(packed.copyAfter(NO_BYTES), 0);
+            packed = SharedBytes.of(packed.copyAfter(NO_BYTES), 0);
         }
     }
 }

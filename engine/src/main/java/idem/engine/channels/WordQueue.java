@@ -3,7 +3,7 @@ package idem.engine.channels;
 import static java.util.Objects.requireNonNull;
 
 import idem.engine.calls.WordReader;
-import idem.engine.ports.Loan;
+import idem.engine.ports.SharedBytes;
 import idem.engine.wire.ByteSink;
 import idem.engine.wire.WordBuffer;
 import org.jspecify.annotations.Nullable;
@@ -118,7 +118,7 @@ abstract class WordQueue extends WordReader {
         scratch.clear();
         long unwanted = Entry.copyAfter(positions, words, at, end, scratch);
         for (Piece piece = first; piece != null; piece = piece.next) {
-            Loan packed = piece.packed();
+            SharedBytes packed = piece.packed();
             if (unwanted >= piece.positions) {
                 unwanted -= piece.positions;
             } else if (packed == null || unwanted > 0) {

@@ -1,8 +1,8 @@
 package idem.engine.host;
 
 import idem.engine.links.Header;
-import idem.engine.ports.Loan;
 import idem.engine.ports.Network;
+import idem.engine.ports.SharedBytes;
 import idem.engine.run.Owner;
 import idem.engine.trace.RunClock;
 import idem.engine.wire.PacketKind;
@@ -74,9 +74,9 @@ final class Switchboard implements Network {
     }
 
     @Override
-    public void lend(int to, byte[] head, Loan rest, long lingerNs) {
+    public void toHostSharing(int to, byte[] head, SharedBytes rest, long lingerNs) {
         if (to != node || !route(node, head, rest)) {
-            network.lend(to, head, rest, lingerNs);
+            network.toHostSharing(to, head, rest, lingerNs);
         }
     }
 
@@ -90,7 +90,7 @@ final class Switchboard implements Network {
     }
 
     /** Hands a packet to its shard, or drops it if it is stale. Returns false if the owners known here are too old to tell. */
-    private boolean route(int fromNode, byte[] packet, @Nullable Loan rest) {
+    private boolean route(int fromNode, byte[] packet, @Nullable SharedBytes rest) {
         List<Owner> known = owners;
         if (known.isEmpty()) {
             return false;

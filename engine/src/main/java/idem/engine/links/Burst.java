@@ -1,6 +1,6 @@
 package idem.engine.links;
 
-import idem.engine.ports.Loan;
+import idem.engine.ports.SharedBytes;
 import idem.engine.trace.RunClock;
 import java.util.ArrayList;
 import java.util.List;
@@ -25,7 +25,7 @@ final class Burst {
         packets.add(new Conveyor.Packet(node, packet, lingerNs));
     }
 
-    void add(int node, byte[] header, Loan body, long lingerNs) {
+    void add(int node, byte[] header, SharedBytes body, long lingerNs) {
         packets.add(new Conveyor.Packet(node, header, body, lingerNs));
     }
 

@@ -1,7 +1,7 @@
 package idem.engine.links;
 
-import idem.engine.ports.Loan;
 import idem.engine.ports.Network;
+import idem.engine.ports.SharedBytes;
 import idem.engine.wire.PacketKind;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -39,8 +39,8 @@ public final class Conveyor {
     /** By node, and then by shard: when that shard last had an urgent batch for that node. */
     private final Map<Integer, Map<Integer, Long>> senders = new HashMap<>();
 
-    /** A batch's {@code bytes} are only its header, and the {@code rest} is lent by its log. */
-    record Packet(int node, byte[] bytes, @Nullable Loan rest, long lingerNs) {
+    /** A batch's {@code bytes} are only its header, and the {@code rest} is in its log. */
+    record Packet(int node, byte[] bytes, @Nullable SharedBytes rest, long lingerNs) {
         Packet(int node, byte[] bytes, long lingerNs) {
             this(node, bytes, null, lingerNs);
         }
@@ -143,7 +143,7 @@ public final class Conveyor {
         if (packet.rest == null) {
             network.toHostLingering(packet.node, packet.bytes, lingerNs);
         } else {
-            network.lend(packet.node, packet.bytes, packet.rest, lingerNs);
+            network.toHostSharing(packet.node, packet.bytes, packet.rest, lingerNs);
         }
     }
 }

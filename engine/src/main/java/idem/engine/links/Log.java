@@ -4,7 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import idem.engine.futures.FutureName;
 import idem.engine.links.Pages.Page;
-import idem.engine.ports.Loan;
+import idem.engine.ports.SharedBytes;
 import idem.engine.wire.ByteWriter;
 import java.util.ArrayDeque;
 import java.util.Arrays;
@@ -36,8 +36,8 @@ final class Log extends ByteWriter {
             return Header.BATCH_BYTES + length;
         }
 
-        Loan lend() {
-            return new Loan(page.bytes, start, length, page.loans);
+        SharedBytes share() {
+            return new SharedBytes(page.bytes, start, length, page.readers);
         }
 
         Batch copy() {

@@ -236,7 +236,7 @@ final class OutLink {
 
     private void transmit(Logged batch, long packetLingerNs) {
         byte[] header = route.stamp(new byte[Header.BATCH_BYTES], PacketKind.BATCH, round, sent++, logStart);
-        burst.add(node(), header, batch.lend(), packetLingerNs);
+        burst.add(node(), header, batch.share(), packetLingerNs);
         unackedBytes += batch.bytes();
     }
 

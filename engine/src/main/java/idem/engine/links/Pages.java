@@ -21,10 +21,10 @@ public final class Pages {
     private final List<Shelf> shelves =
             Stream.generate(Shelf::new).limit(MOST_SHIFT - LEAST_SHIFT + 1).toList();
 
-    /** An array, and how many loans of it are out. */
+    /** An array, and how many shares of it have not been released. */
     static final class Page {
         final byte[] bytes;
-        final AtomicInteger loans = new AtomicInteger();
+        final AtomicInteger readers = new AtomicInteger();
 
         private Page(int size) {
             bytes = new byte[size];
@@ -70,7 +70,7 @@ public final class Pages {
 
     /** Takes a page that its log is done with. It is used again only if nobody else is reading it. */
     void give(Page page) {
-        if (page.bytes.length <= LARGEST_BYTES && page.loans.get() == 0) {
+        if (page.bytes.length <= LARGEST_BYTES && page.readers.get() == 0) {
             shelves.get(shiftOf(page.bytes.length) - LEAST_SHIFT).add(page);
         }
     }

@@ -15,8 +15,8 @@ public interface Network {
         toHost(node, packet);
     }
 
-    /** Sends as {@link #toHostLingering} does the packet that is {@code head} and then {@code rest}, and gives that back. */
-    default void lend(int node, byte[] head, Loan rest, long lingerNs) {
+    /** Sends as {@link #toHostLingering} does the packet that is {@code head} and then {@code rest}, and releases that. */
+    default void toHostSharing(int node, byte[] head, SharedBytes rest, long lingerNs) {
         toHostLingering(node, rest.copyAfter(head), lingerNs);
     }
 

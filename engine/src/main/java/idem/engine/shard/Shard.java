@@ -22,7 +22,7 @@ import idem.engine.links.Header;
 import idem.engine.links.Links;
 import idem.engine.placement.ShardLoad;
 import idem.engine.plan.LoadedProgram;
-import idem.engine.ports.Loan;
+import idem.engine.ports.SharedBytes;
 import idem.engine.protocol.Census;
 import idem.engine.protocol.Direction;
 import idem.engine.protocol.Report;
@@ -173,8 +173,8 @@ public final class Shard {
         post.enterThread();
     }
 
-    /** Takes a packet from another shard, or a node's subscription. One from this node may be only a header, and lend the {@code rest}. */
-    public void receive(int fromNode, byte[] packet, @Nullable Loan rest, long arrivedNs) {
+    /** Takes a packet from another shard, or a node's subscription. One from this node may be only a header, with the {@code rest} in its log. */
+    public void receive(int fromNode, byte[] packet, @Nullable SharedBytes rest, long arrivedNs) {
         packetsReceived += fromNode == links.nodeOf(index) ? 0 : 1;
         if (PacketKind.of(packet) == PacketKind.SUBSCRIPTION) {
             for (WordCursor in = new WordCursor(packet).seek(2); in.hasMore(); ) {
@@ -182,7 +182,7 @@ public final class Shard {
             }
             return;
         }
-        Loan body = rest != null ? rest : Loan.of(packet, Header.BATCH_BYTES);
+        SharedBytes body = rest != null ? rest : SharedBytes.of(packet, Header.BATCH_BYTES);
         if (links.receive(packet, body.length())) {
             try {
                 arrivals.apply(fromNode, packet, body, arrivedNs, enteredNs);
@@ -194,7 +194,7 @@ public final class Shard {
                 throw new Dismissal();
             }
         }
-        body.giveBack();
+        body.release();
     }
 
     public void receive(Parcel parcel, long arrivedNs) {

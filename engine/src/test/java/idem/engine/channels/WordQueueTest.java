@@ -4,7 +4,7 @@ import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import idem.api.Future;
-import idem.engine.ports.Loan;
+import idem.engine.ports.SharedBytes;
 import idem.engine.wire.ByteSink;
 import idem.engine.wire.ByteSource;
 import idem.engine.wire.WordBuffer;
@@ -17,7 +17,7 @@ import org.junit.jupiter.api.Test;
 
 class WordQueueTest {
     private final Queue queue = new Queue();
-    private final AtomicInteger loans = new AtomicInteger();
+    private final AtomicInteger readers = new AtomicInteger();
 
     /** Each request is one word, which holds its number and, in the lowest bit, its method. */
     private final List<Integer> queued = new ArrayList<>();
@@ -57,7 +57,7 @@ class WordQueueTest {
         assertThat(queue.takeRun()).isEqualTo(queued.subList(0, 201));
         assertThat(queue.takeRun()).isEqualTo(queued.subList(201, 208));
         assertThat(queue.isEmpty()).isTrue();
-        assertThat(loans).hasValue(0);
+        assertThat(readers).hasValue(0);
     }
 
     @Test
@@ -93,10 +93,10 @@ class WordQueueTest {
             held.add(piece);
             queue.append(piece);
         }
-        assertThat(loans).hasValue(3);
+        assertThat(readers).hasValue(3);
 
         held.releaseAll();
-        assertThat(loans).hasValue(0);
+        assertThat(readers).hasValue(0);
         batches.forEach(batch -> Arrays.fill(batch, (byte) 0));
         assertThat(savedAfter(0)).isEqualTo(queued);
     }
@@ -119,7 +119,7 @@ class WordQueueTest {
     private Piece packed(int[] run) {
         var out = new ByteSink();
         EntryCodec.pack(run, run.length, out);
-        return new Piece(new Loan(out.toArray(), 0, out.size(), loans), run.length, run[1]);
+        return new Piece(new SharedBytes(out.toArray(), 0, out.size(), readers), run.length, run[1]);
     }
 
     private List<Integer> savedAfter(int positions) {

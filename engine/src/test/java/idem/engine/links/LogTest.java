@@ -3,7 +3,7 @@ package idem.engine.links;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import idem.engine.links.Log.Logged;
-import idem.engine.ports.Loan;
+import idem.engine.ports.SharedBytes;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayDeque;
 import java.util.List;
@@ -41,19 +41,19 @@ class LogTest {
     }
 
     @Test
-    void aPageIsUsedAgainOnlyOnceItsLoansAreBack() {
+    void aPageIsUsedAgainOnlyOnceNobodyReadsIt() {
         var log = new Log(pages);
         String content = write(log, 1000);
-        Loan out = log.cut(List.of()).lend();
+        SharedBytes out = log.cut(List.of()).share();
         log.trim(null);
 
         var _ = write(log, 1000);
-        Loan back = log.cut(List.of()).lend();
-        back.giveBack();
+        SharedBytes back = log.cut(List.of()).share();
+        back.release();
         log.trim(null);
 
         var _ = write(log, 1000);
-        assertThat(log.cut(List.of()).lend().array()).isSameAs(back.array());
+        assertThat(log.cut(List.of()).share().array()).isSameAs(back.array());
         assertThat(text(out.copyAfter(NOTHING))).isEqualTo(content);
     }
 
