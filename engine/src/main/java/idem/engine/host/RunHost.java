@@ -55,7 +55,6 @@ public final class RunHost implements AutoCloseable {
     private final Blobs blobs;
     private final ShardScheduler scheduler;
     private final Borrower borrower;
-    private final Waves waves;
     private final Silences silences;
     private final Contention contention;
     private final Switchboard switchboard;
@@ -129,7 +128,6 @@ public final class RunHost implements AutoCloseable {
         var trace = new NodeTrace(node, runClock);
         scheduler = new ShardScheduler(workers, nanoClock);
         borrower = new Borrower(network, scheduler);
-        waves = new Waves(settings.cores(), nanoClock);
         silences = new Silences(network, nanoClock);
         contention = new Contention(settings.cores(), nanoClock);
         switchboard = new Switchboard(node, network, silences, runClock, runners);
@@ -184,7 +182,6 @@ public final class RunHost implements AutoCloseable {
         if (failure == null && !runners.isEmpty() && world.isCompletedExceptionally()) {
             fail(Launcher.lost("the program", world.exceptionNow()));
         }
-        waves.advance();
         conveyor.tick();
         silences.tick();
         contention.sample(runners.values(), borrower.running());
@@ -533,9 +530,8 @@ public final class RunHost implements AutoCloseable {
         }
 
         @Override
-        public void quiet(ShardRunner runner) {
+        public void quiet() {
             contention.woke();
-            waves.quiet(runner);
         }
 
         @Override
@@ -590,13 +586,11 @@ public final class RunHost implements AutoCloseable {
 
         @Override
         public void deliver(Parcel parcel, BitSet shards) {
-            waves.deliver(
-                    parcel,
-                    shards.stream()
-                            .mapToObj(runners::get)
-                            .filter(Objects::nonNull)
-                            .toList(),
-                    runClock.localNs());
+            long cameNs = runClock.localNs();
+            shards.stream()
+                    .mapToObj(runners::get)
+                    .filter(Objects::nonNull)
+                    .forEach(runner -> runner.send(shard -> shard.receive(parcel, cameNs)));
         }
     }
 }

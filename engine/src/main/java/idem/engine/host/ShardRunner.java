@@ -72,7 +72,7 @@ final class ShardRunner implements Driver, Contention.Contender {
         void backlogChanged(long bytes);
 
         /** The shard has nothing to do just now. */
-        void quiet(ShardRunner runner);
+        void quiet();
 
         boolean isBacklogFull();
 
@@ -302,7 +302,7 @@ final class ShardRunner implements Driver, Contention.Contender {
             scheduled.set(false);
         }
         if (!demand.objects() && events.isEmpty() && !dismissed) {
-            overseer.quiet(this);
+            overseer.quiet();
         } else if (!demand.objects() && demand.task() == null) {
             schedule();
         }
@@ -368,7 +368,7 @@ final class ShardRunner implements Driver, Contention.Contender {
         shard = null;
         events.clear();
         account(0);
-        overseer.quiet(this);
+        overseer.quiet();
     }
 
     private void guarded(Runnable work) {
