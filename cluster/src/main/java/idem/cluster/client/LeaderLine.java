@@ -1,4 +1,5 @@
 package idem.cluster.client;
+import idem.cluster.time.Timeouts;
 
 import idem.cluster.membership.Directory;
 import idem.cluster.membership.LeaderSearch;
@@ -21,7 +22,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Puts requests to whichever node leads, through failovers, until its patience runs out. It is thread-safe. */
 final class LeaderLine {
-    private static final Duration ANSWER_TIMEOUT = Duration.ofSeconds(2);
     private static final Duration OVERDUE = Duration.ofMillis(300);
     private static final Reply SILENCE = new Reply.Redirect(null);
     private static final Duration PAUSE = Duration.ofMillis(25);
@@ -103,7 +103,7 @@ final class LeaderLine {
             return SILENCE;
         }
         CompletableFuture<Reply> reply =
-                calls.send(target.address(), request, held.plus(ANSWER_TIMEOUT)).exceptionally(_ -> SILENCE);
+                calls.send(target.address(), request, held.plus(Timeouts.ANSWER)).exceptionally(_ -> SILENCE);
         // A leader that is paused or cut off has a successor well before the request times out.
         for (Duration wait = held.plus(OVERDUE); !isDoneWithin(wait, reply); wait = OVERDUE) {
             long term = target.term();
@@ -131,7 +131,7 @@ final class LeaderLine {
     private String noLeader() {
         List<CompletableFuture<String>> probes = config.founders().stream()
                 .limit(MOST_NAMED)
-                .map(node -> calls.send(node, new Request.WhoLeads(), ANSWER_TIMEOUT)
+                .map(node -> calls.send(node, new Request.WhoLeads(), Timeouts.ANSWER)
                         .handle((_, failure) -> failure == null ? node + " is up" : trouble(node, failure)))
                 .toList();
         return "no leader answered in " + patience.toSeconds() + " s ("

@@ -1,4 +1,5 @@
 package idem.cluster.consensus;
+import idem.cluster.time.Timeouts;
 
 import idem.cluster.protocol.Calls;
 import idem.cluster.protocol.Reply;
@@ -52,7 +53,7 @@ public final class Quorum {
         quorum.count(own);
         CompletableFuture<?>[] answers = seating.all().stream()
                 .filter(seat -> !seat.equals(own))
-                .map(seat -> calls.send(seat.address(), new Request.Survey(seat.id(), own), Replica.CALL_TIMEOUT)
+                .map(seat -> calls.send(seat.address(), new Request.Survey(seat.id(), own), Timeouts.ANSWER)
                         .thenAccept(reply -> {
                             if (reply instanceof Reply.Surveyed(SeatReport report)
                                     && report != null

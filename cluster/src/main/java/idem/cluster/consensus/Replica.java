@@ -1,4 +1,5 @@
 package idem.cluster.consensus;
+import idem.cluster.time.Timeouts;
 
 import idem.cluster.ledger.Entry;
 import idem.cluster.ledger.Ledger;
@@ -19,8 +20,6 @@ import org.jspecify.annotations.Nullable;
  * Fence} forbids. It is thread-safe.
  */
 public interface Replica extends AutoCloseable {
-    /** How long a call between seats may take. */
-    Duration CALL_TIMEOUT = Duration.ofSeconds(2);
 
     Seat seat();
 

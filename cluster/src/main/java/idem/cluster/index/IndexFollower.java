@@ -1,4 +1,5 @@
 package idem.cluster.index;
+import idem.cluster.time.Timeouts;
 
 import idem.cluster.ledger.IndexUpdate;
 import idem.cluster.protocol.Calls;
@@ -22,7 +23,6 @@ public final class IndexFollower implements AutoCloseable {
     /** Holds the leader to 50 of these requests a second, however many nodes there are. */
     private static final Duration GAP_PER_NODE = Duration.ofMillis(20);
 
-    private static final Duration TIMEOUT = Duration.ofSeconds(10);
 
     private final ResultIndex index;
     private final Calls calls;
@@ -76,7 +76,7 @@ public final class IndexFollower implements AutoCloseable {
     private void ask() {
         News news = Objects.requireNonNull(latest);
         var _ = CompletableFuture.completedFuture(news.leader().address())
-                .thenCompose(leader -> calls.send(leader, new Request.UpdateIndex(index.positions()), TIMEOUT))
+                .thenCompose(leader -> calls.send(leader, new Request.UpdateIndex(index.positions()), Timeouts.SLOW_ANSWER))
                 .thenCompose(reply -> loop.offload(() -> addsNothing(reply)))
                 .whenCompleteAsync(
                         (upToDate, _) -> {

@@ -1,4 +1,5 @@
 package idem.cluster.leader;
+import idem.cluster.time.Timeouts;
 
 import idem.cluster.index.IndexFollower;
 import idem.cluster.ledger.Applicant;
@@ -29,7 +30,6 @@ final class Registrar {
     /** While hundreds of nodes arrive and no run needs them, each can wait this many times as long to be known. */
     private static final int ARRIVALS_FACTOR = 8;
 
-    private static final Duration CALL_TIMEOUT = Duration.ofSeconds(2);
     private static final Logger LOG = LoggerFactory.getLogger(Registrar.class);
 
     private final Term term;
@@ -103,7 +103,7 @@ final class Registrar {
 
     /** Two nodes on one folder's identity would evict each other for ever. A folder that moved waits for the verdict. */
     private CompletableFuture<Reply> copiedOrMoved(NodeRecord twin) {
-        return calls.send(twin.address(), new Request.Identify(), CALL_TIMEOUT)
+        return calls.send(twin.address(), new Request.Identify(), Timeouts.ANSWER)
                 .handle((reply, _) -> reply instanceof Reply.Identified(Applicant there)
                                 && there.folder().equals(twin.who().folder())
                         ? new Reply.Refused("its data folder and that of the live node at " + twin.address()

@@ -1,4 +1,5 @@
 package idem.cluster.leader;
+import idem.cluster.ledger.IndexUpdate;
 
 import idem.cluster.ledger.Entry;
 import idem.cluster.ledger.Ledger;
@@ -19,7 +20,6 @@ import java.util.stream.IntStream;
 
 /** Answers clients' requests about runs. Every read is confirmed by a quorum first, so none sees the past. */
 final class RunDesk {
-    private static final int MOST_RESULTS_PER_REPLY = 5000;
 
     private record Watcher(Request.Watch watch, long untilMs, CompletableFuture<Reply> reply) {}
 
@@ -110,7 +110,7 @@ final class RunDesk {
         }
         List<SavedResult> news =
                 results.subList(Math.clamp(watch.knownResults(), 0, results.size()), results.size()).stream()
-                        .limit(MOST_RESULTS_PER_REPLY)
+                        .limit(IndexUpdate.MOST_RESULTS)
                         .map(result -> new SavedResult(result.name(), ledger.locate(result.blob())))
                         .toList();
         watcher.reply().complete(new Reply.Watched(status(run, ledger), news));

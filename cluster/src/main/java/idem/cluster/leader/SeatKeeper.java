@@ -1,4 +1,5 @@
 package idem.cluster.leader;
+import idem.cluster.time.Timeouts;
 
 import idem.cluster.ledger.Entry;
 import idem.cluster.ledger.NodeRecord;
@@ -31,19 +32,16 @@ import org.slf4j.LoggerFactory;
  * paused voter that woke could no longer help it.
  */
 final class SeatKeeper {
-    private static final long RETRY_MS = 300;
     /** How long a new leader waits for the node of a founding seat to join, before it counts that seat as lost. */
     private static final long TIME_TO_JOIN_MS = 2_200;
 
-    private static final Duration TAKE_TIMEOUT = Duration.ofSeconds(10);
 
-    /** Longer than {@link #TAKE_TIMEOUT}, since an offer that gets no answer fails by itself. */
-    private static final long ABANDON_AFTER_MS = 12_000;
+    /** Longer than the offer of a seat may take, since one that gets no answer fails by itself. */
+    private static final long ABANDON_AFTER_MS = Timeouts.SLOW_ANSWER.plus(Timeouts.ANSWER).toMillis();
 
     /** A seat catches up in about a second. One whose disk hangs would still say that it serves. */
     private static final long MOST_CATCH_UP_MS = 60_000;
 
-    private static final Duration FORFEIT_TIMEOUT = Duration.ofSeconds(1);
     private static final long FIRST_BACK_OFF_MS = 20_000;
     private static final int MOST_DOUBLINGS = 5;
 
@@ -172,7 +170,7 @@ final class SeatKeeper {
             LOG.info("the new seat at {} does not serve, so this leader steps down", offered.address());
             offeredServedAtMs = clock.millis();
             var _ = term.loop()
-                    .limit(countForfeits(offered, roster, forfeits -> forfeits + 1), FORFEIT_TIMEOUT)
+                    .limit(countForfeits(offered, roster, forfeits -> forfeits + 1), Timeouts.ANSWER)
                     .whenComplete((_, _) -> {
                         var _ = term.voter().handOver(null);
                     });
@@ -245,7 +243,7 @@ final class SeatKeeper {
         CompletableFuture<?> taken = CompletableFuture.completedFuture(null);
         if (in != null) {
             next.add(in);
-            taken = calls.send(in.address(), new Request.TakeSeat(in), TAKE_TIMEOUT);
+            taken = calls.send(in.address(), new Request.TakeSeat(in), Timeouts.SLOW_ANSWER);
         }
         changing = true;
         offered = in;
@@ -270,6 +268,6 @@ final class SeatKeeper {
 
     private void pause() {
         changing = false;
-        retryAtMs = clock.millis() + RETRY_MS;
+        retryAtMs = clock.millis() + Timeouts.RETRY.toMillis();
     }
 }

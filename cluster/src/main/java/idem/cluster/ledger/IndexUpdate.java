@@ -12,8 +12,8 @@ import java.util.Objects;
  * @param from how much of the run the index must hold already, for this to bring it up to {@code to}
  */
 public record IndexUpdate(RunListing listing, Position from, Position to) {
-    /** Keeps a reply small enough to hold up nothing else on its way. */
-    private static final int MOST_RESULTS = 2000;
+    /** Keeps any message that lists results small enough to hold up nothing else on its way. */
+    public static final int MOST_RESULTS = 1000;
 
     /**
      * How much of a run an index holds.

@@ -1,4 +1,5 @@
 package idem.cluster.local;
+import idem.cluster.time.Timeouts;
 
 import idem.cluster.transport.Faults;
 import java.io.IOException;
@@ -29,7 +30,6 @@ public final class FaultInjector {
     /** A signal takes a moment to stop every thread. */
     private static final Duration STANDSTILL = Duration.ofMillis(100);
 
-    private static final Duration RETRY_GAP = Duration.ofMillis(200);
 
     private final LocalCluster cluster;
     private final Duration patience;
@@ -162,7 +162,7 @@ public final class FaultInjector {
                     if (System.nanoTime() - startNs > patience.toNanos()) {
                         throw new IOException("the node at " + node.address() + " did not answer: " + e.getCause(), e);
                     }
-                    Thread.sleep(RETRY_GAP);
+                    Thread.sleep(Timeouts.RETRY);
                 }
             }
         }

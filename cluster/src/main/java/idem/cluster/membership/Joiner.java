@@ -1,4 +1,5 @@
 package idem.cluster.membership;
+import idem.cluster.time.Timeouts;
 
 import idem.cluster.protocol.Calls;
 import idem.cluster.protocol.Leader;
@@ -12,7 +13,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Looks for the leader and asks to join, until it has an answer. A node that has joined already just gets the latest view. */
 final class Joiner {
-    private static final Duration TIMEOUT = Duration.ofSeconds(2);
     private static final long FIRST_PAUSE_MS = 25;
     private static final long LONGEST_PAUSE_MS = 500;
     /** The voters have an election to hold, so a whole cluster asks them who leads about this often, at most. */
@@ -76,7 +76,7 @@ final class Joiner {
     private void attempt(CompletableFuture<Optional<Leader>> found) {
         int attempt = ++attempts;
         var _ = found.thenComposeAsync(
-                        leader -> calls.send(leader.orElseThrow().address(), applicant.application(), TIMEOUT), loop)
+                        leader -> calls.send(leader.orElseThrow().address(), applicant.application(), Timeouts.ANSWER), loop)
                 .whenCompleteAsync((reply, _) -> conclude(attempt, reply), loop);
     }
 

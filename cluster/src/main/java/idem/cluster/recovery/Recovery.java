@@ -1,4 +1,6 @@
 package idem.cluster.recovery;
+import idem.cluster.ledger.IndexUpdate;
+import idem.cluster.time.Timeouts;
 
 import idem.cluster.ledger.RunListing;
 import idem.cluster.protocol.Calls;
@@ -42,9 +44,6 @@ public final class Recovery implements AutoCloseable {
     private static final Duration ELECTION_PATIENCE = Duration.ofSeconds(8);
 
     private static final Duration PATIENCE = Duration.ofSeconds(60);
-    private static final Duration TIMEOUT = Duration.ofSeconds(5);
-    private static final Duration POLL = Duration.ofMillis(100);
-    private static final int RESULTS_PER_ENTRY = 1000;
 
     /** Runs of which no trace survives had numbers too, and those should not be given again. */
     private static final int NUMBERS_SKIPPED = 1000;
@@ -140,7 +139,7 @@ public final class Recovery implements AutoCloseable {
         return poll(
                         PATIENCE,
                         () -> ask(founder, new Request.FoundGroup(era))
-                                .flatMap(_ -> calls.findLeader(List.of(founder), TIMEOUT)
+                                .flatMap(_ -> calls.findLeader(List.of(founder), Timeouts.SLOW_ANSWER)
                                         .join()))
                 .orElseThrow(() -> cutShort(founder + " did not found a control group"));
     }
@@ -167,9 +166,9 @@ public final class Recovery implements AutoCloseable {
 
     private void restore(List<Address> nodes, RunListing run) throws IOException, InterruptedException {
         int results = run.results().size();
-        for (int first = 0; first == 0 || first < results; first += RESULTS_PER_ENTRY) {
+        for (int first = 0; first == 0 || first < results; first += IndexUpdate.MOST_RESULTS) {
 
-            commit(nodes, new Request.Restore(run.slice(first, RESULTS_PER_ENTRY)));
+            commit(nodes, new Request.Restore(run.slice(first, IndexUpdate.MOST_RESULTS)));
         }
     }
 
@@ -184,7 +183,7 @@ public final class Recovery implements AutoCloseable {
     }
 
     private Optional<Reply> askLeader(List<Address> nodes, Request.ForLeader request) {
-        return calls.findLeader(nodes, TIMEOUT).join().flatMap(leader -> ask(leader.address(), request));
+        return calls.findLeader(nodes, Timeouts.SLOW_ANSWER).join().flatMap(leader -> ask(leader.address(), request));
     }
 
     private Optional<Reply> ask(Address node, Request request) {
@@ -192,14 +191,14 @@ public final class Recovery implements AutoCloseable {
     }
 
     private CompletableFuture<Reply> send(Address node, Request request) {
-        return calls.send(node, request, TIMEOUT).exceptionally(_ -> new Reply.NotYet("it is silent"));
+        return calls.send(node, request, Timeouts.SLOW_ANSWER).exceptionally(_ -> new Reply.NotYet("it is silent"));
     }
 
     private static <T> Optional<T> poll(Duration patience, Supplier<Optional<T>> attempt) throws InterruptedException {
         long startNs = System.nanoTime();
         Optional<T> outcome = attempt.get();
         while (outcome.isEmpty() && System.nanoTime() - startNs < patience.toNanos()) {
-            Thread.sleep(POLL);
+            Thread.sleep(Timeouts.RETRY);
             outcome = attempt.get();
         }
         return outcome;

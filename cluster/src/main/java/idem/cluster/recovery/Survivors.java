@@ -1,4 +1,5 @@
 package idem.cluster.recovery;
+import idem.cluster.time.Timeouts;
 
 import idem.cluster.protocol.Calls;
 import idem.cluster.protocol.DiskContents;
@@ -26,7 +27,6 @@ import java.util.function.Predicate;
  */
 public record Survivors(Map<Address, Era> eras, List<Address> silent, List<FoundRun> runs) {
     private static final int AT_ONCE = 32;
-    private static final Duration GREETING_TIMEOUT = Duration.ofSeconds(5);
     private static final Duration READING_TIMEOUT = Duration.ofMinutes(2);
 
     /** Asks some nodes, and then those that they know of. One that is not as {@code wanted} counts as silent. */
@@ -63,7 +63,7 @@ public record Survivors(Map<Address, Era> eras, List<Address> silent, List<Found
 
     /** A large disk takes long to read, so a quick question first finds out whether anyone is there. */
     private static CompletableFuture<Reply> inventory(Calls calls, Address node) {
-        return calls.send(node, new Request.WhoLeads(), GREETING_TIMEOUT)
+        return calls.send(node, new Request.WhoLeads(), Timeouts.SLOW_ANSWER)
                 .thenCompose(_ -> calls.send(node, new Request.Inventory(), READING_TIMEOUT))
                 .exceptionally(_ -> new Reply.Done());
     }

@@ -1,4 +1,5 @@
 package idem.cluster.store;
+import idem.cluster.time.Timeouts;
 
 import idem.cluster.time.Loop;
 import idem.cluster.time.Tasks;
@@ -18,7 +19,7 @@ import java.util.concurrent.TimeoutException;
 final class DiskService implements RequestHandler {
 
     /** A repair that waited longer for its turn would have too little of its time left. The leader asks again. */
-    private static final Duration REPAIR_PATIENCE = Duration.ofSeconds(2);
+    private static final Duration REPAIR_PATIENCE = Timeouts.ANSWER;
 
     private static final BlobAnswer DONE = new BlobAnswer.Done();
 

@@ -1,4 +1,5 @@
 package idem.cluster.store;
+import idem.cluster.time.Timeouts;
 
 import idem.cluster.time.Loop;
 import idem.engine.ports.BlobGoneException;
@@ -25,8 +26,6 @@ import org.jspecify.annotations.Nullable;
  * All of a process's fetches share one {@link FetchWindow}.
  */
 final class Get {
-    private static final Duration RETRY_AFTER = Duration.ofMillis(100);
-    private static final Duration CONTROL_TIMEOUT = Duration.ofSeconds(2);
     private static final int ROUNDS_PER_QUESTION = 4;
 
     private final Operation<byte[]> operation;
@@ -100,7 +99,7 @@ final class Get {
             // A disk that can't delete its corrupt copy gives it for ever, and the caller must not wait on that.
             headway = new Headway(disks.window());
         }
-        operation.after(RETRY_AFTER, () -> fetchFrom(0));
+        operation.after(Timeouts.RETRY, () -> fetchFrom(0));
     }
 
     private int rank(int id) {
@@ -120,7 +119,7 @@ final class Get {
      * @param allLost whether those that have been tried are without a copy
      */
     private CompletableFuture<Boolean> noOtherHolders(boolean allLost) {
-        return loop.limit(disks.directory().holdersOf(blob.sha256()), CONTROL_TIMEOUT)
+        return loop.limit(disks.directory().holdersOf(blob.sha256()), Timeouts.ANSWER)
                 .thenComposeAsync(
                         recorded -> {
                             boolean untried = holders.addAll(
@@ -256,7 +255,7 @@ final class Get {
                             throw new BlobGoneException("blob " + blob.sha256() + " of " + blob.size()
                                     + " bytes is gone from every disk that held it: " + holders);
                         }
-                        operation.after(RETRY_AFTER, this::beginRound);
+                        operation.after(Timeouts.RETRY, this::beginRound);
                     });
         }
     }

@@ -1,4 +1,5 @@
 package idem.cluster.store;
+import idem.cluster.time.Timeouts;
 
 import idem.cluster.time.Loop;
 import idem.engine.ports.BlobRef;
@@ -29,9 +30,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class Put {
     private static final long FIRST_PATIENCE_NS = TimeUnit.MILLISECONDS.toNanos(700);
-    private static final long RETRY_AFTER_NS = TimeUnit.MILLISECONDS.toNanos(200);
     private static final long UNWRITABLE_RETRY_NS = TimeUnit.SECONDS.toNanos(1);
-    private static final Duration REVIEW_GAP = Duration.ofMillis(100);
 
     private final Disks disks;
     private final Content content;
@@ -74,7 +73,7 @@ final class Put {
 
     private void reviewRegularly() {
         review();
-        operation.after(REVIEW_GAP, this::reviewRegularly);
+        operation.after(Timeouts.RETRY, this::reviewRegularly);
     }
 
     private void review() {
@@ -83,7 +82,7 @@ final class Put {
             operation.result.complete(stored);
             reviewTrailing();
             // A disk that stalls behind the quorum is shunned too, so that the next put passes it over.
-            Loop.Timer stall = disks.loop().after(Duration.ofNanos(patienceNs).plus(REVIEW_GAP), this::giveUpOnStalls);
+            Loop.Timer stall = disks.loop().after(Duration.ofNanos(patienceNs).plus(Timeouts.RETRY), this::giveUpOnStalls);
             var _ = fullyHeld.thenRun(stall::cancel);
             return;
         }
@@ -138,7 +137,7 @@ final class Put {
     private boolean isWorthTrying(Disk disk) {
         Upload earlier = uploads.get(disk.id());
         return earlier == null
-                || (earlier.state() == Upload.State.UNANSWERED && earlier.idleNs() > RETRY_AFTER_NS)
+                || (earlier.state() == Upload.State.UNANSWERED && earlier.idleNs() > Timeouts.RETRY.toNanos())
                 || (earlier.state() == Upload.State.UNWRITABLE && earlier.idleNs() > UNWRITABLE_RETRY_NS);
     }
 

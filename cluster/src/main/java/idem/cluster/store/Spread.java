@@ -1,4 +1,5 @@
 package idem.cluster.store;
+import idem.cluster.time.Timeouts;
 
 import idem.engine.ports.BlobRef;
 import java.time.Duration;
@@ -18,7 +19,6 @@ import java.util.concurrent.ConcurrentHashMap;
  */
 final class Spread {
     private static final int FAN_OUT = 8;
-    private static final Duration PARENT_TIMEOUT = Duration.ofSeconds(2);
 
     /** The more nodes there are, the worse it is if they all give up on parents that are merely waiting for theirs. */
     private static final Duration TIMEOUT_PER_NODE = Duration.ofMillis(25);
@@ -93,7 +93,7 @@ final class Spread {
                 otherwise.run();
                 return;
             }
-            Duration timeout = PARENT_TIMEOUT.plus(
+            Duration timeout = Timeouts.ANSWER.plus(
                     TIMEOUT_PER_NODE.multipliedBy(disks.directory().live().size()));
             get.when(disks.ask(relay, new BlobRequest.Relay(blob, offset), timeout), answer -> hear(offset, answer));
         }

@@ -1,4 +1,5 @@
 package idem.cluster.transport;
+import idem.cluster.time.Timeouts;
 
 import java.io.IOException;
 import java.time.Duration;
@@ -10,7 +11,6 @@ import java.util.concurrent.LinkedBlockingQueue;
 /** Finds out quickly why a cluster can't be used, where patiently looking for its leader would only time out. */
 public final class Reach {
     private static final int ASKED_AT_ONCE = 5;
-    private static final Duration TIMEOUT = Duration.ofSeconds(10);
 
     private Reach() {}
 
@@ -28,7 +28,7 @@ public final class Reach {
             for (int pending = 0; pending > 0 || founders.hasNext(); pending--) {
                 for (; pending < ASKED_AT_ONCE && founders.hasNext(); pending++) {
                     var _ = transport
-                            .request(founders.next(), Service.PING, new byte[0], TIMEOUT)
+                            .request(founders.next(), Service.PING, new byte[0], Timeouts.SLOW_ANSWER)
                             .whenComplete((_, failure) -> outcomes.add(Optional.ofNullable(failure)));
                 }
                 Optional<Throwable> failure = outcomes.take();

@@ -1,4 +1,5 @@
 package idem.cluster.transport;
+import idem.cluster.time.Timeouts;
 
 import idem.cluster.time.Loop;
 import io.netty.channel.EventLoop;
@@ -22,7 +23,6 @@ import org.jspecify.annotations.Nullable;
  */
 @SuppressWarnings("FutureReturnValueIgnored")
 final class TcpLinks implements Links {
-    private static final long REDIAL_AFTER_NS = TimeUnit.MILLISECONDS.toNanos(100);
     private static final Duration IDLE_SWEEP = Duration.ofSeconds(5);
     private static final String ISOLATED = "this end is keeping out of the cluster";
 
@@ -260,7 +260,7 @@ final class TcpLinks implements Links {
         EventLoop thread = sockets.nextLoop();
         Connection connection = create(thread, route);
         Long failedNs = failedDialsNs.remove(route);
-        long waitNs = failedNs == null ? 0 : failedNs + REDIAL_AFTER_NS - loop.nanoTime();
+        long waitNs = failedNs == null ? 0 : failedNs + Timeouts.RETRY.toNanos() - loop.nanoTime();
         try {
             thread.schedule(() -> connect(route.address(), thread, connection), waitNs, TimeUnit.NANOSECONDS);
         } catch (RejectedExecutionException shutDown) {

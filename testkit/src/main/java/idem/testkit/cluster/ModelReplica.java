@@ -1,4 +1,5 @@
 package idem.testkit.cluster;
+import idem.cluster.time.Timeouts;
 
 import idem.cluster.consensus.Fence;
 import idem.cluster.consensus.Promises;
@@ -197,7 +198,7 @@ final class ModelReplica implements Replica {
     /** Yields whether the call was granted. It does so on the loop, having heeded any later term. */
     CompletableFuture<Boolean> call(Seat to, RaftCall call) {
         var request = new Request.Raft(to.id(), Request.Raft.Kind.APPEND, RaftCall.CALLS.encode(call));
-        return calls.send(to.address(), request, CALL_TIMEOUT)
+        return calls.send(to.address(), request, Timeouts.ANSWER)
                 .handleAsync(
                         (reply, _) -> {
                             if (closed || !(reply instanceof Reply.Raft(byte[] body))) {

@@ -1,4 +1,5 @@
 package idem.cluster.consensus.ratis;
+import idem.cluster.time.Timeouts;
 
 import idem.cluster.consensus.Fence;
 import idem.cluster.consensus.Replica;
@@ -208,7 +209,7 @@ final class CarriedRpc implements RaftServerRpc, ServerFactory {
         Request request = new Request.Raft(peer.toString(), kind, body.toByteArray());
         try {
             return ((Reply.Raft)
-                            calls.send(address, request, Replica.CALL_TIMEOUT).get())
+                            calls.send(address, request, Timeouts.ANSWER).get())
                     .body();
         } catch (ExecutionException e) {
             throw new IOException("seat " + peer + " at " + address + " did not answer", e.getCause());

@@ -1,4 +1,5 @@
 package idem.cluster.consensus.ratis;
+import idem.cluster.time.Timeouts;
 
 import idem.cluster.consensus.Replica;
 import java.io.IOException;
@@ -134,7 +135,7 @@ final class Intake {
 
     private <T> T alone(CheckedSupplier<T, IOException> write) throws IOException {
         try {
-            if (!writing.tryLock(Replica.CALL_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS)) {
+            if (!writing.tryLock(Timeouts.ANSWER.toMillis(), TimeUnit.MILLISECONDS)) {
                 throw new IOException("an earlier write to this seat's log is not over");
             }
         } catch (InterruptedException e) {

@@ -1,4 +1,5 @@
 package idem.cluster.consensus.ratis;
+import idem.cluster.time.Timeouts;
 
 import idem.cluster.consensus.Fence;
 import idem.cluster.consensus.Promises;
@@ -63,7 +64,6 @@ final class Voter implements Replica {
     /** Seats are told apart by their names, and clusters by the transport, so every group can have the same id. */
     private static final RaftGroupId GROUP = RaftGroupId.valueOf(new UUID(0, 1));
 
-    private static final Duration CLOSE_TIMEOUT = Duration.ofSeconds(10);
 
     private final Seat seat;
     private final Fence fence;
@@ -190,7 +190,7 @@ final class Voter implements Replica {
                 GROUP,
                 callIds.incrementAndGet(),
                 heir == null ? null : RaftPeerId.valueOf(heir.id()),
-                Replica.CALL_TIMEOUT.toMillis())));
+                Timeouts.ANSWER.toMillis())));
     }
 
     @Override
@@ -285,8 +285,8 @@ final class Voter implements Replica {
     private void awaitClosed() throws IOException {
         long startNs = System.nanoTime();
         while (division.getInfo().getLifeCycleState() == LifeCycle.State.CLOSING) {
-            if (System.nanoTime() - startNs > CLOSE_TIMEOUT.toNanos()) {
-                throw new IOException("Ratis is still closing after " + CLOSE_TIMEOUT.toSeconds() + " s");
+            if (System.nanoTime() - startNs > Timeouts.SLOW_ANSWER.toNanos()) {
+                throw new IOException("Ratis is still closing after " + Timeouts.SLOW_ANSWER.toSeconds() + " s");
             }
             LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(5));
         }

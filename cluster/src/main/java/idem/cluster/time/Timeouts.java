@@ -1,0 +1,17 @@
+package idem.cluster.time;
+
+import java.time.Duration;
+
+/** The times that the cluster's calls share. None decides that a node has failed: a call that runs out is made again. */
+public final class Timeouts {
+    /** For a peer that answers from memory, or after one sync. */
+    public static final Duration ANSWER = Duration.ofSeconds(2);
+
+    /** For one that may first have to load code, open files or greet many others. */
+    public static final Duration SLOW_ANSWER = Duration.ofSeconds(10);
+
+    /** The pause before something that failed at once is tried again. */
+    public static final Duration RETRY = Duration.ofMillis(100);
+
+    private Timeouts() {}
+}
