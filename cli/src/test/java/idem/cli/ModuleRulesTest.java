@@ -95,19 +95,14 @@ class ModuleRulesTest {
                 .containsExactlyInAnyOrder(
                         "ThreadLoop",
                         "Sockets",
-                        "FreePorts",
                         "Secrets",
                         "SeatFolders",
                         "Voter",
-                        "CarriedRpc",
                         "BlobFolder",
-                        "DataFolder",
                         "Node",
-                        "NodeRunner",
                         "WarmUp",
                         "Rehearsal",
                         "Workers",
-                        "FairPool",
                         "MemoryGuard",
                         "Watchdog");
     }

@@ -1,5 +1,4 @@
 package idem.cluster.client;
-import idem.cluster.time.Timeouts;
 
 import idem.cluster.membership.Directory;
 import idem.cluster.membership.LeaderSearch;
@@ -9,6 +8,7 @@ import idem.cluster.protocol.Leader;
 import idem.cluster.protocol.Reply;
 import idem.cluster.protocol.Request;
 import idem.cluster.time.Loop;
+import idem.cluster.time.Timeouts;
 import idem.cluster.transport.Address;
 import idem.cluster.transport.ClusterConfig;
 import idem.cluster.transport.Era;
@@ -102,8 +102,8 @@ final class LeaderLine {
         if (target == null) {
             return SILENCE;
         }
-        CompletableFuture<Reply> reply =
-                calls.send(target.address(), request, held.plus(Timeouts.ANSWER)).exceptionally(_ -> SILENCE);
+        CompletableFuture<Reply> reply = calls.send(target.address(), request, held.plus(Timeouts.ANSWER))
+                .exceptionally(_ -> SILENCE);
         // A leader that is paused or cut off has a successor well before the request times out.
         for (Duration wait = held.plus(OVERDUE); !isDoneWithin(wait, reply); wait = OVERDUE) {
             long term = target.term();

@@ -1,5 +1,4 @@
 package idem.cluster.consensus;
-import idem.cluster.time.Timeouts;
 
 import idem.cluster.protocol.Calls;
 import idem.cluster.protocol.Reply;
@@ -7,6 +6,7 @@ import idem.cluster.protocol.Request;
 import idem.cluster.protocol.Seat;
 import idem.cluster.protocol.SeatReport;
 import idem.cluster.protocol.Seating;
+import idem.cluster.time.Timeouts;
 import java.io.IOException;
 import java.util.HashSet;
 import java.util.List;

@@ -1,5 +1,4 @@
 package idem.cluster.consensus;
-import idem.cluster.time.Timeouts;
 
 import idem.cluster.ledger.Entry;
 import idem.cluster.ledger.Ledger;
@@ -9,7 +8,6 @@ import idem.cluster.protocol.Seat;
 import idem.cluster.protocol.SeatReport;
 import idem.cluster.protocol.Seating;
 import java.io.IOException;
-import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;

@@ -1,5 +1,4 @@
 package idem.cluster.index;
-import idem.cluster.time.Timeouts;
 
 import idem.cluster.ledger.IndexUpdate;
 import idem.cluster.protocol.Calls;
@@ -8,6 +7,7 @@ import idem.cluster.protocol.Reply;
 import idem.cluster.protocol.Request;
 import idem.cluster.protocol.View;
 import idem.cluster.time.Loop;
+import idem.cluster.time.Timeouts;
 import idem.cluster.transport.DistinctLog;
 import java.io.IOException;
 import java.time.Duration;
@@ -22,7 +22,6 @@ public final class IndexFollower implements AutoCloseable {
 
     /** Holds the leader to 50 of these requests a second, however many nodes there are. */
     private static final Duration GAP_PER_NODE = Duration.ofMillis(20);
-
 
     private final ResultIndex index;
     private final Calls calls;
@@ -76,7 +75,8 @@ public final class IndexFollower implements AutoCloseable {
     private void ask() {
         News news = Objects.requireNonNull(latest);
         var _ = CompletableFuture.completedFuture(news.leader().address())
-                .thenCompose(leader -> calls.send(leader, new Request.UpdateIndex(index.positions()), Timeouts.SLOW_ANSWER))
+                .thenCompose(
+                        leader -> calls.send(leader, new Request.UpdateIndex(index.positions()), Timeouts.SLOW_ANSWER))
                 .thenCompose(reply -> loop.offload(() -> addsNothing(reply)))
                 .whenCompleteAsync(
                         (upToDate, _) -> {

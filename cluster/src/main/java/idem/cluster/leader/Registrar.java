@@ -1,5 +1,4 @@
 package idem.cluster.leader;
-import idem.cluster.time.Timeouts;
 
 import idem.cluster.index.IndexFollower;
 import idem.cluster.ledger.Applicant;
@@ -12,6 +11,7 @@ import idem.cluster.protocol.Calls;
 import idem.cluster.protocol.Reply;
 import idem.cluster.protocol.Request;
 import idem.cluster.protocol.View;
+import idem.cluster.time.Timeouts;
 import idem.engine.ports.BlobRef;
 import java.time.Duration;
 import java.util.Locale;

@@ -1,7 +1,7 @@
 package idem.cluster.leader;
-import idem.cluster.ledger.IndexUpdate;
 
 import idem.cluster.ledger.Entry;
+import idem.cluster.ledger.IndexUpdate;
 import idem.cluster.ledger.Ledger;
 import idem.cluster.ledger.OversizedEntryException;
 import idem.cluster.ledger.RunRecord;

@@ -1,5 +1,4 @@
 package idem.cluster.leader;
-import idem.cluster.time.Timeouts;
 
 import idem.cluster.ledger.Entry;
 import idem.cluster.ledger.NodeRecord;
@@ -8,8 +7,8 @@ import idem.cluster.protocol.Calls;
 import idem.cluster.protocol.Reply;
 import idem.cluster.protocol.Request;
 import idem.cluster.protocol.Seat;
+import idem.cluster.time.Timeouts;
 import idem.cluster.transport.Address;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -35,9 +34,9 @@ final class SeatKeeper {
     /** How long a new leader waits for the node of a founding seat to join, before it counts that seat as lost. */
     private static final long TIME_TO_JOIN_MS = 2_200;
 
-
     /** Longer than the offer of a seat may take, since one that gets no answer fails by itself. */
-    private static final long ABANDON_AFTER_MS = Timeouts.SLOW_ANSWER.plus(Timeouts.ANSWER).toMillis();
+    private static final long ABANDON_AFTER_MS =
+            Timeouts.SLOW_ANSWER.plus(Timeouts.ANSWER).toMillis();
 
     /** A seat catches up in about a second. One whose disk hangs would still say that it serves. */
     private static final long MOST_CATCH_UP_MS = 60_000;

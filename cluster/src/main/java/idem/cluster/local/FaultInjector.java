@@ -1,6 +1,6 @@
 package idem.cluster.local;
-import idem.cluster.time.Timeouts;
 
+import idem.cluster.time.Timeouts;
 import idem.cluster.transport.Faults;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -29,7 +29,6 @@ import java.util.function.Supplier;
 public final class FaultInjector {
     /** A signal takes a moment to stop every thread. */
     private static final Duration STANDSTILL = Duration.ofMillis(100);
-
 
     private final LocalCluster cluster;
     private final Duration patience;

@@ -1,11 +1,11 @@
 package idem.cluster.membership;
-import idem.cluster.time.Timeouts;
 
 import idem.cluster.protocol.Calls;
 import idem.cluster.protocol.Leader;
 import idem.cluster.protocol.Reply;
 import idem.cluster.protocol.Request;
 import idem.cluster.time.Loop;
+import idem.cluster.time.Timeouts;
 import java.time.Duration;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -76,7 +76,8 @@ final class Joiner {
     private void attempt(CompletableFuture<Optional<Leader>> found) {
         int attempt = ++attempts;
         var _ = found.thenComposeAsync(
-                        leader -> calls.send(leader.orElseThrow().address(), applicant.application(), Timeouts.ANSWER), loop)
+                        leader -> calls.send(leader.orElseThrow().address(), applicant.application(), Timeouts.ANSWER),
+                        loop)
                 .whenCompleteAsync((reply, _) -> conclude(attempt, reply), loop);
     }
 

@@ -7,6 +7,7 @@ import idem.cluster.consensus.ratis.SeatFolders;
 import idem.cluster.index.ResultIndex;
 import idem.cluster.transport.ClusterConfig;
 import idem.cluster.transport.Era;
+import idem.cluster.transport.Secrets;
 import idem.engine.wire.RecordCodec;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
@@ -16,7 +17,6 @@ import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
 import java.util.Optional;
-import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -108,7 +108,7 @@ final class DataFolder implements AutoCloseable {
                         .flatMap(seat -> seat.runs().stream())
                         .toList());
         if (Files.exists(control())) {
-            Files.move(control(), root.resolve("fenced-" + UUID.randomUUID()), StandardCopyOption.ATOMIC_MOVE);
+            Files.move(control(), root.resolve("fenced-" + Secrets.draw()), StandardCopyOption.ATOMIC_MOVE);
             SealedFile.sync(root);
         }
         joined(0);
@@ -138,7 +138,7 @@ final class DataFolder implements AutoCloseable {
         Identity found = read();
         if (found == null) {
             syncOwnName();
-            return write(new Identity(UUID.randomUUID().toString(), cluster, 0));
+            return write(new Identity(Secrets.draw(), cluster, 0));
         }
         if (found.cluster() != cluster) {
             throw new IOException(root + " belongs to another cluster; choose another folder, or delete this one");

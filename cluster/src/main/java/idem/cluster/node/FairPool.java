@@ -1,12 +1,10 @@
 package idem.cluster.node;
 
-import idem.engine.frames.StrandThread;
 import idem.engine.scheduling.FairShares;
 import java.util.concurrent.Executor;
-import java.util.concurrent.PriorityBlockingQueue;
 import java.util.concurrent.ThreadPoolExecutor;
-import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.LongSupplier;
 
 /**
  * The threads that run programs. They go first to the run that has lately had least of them, or each step of a light
@@ -14,23 +12,14 @@ import java.util.concurrent.atomic.AtomicInteger;
  */
 final class FairPool implements AutoCloseable {
     private final ThreadPoolExecutor pool;
+    private final LongSupplier nanoClock;
     private final FairShares shares = new FairShares();
     private final AtomicInteger waitingOfLightRuns = new AtomicInteger();
 
-    FairPool(int threads) {
-        AtomicInteger made = new AtomicInteger();
-        pool = new ThreadPoolExecutor(
-                threads,
-                threads,
-                0,
-                TimeUnit.SECONDS,
-                new PriorityBlockingQueue<>(),
-                task -> {
-                    Thread thread = new StrandThread(task, "worker-" + made.getAndIncrement());
-                    thread.setDaemon(true);
-                    return thread;
-                },
-                new ThreadPoolExecutor.DiscardPolicy());
+    /** Takes a pool whose queue keeps tasks in their natural order. */
+    FairPool(ThreadPoolExecutor pool, LongSupplier nanoClock) {
+        this.pool = pool;
+        this.nanoClock = nanoClock;
     }
 
     int threads() {
@@ -88,9 +77,9 @@ final class FairPool implements AutoCloseable {
                 waitingOfLightRuns.decrementAndGet();
             }
             shares.serve(rank);
-            long startNs = System.nanoTime();
+            long startNs = nanoClock.getAsLong();
             task.run();
-            account.charge(System.nanoTime() - startNs);
+            account.charge(nanoClock.getAsLong() - startNs);
         }
 
         @Override

@@ -233,7 +233,8 @@ public final class Node implements AutoCloseable {
         @Override
         public void met(Era other) {
             if (other.isAfter(transport.era())) {
-                laterEra.complete(other);
+                // Whoever hears of it closes the node, which the network's thread can't wait for.
+                var _ = transport.loop().offload(() -> laterEra.complete(other));
             }
         }
     }

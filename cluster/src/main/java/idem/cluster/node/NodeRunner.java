@@ -62,8 +62,7 @@ public final class NodeRunner implements AutoCloseable {
         Node started = Node.start(settings);
         node = started;
         var _ = started.refusal().thenAccept(refusal::complete);
-        var _ = started.laterEra()
-                .thenAcceptAsync(this::enter, Thread.ofPlatform().name("era").daemon()::start);
+        var _ = started.laterEra().thenAccept(this::enter);
     }
 
     private synchronized void enter(Era era) {

@@ -1,13 +1,17 @@
 package idem.cluster.node;
 
+import idem.engine.frames.StrandThread;
 import java.time.Duration;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executors;
+import java.util.concurrent.PriorityBlockingQueue;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.ScheduledFuture;
+import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
@@ -36,7 +40,23 @@ final class Workers implements AutoCloseable {
 
     Workers(int cores, LongSupplier nanoClock) {
         guard = new MemoryGuard(nanoClock);
-        pool = new FairPool(cores);
+        pool = new FairPool(threads(cores), nanoClock);
+    }
+
+    static ThreadPoolExecutor threads(int count) {
+        AtomicInteger made = new AtomicInteger();
+        return new ThreadPoolExecutor(
+                count,
+                count,
+                0,
+                TimeUnit.SECONDS,
+                new PriorityBlockingQueue<>(),
+                task -> {
+                    Thread thread = new StrandThread(task, "worker-" + made.getAndIncrement());
+                    thread.setDaemon(true);
+                    return thread;
+                },
+                new ThreadPoolExecutor.DiscardPolicy());
     }
 
     int cores() {

@@ -1,5 +1,6 @@
 package idem.cluster.protocol;
 
+import idem.cluster.time.Timeouts;
 import idem.cluster.transport.Address;
 import idem.cluster.transport.Era;
 import idem.cluster.transport.Service;
@@ -28,6 +29,14 @@ public final class Calls {
         return transport
                 .request(to, serviceOf(request), REQUESTS.encode(request), timeout)
                 .thenApply(REPLIES::decode);
+    }
+
+    /** Holds a call's failure back for as long as should pass before the call is made again. */
+    public CompletableFuture<Reply> failingSlowly(CompletableFuture<Reply> call) {
+        return call.exceptionallyCompose(_ -> transport
+                .loop()
+                .limit(new CompletableFuture<Reply>(), Timeouts.RETRY)
+                .exceptionallyCompose(_ -> call));
     }
 
     public Era era() {

@@ -1,13 +1,13 @@
 package idem.cluster.recovery;
-import idem.cluster.ledger.IndexUpdate;
-import idem.cluster.time.Timeouts;
 
+import idem.cluster.ledger.IndexUpdate;
 import idem.cluster.ledger.RunListing;
 import idem.cluster.protocol.Calls;
 import idem.cluster.protocol.ClusterStatus;
 import idem.cluster.protocol.Leader;
 import idem.cluster.protocol.Reply;
 import idem.cluster.protocol.Request;
+import idem.cluster.time.Timeouts;
 import idem.cluster.transport.Address;
 import idem.cluster.transport.ClusterConfig;
 import idem.cluster.transport.Era;
@@ -44,6 +44,7 @@ public final class Recovery implements AutoCloseable {
     private static final Duration ELECTION_PATIENCE = Duration.ofSeconds(8);
 
     private static final Duration PATIENCE = Duration.ofSeconds(60);
+    private static final Duration TIMEOUT = Duration.ofSeconds(5);
 
     /** Runs of which no trace survives had numbers too, and those should not be given again. */
     private static final int NUMBERS_SKIPPED = 1000;
@@ -139,7 +140,7 @@ public final class Recovery implements AutoCloseable {
         return poll(
                         PATIENCE,
                         () -> ask(founder, new Request.FoundGroup(era))
-                                .flatMap(_ -> calls.findLeader(List.of(founder), Timeouts.SLOW_ANSWER)
+                                .flatMap(_ -> calls.findLeader(List.of(founder), TIMEOUT)
                                         .join()))
                 .orElseThrow(() -> cutShort(founder + " did not found a control group"));
     }
@@ -183,7 +184,7 @@ public final class Recovery implements AutoCloseable {
     }
 
     private Optional<Reply> askLeader(List<Address> nodes, Request.ForLeader request) {
-        return calls.findLeader(nodes, Timeouts.SLOW_ANSWER).join().flatMap(leader -> ask(leader.address(), request));
+        return calls.findLeader(nodes, TIMEOUT).join().flatMap(leader -> ask(leader.address(), request));
     }
 
     private Optional<Reply> ask(Address node, Request request) {
@@ -191,7 +192,7 @@ public final class Recovery implements AutoCloseable {
     }
 
     private CompletableFuture<Reply> send(Address node, Request request) {
-        return calls.send(node, request, Timeouts.SLOW_ANSWER).exceptionally(_ -> new Reply.NotYet("it is silent"));
+        return calls.send(node, request, TIMEOUT).exceptionally(_ -> new Reply.NotYet("it is silent"));
     }
 
     private static <T> Optional<T> poll(Duration patience, Supplier<Optional<T>> attempt) throws InterruptedException {

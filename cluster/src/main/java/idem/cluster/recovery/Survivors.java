@@ -1,10 +1,10 @@
 package idem.cluster.recovery;
-import idem.cluster.time.Timeouts;
 
 import idem.cluster.protocol.Calls;
 import idem.cluster.protocol.DiskContents;
 import idem.cluster.protocol.Reply;
 import idem.cluster.protocol.Request;
+import idem.cluster.time.Timeouts;
 import idem.cluster.transport.Address;
 import idem.cluster.transport.Era;
 import java.time.Duration;

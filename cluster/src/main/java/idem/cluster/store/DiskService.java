@@ -1,8 +1,8 @@
 package idem.cluster.store;
-import idem.cluster.time.Timeouts;
 
 import idem.cluster.time.Loop;
 import idem.cluster.time.Tasks;
+import idem.cluster.time.Timeouts;
 import idem.cluster.transport.DistinctLog;
 import idem.cluster.transport.Peer;
 import idem.cluster.transport.RequestHandler;

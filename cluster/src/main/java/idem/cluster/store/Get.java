@@ -1,7 +1,7 @@
 package idem.cluster.store;
-import idem.cluster.time.Timeouts;
 
 import idem.cluster.time.Loop;
+import idem.cluster.time.Timeouts;
 import idem.engine.ports.BlobGoneException;
 import idem.engine.ports.BlobRef;
 import java.time.Duration;

@@ -1,7 +1,7 @@
 package idem.cluster.store;
-import idem.cluster.time.Timeouts;
 
 import idem.cluster.time.Loop;
+import idem.cluster.time.Timeouts;
 import idem.engine.ports.BlobRef;
 import java.time.Duration;
 import java.util.HashSet;
@@ -82,7 +82,8 @@ final class Put {
             operation.result.complete(stored);
             reviewTrailing();
             // A disk that stalls behind the quorum is shunned too, so that the next put passes it over.
-            Loop.Timer stall = disks.loop().after(Duration.ofNanos(patienceNs).plus(Timeouts.RETRY), this::giveUpOnStalls);
+            Loop.Timer stall =
+                    disks.loop().after(Duration.ofNanos(patienceNs).plus(Timeouts.RETRY), this::giveUpOnStalls);
             var _ = fullyHeld.thenRun(stall::cancel);
             return;
         }

@@ -1,6 +1,6 @@
 package idem.cluster.store;
-import idem.cluster.time.Timeouts;
 
+import idem.cluster.time.Timeouts;
 import idem.engine.ports.BlobRef;
 import java.time.Duration;
 import java.util.Comparator;

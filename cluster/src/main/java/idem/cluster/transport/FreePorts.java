@@ -9,7 +9,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 
@@ -34,7 +33,7 @@ public final class FreePorts {
         int[] ports = safe.length >= FEWEST_TO_CHOOSE_FROM
                 ? safe
                 : IntStream.range(LOWEST, HIGHEST).toArray();
-        int start = ThreadLocalRandom.current().nextInt(ports.length);
+        int start = Math.floorMod(Secrets.drawLong(), ports.length);
         for (int i = 0; i < ports.length && free.size() < count; i++) {
             Address address = Address.loopback(ports[(start + i) % ports.length]);
             if (HANDED_OUT.add(address) && isFree(address)) {

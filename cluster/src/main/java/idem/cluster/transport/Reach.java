@@ -1,8 +1,7 @@
 package idem.cluster.transport;
-import idem.cluster.time.Timeouts;
 
+import idem.cluster.time.Timeouts;
 import java.io.IOException;
-import java.time.Duration;
 import java.util.Iterator;
 import java.util.Optional;
 import java.util.concurrent.BlockingQueue;

@@ -8,12 +8,12 @@ import java.nio.file.attribute.PosixFilePermissions;
 import java.security.SecureRandom;
 import java.util.HexFormat;
 
-/** Makes and keeps what only a cluster's owner may read. */
-final class Secrets {
+/** Makes and keeps what only a cluster's owner may read, and draws what must differ from every other process's draw. */
+public final class Secrets {
     private Secrets() {}
 
     /** Returns 128 random bits, in hex. */
-    static String draw() {
+    public static String draw() {
         byte[] bits = new byte[16];
         new SecureRandom().nextBytes(bits);
         return HexFormat.of().formatHex(bits);

@@ -1,7 +1,7 @@
 package idem.cluster.transport;
-import idem.cluster.time.Timeouts;
 
 import idem.cluster.time.Loop;
+import idem.cluster.time.Timeouts;
 import io.netty.channel.EventLoop;
 import java.io.IOException;
 import java.net.ProtocolException;

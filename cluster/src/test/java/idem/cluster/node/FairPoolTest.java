@@ -13,7 +13,7 @@ import org.junit.jupiter.api.Test;
 class FairPoolTest {
     @Test
     void aLightRunGoesAheadOfABusyOneWhoseTasksKeepTheirOrder() {
-        try (var pool = new FairPool(1)) {
+        try (var pool = new FairPool(Workers.threads(1), System::nanoTime)) {
             Executor busy = pool.newAccount();
             Executor light = pool.newAccount();
             List<String> order = new CopyOnWriteArrayList<>();
@@ -37,7 +37,7 @@ class FairPoolTest {
 
     @Test
     void onlyALightRunIsWorthCuttingASliceShortFor() {
-        try (var pool = new FairPool(1)) {
+        try (var pool = new FairPool(Workers.threads(1), System::nanoTime)) {
             Executor busy = pool.newAccount();
             CompletableFuture.runAsync(() -> LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(30)), busy)
                     .join();

@@ -22,7 +22,7 @@ class SuspectsTest {
 
     /** Run 1 is hosted too, and is at rest. */
     private static long noteLeftDuring(long run, long lastNote) {
-        try (var pool = new FairPool(1)) {
+        try (var pool = new FairPool(Workers.threads(1), System::nanoTime)) {
             Suspects suspects = new Suspects(lastNote);
             RunWorkers busy = new RunWorkers(pool);
             suspects.add(1, new RunWorkers(pool));

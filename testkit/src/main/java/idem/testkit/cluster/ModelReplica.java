@@ -1,5 +1,4 @@
 package idem.testkit.cluster;
-import idem.cluster.time.Timeouts;
 
 import idem.cluster.consensus.Fence;
 import idem.cluster.consensus.Promises;
@@ -15,6 +14,7 @@ import idem.cluster.protocol.Seat;
 import idem.cluster.protocol.SeatReport;
 import idem.cluster.protocol.Seating;
 import idem.cluster.time.Loop;
+import idem.cluster.time.Timeouts;
 import idem.cluster.transport.Transport;
 import java.io.IOException;
 import java.time.Duration;

@@ -1,13 +1,12 @@
 package idem.cluster.consensus.ratis;
-import idem.cluster.time.Timeouts;
 
 import idem.cluster.consensus.Fence;
-import idem.cluster.consensus.Replica;
 import idem.cluster.protocol.Calls;
 import idem.cluster.protocol.LogPosition;
 import idem.cluster.protocol.Reply;
 import idem.cluster.protocol.Request;
 import idem.cluster.protocol.Seat;
+import idem.cluster.time.Timeouts;
 import idem.cluster.transport.Address;
 import java.io.IOException;
 import java.io.InterruptedIOException;
@@ -15,10 +14,9 @@ import java.net.InetSocketAddress;
 import java.util.Collection;
 import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutionException;
-import java.util.concurrent.TimeUnit;
-import java.util.concurrent.locks.LockSupport;
 import java.util.function.Function;
 import org.apache.ratis.conf.Parameters;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
@@ -128,14 +126,8 @@ final class CarriedRpc implements RaftServerRpc, ServerFactory {
 
     @Override
     public InstallSnapshotReplyProto installSnapshot(InstallSnapshotRequestProto request) throws IOException {
-        try {
-            return InstallSnapshotReplyProto.parseFrom(
-                    call(request.getServerRequest(), Request.Raft.Kind.SNAPSHOT, request));
-        } catch (IOException e) {
-            // Ratis tries a snapshot again with no pause, which would spin for as long as a follower is down.
-            LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(100));
-            throw e;
-        }
+        return InstallSnapshotReplyProto.parseFrom(
+                call(request.getServerRequest(), Request.Raft.Kind.SNAPSHOT, request));
     }
 
     @Override
@@ -207,9 +199,10 @@ final class CarriedRpc implements RaftServerRpc, ServerFactory {
                 .or(() -> configured.apply(peer))
                 .orElseThrow(() -> new IOException("seat " + peer + " has left the group"));
         Request request = new Request.Raft(peer.toString(), kind, body.toByteArray());
+        CompletableFuture<Reply> reply = calls.send(address, request, Timeouts.ANSWER);
         try {
-            return ((Reply.Raft)
-                            calls.send(address, request, Timeouts.ANSWER).get())
+            // Ratis tries a snapshot again with no pause, which would spin for as long as a follower is down.
+            return ((Reply.Raft) (kind == Request.Raft.Kind.SNAPSHOT ? calls.failingSlowly(reply) : reply).get())
                     .body();
         } catch (ExecutionException e) {
             throw new IOException("seat " + peer + " at " + address + " did not answer", e.getCause());

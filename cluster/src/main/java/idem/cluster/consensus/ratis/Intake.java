@@ -1,7 +1,6 @@
 package idem.cluster.consensus.ratis;
-import idem.cluster.time.Timeouts;
 
-import idem.cluster.consensus.Replica;
+import idem.cluster.time.Timeouts;
 import java.io.IOException;
 import java.io.InterruptedIOException;
 import java.util.concurrent.CancellationException;

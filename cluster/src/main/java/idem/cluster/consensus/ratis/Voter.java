@@ -1,5 +1,4 @@
 package idem.cluster.consensus.ratis;
-import idem.cluster.time.Timeouts;
 
 import idem.cluster.consensus.Fence;
 import idem.cluster.consensus.Promises;
@@ -15,10 +14,10 @@ import idem.cluster.protocol.Seat;
 import idem.cluster.protocol.SeatReport;
 import idem.cluster.protocol.Seating;
 import idem.cluster.time.Tasks;
+import idem.cluster.time.Timeouts;
 import idem.cluster.transport.Address;
 import java.io.IOException;
 import java.nio.file.Path;
-import java.time.Duration;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
@@ -63,7 +62,6 @@ import org.jspecify.annotations.Nullable;
 final class Voter implements Replica {
     /** Seats are told apart by their names, and clusters by the transport, so every group can have the same id. */
     private static final RaftGroupId GROUP = RaftGroupId.valueOf(new UUID(0, 1));
-
 
     private final Seat seat;
     private final Fence fence;
