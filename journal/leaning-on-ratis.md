@@ -10,7 +10,10 @@ final fields as nodes joined. The options, all judged by reasoning alone:
   processes, had all their nodes as founders, so nothing changes for them. No measurement had ever asked for more.
 
 The price is that a cluster which grows from a few nodes to many hundreds keeps timeouts of 0.8 to 1.3 s, and may hold needless
-elections under load, though the leader now has few peers at any size. That costs only time. It has not been measured.
+elections under load, though the leader now has few peers at any size. That costs only time. In the simulator, a cluster that grows from 5 nodes to 100 holds none
+while the new nodes are 100 to 1,000 times slower (`HealthTest`). It held one when the voters were 10 to 100 times slower too: the leader's core was
+full for four seconds, and two followers heard nothing for over three. To do without that one, a seat would have to bid only when its own judge misses the leader, and
+`Mandate` would need an adaptive timeout too. We have built neither.
 
 **`Intake`** holds the division's monitor while the log changes. Without it a seat can confirm an entry that it then replaces, and
 Ratis has no hook at that point, so the need stays. `RatisAssumptionsTest` calls Ratis directly, and checks that votes and new leaders

@@ -43,8 +43,7 @@ We put that down to the machine, but did not show it.
 and 0.1 ms of work were answered in 0.22 to 0.25 ms at the median and 0.7 at the 90th percentile. A yield every half millisecond
 improved only the 99th, from 4.5 ms to about 2.7, so there is none.
 
-`Waves` and the guessing of phases stay. Tasks don't need them, but programs without tasks gained 15% from
-[the guessing](earlier-phases-first.md). They were not measured again.
+Tasks don't need the guessing of phases, but programs without tasks [gained 15% from it](earlier-phases-first.md). `Waves` [has since gone](what-earns-its-place.md).
 
 ## What it costs a checkpoint
 

@@ -75,6 +75,26 @@ class ChainTest {
     }
 
     @Test
+    void busyNeighboursAreNotPutOnOneNode() {
+        var run = new ModelRun(8, 48, 20e-6);
+        Arrays.fill(run.work, 0, 6, 0.02);
+
+        run.run(30);
+
+        assertThat(Arrays.copyOf(run.owners, 6)).doesNotHaveDuplicates();
+    }
+
+    @Test
+    void aRingThatNoLongerWorksStaysPut() {
+        ModelRun run = ring(8, 48);
+        run.hopSeconds = Double.POSITIVE_INFINITY;
+
+        run.run(15);
+
+        assertThat(run.moves).isZero();
+    }
+
+    @Test
     void aRingThatHasFilledANodeIsNotGatheredAgain() {
         ModelRun run = ring(8, 48);
         assertThat(run.rebalancer.wouldPart(List.of(0, 1), run.members)).isTrue();

@@ -95,7 +95,7 @@ class RebalancerTest {
         run.run(1);
         assertThat(run.shardsOn(NODES)).isBetween(1L, 3L);
         run.run(10);
-        assertThat(run.shardsOn(NODES)).isGreaterThanOrEqualTo(4);
+        assertThat(IntStream.range(NODES, NODES + 4).mapToLong(run::shardsOn)).allMatch(shards -> shards >= 4);
     }
 
     @Test

@@ -281,6 +281,26 @@ class HealthTest {
         scene.await("a verdict as quick as ever", 2.9, () -> scene.verdicts.cover(next));
     }
 
+    /** Ratis's timeouts still suit the five nodes that the cluster was founded with. */
+    @Test
+    void aClusterThatHasGrownTwentyfoldHoldsNoElectionWhileItsNewNodesAreOverloaded() {
+        var scene = new Scene(LIGHT, 5, SEED);
+        World world = scene.world;
+        long term = scene.term();
+        while (world.servers.size() < 100) {
+            world.boot(world.addServer());
+        }
+        scene.await("the joins", 30, () -> live(scene) == 100);
+
+        for (int second = 0; second < 15; second++) {
+            scene.spares().forEach(spare -> spare.slowness = world.dice.scale(100, 1000));
+            scene.pass(1);
+        }
+
+        assertThat(scene.term()).isEqualTo(term);
+        assertThat(scene.verdicts.entries()).isZero();
+    }
+
     private static long pairsThrough(Scene scene, Server corner) {
         List<Server> ends = scene.world.others(List.of(corner));
         return ends.stream()

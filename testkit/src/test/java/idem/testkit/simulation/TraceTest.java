@@ -1,9 +1,11 @@
 package idem.testkit.simulation;
 
 import static idem.testkit.simulation.Timeline.MS;
+import static idem.testkit.simulation.Timeline.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
 
+import idem.engine.host.HostSettings;
 import idem.engine.trace.CriticalPath;
 import idem.engine.trace.ResultTrace;
 import idem.engine.trace.Span;
@@ -76,6 +78,29 @@ class TraceTest {
 
         assertThat(largestWait(path)).isEqualTo("TASKS Laps.Plodder second");
         assertThat(shareOf(path, "second")).isGreaterThan(0.7);
+    }
+
+    /** Each of a task's many turns would otherwise wait for the simulator to hand it a worker. */
+    @Test
+    void whereWorkersAreFreeItIsMostOfThePath() {
+        var script = new Script(
+                Workload.sized(Laps.class, "turns=" + LONG_TURNS / 8, "in_task=1"),
+                new Conditions(
+                        MACHINES,
+                        12,
+                        new HostSettings(1, 1 << 30, Script.TUNING),
+                        MS / 10,
+                        MS / 50,
+                        MS,
+                        MS,
+                        SECOND,
+                        0,
+                        0));
+
+        CriticalPath path = finish(script);
+
+        assertThat((double) path.usByKind().get(WaitKind.TASKS) / path.lengthUs())
+                .isGreaterThan(0.6);
     }
 
     /** The first link carries a request, the second a reply, and the third a future's value. */

@@ -2,11 +2,10 @@ package idem.verifier.heap;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import idem.api.Future;
 import idem.api.Program;
-import idem.api.Sender;
 import idem.api.Wiring;
 import idem.api.spi.Activity;
+import idem.api.spi.TaskActivity;
 import idem.verifier.MemoryInput;
 import idem.verifier.ProgramSource;
 import idem.verifier.Verifier;
@@ -20,8 +19,8 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
-import java.util.function.Function;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -143,53 +142,16 @@ class SharingTest {
                 .objects()
                 .getFirst();
         assertThat(object.statics()).isNull();
-        Owner owner = new Owner();
+        var owner = new TaskActivity();
         Activity.enter(owner);
         try {
             ((Runnable) object.state()).run();
         } finally {
             Activity.enter(null);
         }
-        return Arrays.stream(owner.statics).filter(Objects::nonNull).count();
-    }
-
-    private static final class Owner extends Activity {
-        private @Nullable Object[] statics = {};
-
-        @Override
-        public @Nullable Object[] statics(int groups) {
-            statics = statics.length == 0 ? new Object[groups] : statics;
-            return statics;
-        }
-
-        @Override
-        public int nextIdentity() {
-            throw new UnsupportedOperationException();
-        }
-
-        @Override
-        public void serve(Sender sender) {
-            throw new UnsupportedOperationException();
-        }
-
-        @Override
-        public boolean canWait() {
-            return true;
-        }
-
-        @Override
-        public Object self() {
-            throw new UnsupportedOperationException();
-        }
-
-        @Override
-        public Future<?> task(Function<?, ?> function, @Nullable Object argument) {
-            throw new UnsupportedOperationException();
-        }
-
-        @Override
-        public Object spawn(Class<?> type, Function<?, ?> constructor, @Nullable Object argument) {
-            throw new UnsupportedOperationException();
-        }
+        return Stream.ofNullable(owner.statics)
+                .flatMap(Arrays::stream)
+                .filter(Objects::nonNull)
+                .count();
     }
 }
