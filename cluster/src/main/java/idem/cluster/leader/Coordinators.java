@@ -85,7 +85,7 @@ final class Coordinators {
     }
 
     Progress progress(long run) {
-        return progress.getOrDefault(run, new Progress(0, 0));
+        return progress.getOrDefault(run, Progress.NONE);
     }
 
     void close() {

@@ -85,7 +85,7 @@ final class RunDesk {
                 state.recoveries(),
                 state.course().rollbacks(),
                 state.committedEpoch(),
-                run.isRunning() ? coordinators.progress(run.id()) : new Progress(0, 0),
+                run.isRunning() ? coordinators.progress(run.id()) : Progress.NONE,
                 outcome == null ? null : ledger.locate(outcome),
                 state.error(),
                 IntStream.range(0, state.course().shards().size())

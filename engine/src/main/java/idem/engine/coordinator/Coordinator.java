@@ -154,13 +154,7 @@ public final class Coordinator {
     }
 
     public synchronized Progress progress() {
-        return new Progress(
-                statuses.values().stream()
-                        .mapToLong(s -> s.progress().objects())
-                        .sum(),
-                statuses.values().stream()
-                        .mapToLong(s -> s.progress().requests())
-                        .sum());
+        return statuses.values().stream().map(Report.Status::progress).reduce(Progress.NONE, Progress::plus);
     }
 
     private void hear(Known now, int node, Report.Status status) {

@@ -103,13 +103,7 @@ final class Reporter {
         reportedUnguarded = unguarded(runners);
         gaps = Math.min(
                 gaps + 1, reportedIdle && borrowedNs == 0 ? MOST_GAPS_BETWEEN_REPORTS : MOST_GAPS_WHILE_WORKING);
-        var progress = new Progress(
-                runners.stream()
-                        .mapToLong(runner -> runner.progress().objects())
-                        .sum(),
-                runners.stream()
-                        .mapToLong(runner -> runner.progress().requests())
-                        .sum());
+        Progress progress = runners.stream().map(ShardRunner::progress).reduce(Progress.NONE, Progress::plus);
         List<ShardLoad> loads = runners.stream()
                 .map(runner -> runner.takeLoad(reportedNs))
                 .filter(Objects::nonNull)

@@ -65,7 +65,7 @@ final class ShardRunner implements Driver, Contention.Contender {
     private volatile boolean ahead;
     private volatile boolean behind;
     private volatile boolean objectsWait;
-    private volatile Progress progress = new Progress(0, 0);
+    private volatile Progress progress = Progress.NONE;
 
     /** The host, as its runners see it. They call it from any thread. */
     interface Overseer {

@@ -1,4 +1,14 @@
 package idem.engine.run;
 
-/** Live counts for status. They can step back after a recovery, so nothing is decided by them. */
-public record Progress(long objects, long requests) {}
+/**
+ * Live counts for status. They can step back after a recovery, so nothing is decided by them.
+ *
+ * @param tasks those that shards have finished since they came to where they are
+ */
+public record Progress(long objects, long requests, long tasks) {
+    public static final Progress NONE = new Progress(0, 0, 0);
+
+    public Progress plus(Progress other) {
+        return new Progress(objects + other.objects, requests + other.requests, tasks + other.tasks);
+    }
+}

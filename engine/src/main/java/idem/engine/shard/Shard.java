@@ -356,7 +356,7 @@ public final class Shard {
     }
 
     public Progress progress() {
-        return new Progress(population.size(), population.requestsServed());
+        return new Progress(population.size(), population.requestsServed(), tasks.finished());
     }
 
     /** Returns this shard's part of the outcome. It must not be runnable. */

@@ -31,6 +31,7 @@ public final class TaskQueue extends TaskSource {
     private final SequencedMap<FutureName, OwnTask> lent = new LinkedHashMap<>();
     private final TaskCosts costs = new TaskCosts();
     private int size;
+    private long finished;
 
     public TaskQueue(FutureTable futures) {
         this.futures = futures;
@@ -43,6 +44,11 @@ public final class TaskQueue extends TaskSource {
 
     public int size() {
         return size;
+    }
+
+    /** Counts the tasks that have been finished since the shard started here. */
+    public long finished() {
+        return finished;
     }
 
     public boolean hasAwaited() {
@@ -142,6 +148,7 @@ public final class TaskQueue extends TaskSource {
         var _ = task.awaited ? awaited.remove(task) : background.remove(task);
         lent.remove(task.name);
         size--;
+        finished++;
         task.finished = true;
         if (task.awaited || task.argumentWords > MOST_WORDS_KEPT_PER_WORD * reply.length) {
             task.recipe = null;

@@ -83,7 +83,7 @@ class QuarantineTest {
                 swamped,
                 0,
                 unreachable,
-                new Progress(0, 0),
+                Progress.NONE,
                 Exposure.NONE,
                 List.of(),
                 0,

@@ -37,7 +37,7 @@ import org.jspecify.annotations.Nullable;
 /** One run of a program on whole simulated nodes, from the cluster's founding until it is at rest, with its checkers. */
 public final class ClusterSimulation {
     private static final long LOOK_EVERY_NS = 50 * Timeline.MS;
-    /** How long a run may go without an entry in the log or a request served, once its faults are over. */
+    /** How long a run may go without a request served or a task finished, once its faults are over. */
     private static final long RUN_PATIENCE_NS = 600 * Timeline.SECOND;
     /** Longer than a node that has lost a seat twice is passed over for the next. */
     private static final long REST_PATIENCE_NS = 200 * Timeline.SECOND;
@@ -135,22 +135,23 @@ public final class ClusterSimulation {
 
     private boolean awaitEnd() {
         while (client.stopped().isEmpty()) {
-            long before = requestsServed();
+            long before = workDone();
             if (!await(
                     "the run got no further",
                     RUN_PATIENCE_NS,
-                    () -> client.stopped().isPresent() || requestsServed() > before)) {
+                    () -> client.stopped().isPresent() || workDone() > before)) {
                 return false;
             }
         }
         return true;
     }
 
-    private long requestsServed() {
+    private long workDone() {
         furthest = client.cluster().stream()
                 .flatMap(status -> status.runs().stream())
                 .mapToLong(run ->
-                        Math.min(run.progress().requests(), subject.outcome().requests()))
+                        Math.min(run.progress().requests(), subject.outcome().requests())
+                                + run.progress().tasks())
                 .reduce(furthest, Math::max);
         return furthest;
     }

@@ -1,6 +1,7 @@
 package idem.testkit.simulation;
 
 import idem.engine.coordinator.Coordinator;
+import idem.engine.run.Progress;
 import idem.engine.run.RunCommand;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -49,8 +50,8 @@ final class Leader {
         return !retired && !node.isDead();
     }
 
-    long requestsServed() {
-        return coordinator.progress().requests();
+    Progress progress() {
+        return coordinator.progress();
     }
 
     void receive(int from, byte[] packet) {
