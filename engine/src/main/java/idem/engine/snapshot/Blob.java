@@ -83,7 +83,7 @@ final class Blob {
         byte[] bytes = new byte[(int) total];
         int manifest = 0;
         for (Chunk chunk : fresh) {
-            ArrayBytes.copy(chunk.array, chunk.offsetBytes, bytes, manifest, chunk.length);
+            chunk.copyTo(bytes, manifest);
             manifest += chunk.length;
         }
         ByteBuffer out = ByteBuffer.wrap(bytes).position(manifest).putInt(fresh.size());

@@ -6,9 +6,12 @@ final class Chunk {
     static final int ARRAY_BYTES = 8 * 1024;
 
     final ChunkName name;
-    final Object array;
-    final long offsetBytes;
     final int length;
+
+    /** A primitive array, or {@link SealedInts}. */
+    private final Object source;
+
+    private final long offsetBytes;
 
     /** Whether it is part of a queue: it will last for some images and then go, along with those that are as old. */
     boolean queued;
@@ -19,10 +22,18 @@ final class Chunk {
     /** Its place in that blob. */
     int number;
 
-    Chunk(ChunkName name, Object array, long offsetBytes, int length) {
+    Chunk(ChunkName name, Object source, long offsetBytes, int length) {
         this.name = name;
-        this.array = array;
+        this.source = source;
         this.offsetBytes = offsetBytes;
         this.length = length;
+    }
+
+    void copyTo(byte[] target, int offset) {
+        if (source instanceof SealedInts ints) {
+            ints.copyTo(target, offset);
+        } else {
+            ArrayBytes.copy(source, offsetBytes, target, offset, length);
+        }
     }
 }

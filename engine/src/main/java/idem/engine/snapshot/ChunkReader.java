@@ -55,12 +55,18 @@ final class ChunkReader {
 
     /** Returns a copy of the next chunk that is not part of the stream. */
     Sealed nextWhole() {
-        if (zerosLeft > 0 || nextArray == newest.arrayPlaces.length || newest.arrayPlaces[nextArray] < 0) {
-            throw ImageException.misread("it has no sealed bytes here");
-        }
-        int place = newest.arrayPlaces[nextArray++];
+        int place = nextWholePlace();
         Blob blob = holderOf(place);
         return new Sealed(Arrays.copyOfRange(blob.bytes, blob.start(place), blob.end(place)), blob.name(place));
+    }
+
+    /** Does the same for one that holds ints. */
+    int[] nextInts() {
+        int place = nextWholePlace();
+        Blob blob = holderOf(place);
+        int[] ints = new int[(blob.end(place) - blob.start(place)) / Integer.BYTES];
+        ArrayBytes.copy(blob.bytes, blob.start(place), ints, 0, ints.length * Integer.BYTES);
+        return ints;
     }
 
     /** Fills a primitive array that is still all zeros. */
@@ -85,5 +91,12 @@ final class ChunkReader {
             }
             ArrayBytes.copy(blob.bytes, blob.start(place), array, done, length);
         }
+    }
+
+    private int nextWholePlace() {
+        if (zerosLeft > 0 || nextArray == newest.arrayPlaces.length || newest.arrayPlaces[nextArray] < 0) {
+            throw ImageException.misread("it has no sealed bytes here");
+        }
+        return newest.arrayPlaces[nextArray++];
     }
 }

@@ -41,11 +41,9 @@ final class ChunkWriter {
     }
 
     /** Appends part of a primitive array, which must not change before {@link #finish}. */
-    void addArray(Object array, long fromBytes, long lengthBytes, boolean queued) {
+    void addArray(Object array, long fromBytes, long lengthBytes) {
         heapBytes += lengthBytes;
-        if (window.length == 0) {
-            window = new byte[Chunk.ARRAY_BYTES];
-        }
+        reserveWindow(Chunk.ARRAY_BYTES);
         for (long done = 0; done < lengthBytes; done += Chunk.ARRAY_BYTES) {
             int length = (int) Math.min(Chunk.ARRAY_BYTES, lengthBytes - done);
             ArrayBytes.copy(array, fromBytes + done, window, 0, length);
@@ -59,20 +57,29 @@ final class ChunkWriter {
             ChunkName name = ChunkName.of(window, 0, length);
             Chunk chunk = distinct.get(name);
             chunk = chunk != null ? chunk : admit(new Chunk(name, array, fromBytes + done, length));
-            chunk.queued |= queued;
             arrays.add(chunk);
         }
     }
 
     void addSealed(Sealed sealed) {
         heapBytes += (long) HEAP_BYTES_PER_SEALED_BYTE * sealed.bytes().length;
-        addWhole(sealed).queued = true;
+        addWhole(sealed.name, sealed.bytes(), sealed.bytes().length).queued = true;
+    }
+
+    void addSealed(SealedInts ints) {
+        heapBytes += ints.lengthBytes;
+        if (ints.name == null) {
+            reserveWindow(ints.lengthBytes);
+            ints.copyTo(window, 0);
+            ints.name = ChunkName.of(window, 0, ints.lengthBytes);
+        }
+        addWhole(ints.name, ints, ints.lengthBytes).queued = true;
     }
 
     /** Appends sealed bytes that may last for good. */
     void addBlock(Sealed block) {
         heapBytes += block.bytes().length;
-        addWhole(block);
+        addWhole(block.name, block.bytes(), block.bytes().length);
     }
 
     void expectHeap(long bytes) {
@@ -110,9 +117,15 @@ final class ChunkWriter {
         return new Image(apart == null ? null : apart.bytes, blob.bytes, plan.kept(), new ImageChain(chain), heapBytes);
     }
 
-    private Chunk addWhole(Sealed sealed) {
-        Chunk chunk = distinct.get(sealed.name);
-        chunk = chunk != null ? chunk : admit(new Chunk(sealed.name, sealed.bytes(), 0, sealed.bytes().length));
+    private void reserveWindow(int bytes) {
+        if (window.length < bytes) {
+            window = new byte[Math.max(bytes, Chunk.ARRAY_BYTES + window.length)];
+        }
+    }
+
+    private Chunk addWhole(ChunkName name, Object source, int length) {
+        Chunk chunk = distinct.get(name);
+        chunk = chunk != null ? chunk : admit(new Chunk(name, source, 0, length));
         arrays.add(chunk);
         return chunk;
     }

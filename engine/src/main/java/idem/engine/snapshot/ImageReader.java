@@ -67,12 +67,6 @@ public final class ImageReader {
         return values;
     }
 
-    public int[] readQueuedInts() {
-        int[] values = new int[in.readLength()];
-        in.readQueuedArray(values, (long) values.length * Integer.BYTES);
-        return values;
-    }
-
     public long[] readLongs() {
         long[] values = new long[in.readLength()];
         in.readArray(values, (long) values.length * Long.BYTES);
@@ -83,6 +77,11 @@ public final class ImageReader {
         byte[] values = new byte[in.readLength()];
         in.readArray(values, values.length);
         return values;
+    }
+
+    /** Returns the parts of a {@link SealedInts}, end to end. */
+    public int[] readSealedInts() {
+        return chunks.nextInts();
     }
 
     public Sealed readSealed() {

@@ -71,12 +71,6 @@ public final class ImageWriter {
         out.writeArray(values, (long) from * Integer.BYTES, (long) (to - from) * Integer.BYTES);
     }
 
-    /** Writes an element of a queue: the next few images will probably have it too, and the later ones will not. */
-    public void writeQueuedInts(int[] values) {
-        out.writeCount(values.length);
-        out.writeQueuedArray(values, (long) values.length * Integer.BYTES);
-    }
-
     public void writeLongs(long[] values) {
         out.writeCount(values.length);
         out.writeArray(values, 0, (long) values.length * Long.BYTES);
@@ -85,6 +79,10 @@ public final class ImageWriter {
     public void writeBytes(byte[] values) {
         out.writeCount(values.length);
         out.writeArray(values, 0, values.length);
+    }
+
+    public void writeSealedInts(SealedInts ints) {
+        out.writeSealed(ints);
     }
 
     public void writeSealed(Sealed bytes) {

@@ -18,14 +18,6 @@ final class StreamReader extends ValueReader {
         }
     }
 
-    void readQueuedArray(Object array, long lengthBytes) {
-        if (lengthBytes >= StreamWriter.LARGE_QUEUED_BYTES) {
-            chunks.fill(array, lengthBytes);
-        } else {
-            readArray(array, lengthBytes);
-        }
-    }
-
     @Override
     void advance() {
         int place = chunks.nextStreamPlace();

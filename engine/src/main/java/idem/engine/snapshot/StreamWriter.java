@@ -10,9 +10,6 @@ final class StreamWriter extends ValueWriter {
     /** The size from which an array has its own chunks. Below it, a chunk's bookkeeping would be 1% or more. */
     static final int LARGE_BYTES = 4096;
 
-    /** The same for a queue's arrays, which the stream would store again and again. */
-    static final int LARGE_QUEUED_BYTES = 256;
-
     private static final int MIN_CHUNK_BYTES = 16 * 1024;
     private static final int MAX_CHUNK_BYTES = 64 * 1024;
     private static final int CUT_BITS = 13;
@@ -27,18 +24,14 @@ final class StreamWriter extends ValueWriter {
     /** Writes part of a primitive array, which must not change before {@link #finish}. */
     void writeArray(Object array, long fromBytes, long lengthBytes) {
         if (lengthBytes >= LARGE_BYTES) {
-            chunks.addArray(array, fromBytes, lengthBytes, false);
+            chunks.addArray(array, fromBytes, lengthBytes);
         } else {
             writeMemory(array, fromBytes, (int) lengthBytes);
         }
     }
 
-    void writeQueuedArray(Object array, long lengthBytes) {
-        if (lengthBytes >= LARGE_QUEUED_BYTES) {
-            chunks.addArray(array, 0, lengthBytes, true);
-        } else {
-            writeArray(array, 0, lengthBytes);
-        }
+    void writeSealed(SealedInts ints) {
+        chunks.addSealed(ints);
     }
 
     void writeSealed(Sealed bytes) {

@@ -10,27 +10,30 @@ import idem.engine.snapshot.Externals;
 import idem.engine.snapshot.ImageReader;
 import idem.engine.snapshot.ImageWriter;
 import idem.verifier.heap.StaticObjects;
-import java.util.Arrays;
+import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Collections;
+import java.util.HashMap;
 import java.util.List;
-import java.util.TreeMap;
-import java.util.TreeSet;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
  * A shard's tasks in its checkpoint: the unfinished ones, and the results that only this shard knows of.
  *
- * <p>The arguments or results of the tasks of one age make one array. Tasks start, finish and are read roughly by age, so
- * nearly all of those arrays are as they were in the last image, which then supplies them.
+ * <p>Each checkpoint seals only the arguments and results that are new, in {@link SavedTasks}. Tasks start, finish and are
+ * read roughly by age, so those of a block, which are of about one age, go at about the same time.
  *
  * <p>A task that finished before anybody waited for it is written as if it had not begun. Its argument is stored already,
  * and few results are ever lost, so computing those again costs less than storing them all.
  *
  * <pre>
- * count | count x (number, words, count | count x (caller, function, length, finished, awaited, entered, frames if so))
+ * count | count x block | count x (caller, number, awaited, entered, frames if so), for the tasks that are either
  * </pre>
  */
 public final class TaskImage {
+    private static final int FULL_BLOCK_WORDS = 4096;
+
     /** A task holds no reference, publisher or future of a request. */
     private static final Externals NO_EXTERNALS = new Externals() {
         @Override
@@ -56,42 +59,41 @@ public final class TaskImage {
 
     /** Writes the queue, and the finished ones among the tasks whose futures the shard's objects hold. */
     public static void write(TaskQueue queue, Collection<Cell.Producer> held, ImageWriter out) {
-        var byAge = new TreeMap<Long, TreeSet<OwnTask>>();
         List<OwnTask> tasks = queue.unfinished();
-        held.forEach(producer -> tasks.add((OwnTask) producer));
-        tasks.forEach(task -> byAge.computeIfAbsent(task.future.number(), _ -> new TreeSet<>())
-                .add(task));
-        long redoneNs = 0;
-        for (TreeSet<OwnTask> peers : byAge.values()) {
-            for (OwnTask task : peers) {
-                redoneNs += task.finished && task.recipe != null ? queue.costOf(task) : 0;
-                if (task.finished && redoneNs > MOST_REDONE_NS) {
-                    task.recipe = null;
-                }
+        List<OwnTask> active = new ArrayList<>();
+        for (OwnTask task : tasks) {
+            if (task.awaited || task.frames != null) {
+                active.add(task);
             }
         }
-        out.writeInt(byAge.size());
-        byAge.forEach((number, peers) -> {
-            out.writeLong(number);
-            writeWords(peers, out);
-            out.writeInt(peers.size());
-            peers.forEach(task -> writeTask(task, out));
-        });
+        for (Cell.Producer producer : held) {
+            if (producer instanceof OwnTask task && task.finished) {
+                tasks.add(task);
+            }
+        }
+        limitRedoing(tasks, queue);
+        List<SavedTasks> blocks = blocksOf(tasks);
+        out.writeInt(blocks.size());
+        for (SavedTasks block : blocks) {
+            block.write(out);
+        }
+        out.writeInt(active.size());
+        for (OwnTask task : active) {
+            writeState(task, out);
+        }
     }
 
     /** Reads into an empty queue, after the objects that hold the futures and before the table of futures. */
     public static void read(TaskQueue queue, LoadedProgram program, ImageReader in) {
-        for (int ages = in.readInt(); ages > 0; ages--) {
-            long number = in.readLong();
-            int[] words = in.readQueuedInts();
-            int at = 0;
-            for (int left = in.readInt(); left > 0; left--) {
-                var name = new FutureName(in.readLong(), number);
-                Class<?> function = program.classNamed(in.readSymbol());
-                int[] own = Arrays.copyOfRange(words, at, at + in.readInt());
-                at += own.length;
-                readState(queue, queue.add(name, function, own), in);
-            }
+        for (int left = in.readInt(); left > 0; left--) {
+            SavedTasks.read(queue, program, in);
+        }
+        Map<FutureName, OwnTask> unfinished = new HashMap<>();
+        for (OwnTask task : queue.unfinished()) {
+            unfinished.put(task.name, task);
+        }
+        for (int left = in.readInt(); left > 0; left--) {
+            readState(requireNonNull(unfinished.get(new FutureName(in.readLong(), in.readLong()))), in);
         }
     }
 
@@ -102,27 +104,55 @@ public final class TaskImage {
         readFrames(task, new ImageReader(statics, List.of(out.finish().blob())));
     }
 
-    private static int[] wordsOf(OwnTask task) {
-        return !task.finished ? task.argument : task.recipe != null ? task.recipe : task.future.reply();
-    }
-
-    private static void writeWords(Collection<OwnTask> tasks, ImageWriter out) {
-        int[] words =
-                new int[tasks.stream().mapToInt(task -> wordsOf(task).length).reduce(0, Math::addExact)];
-        int at = 0;
+    /** Has the youngest results stored, if computing them all again would take too long. */
+    private static void limitRedoing(List<OwnTask> tasks, TaskQueue queue) {
+        List<OwnTask> redone = new ArrayList<>();
+        long redoneNs = 0;
         for (OwnTask task : tasks) {
-            int[] own = wordsOf(task);
-            System.arraycopy(own, 0, words, at, own.length);
-            at += own.length;
+            if (task.finished && task.recipe != null) {
+                redone.add(task);
+                redoneNs += queue.costOf(task);
+            }
         }
-        out.writeQueuedInts(words);
+        if (redoneNs > MOST_REDONE_NS) {
+            Collections.sort(redone);
+        }
+        while (redoneNs > MOST_REDONE_NS) {
+            redoneNs -= queue.costOf(redone.getLast());
+            redone.removeLast().recipe = null;
+        }
     }
 
-    private static void writeTask(OwnTask task, ImageWriter out) {
-        out.writeLong(task.future.caller());
-        out.writeSymbol(task.function.getName());
-        out.writeInt(wordsOf(task).length);
-        out.writeBoolean(task.finished && task.recipe == null);
+    /** Finds or makes a block for each of the tasks. */
+    private static List<SavedTasks> blocksOf(List<OwnTask> tasks) {
+        List<SavedTasks> blocks = new ArrayList<>();
+        List<OwnTask> arguments = new ArrayList<>();
+        List<OwnTask> results = new ArrayList<>();
+        for (OwnTask task : tasks) {
+            if (task.saved == null || !task.saved.holds(task)) {
+                (task.keepsResult() ? results : arguments).add(task);
+            } else if (task.saved.use(task)) {
+                blocks.add(task.saved);
+            }
+        }
+        seal(arguments, blocks);
+        seal(results, blocks);
+        return blocks;
+    }
+
+    private static void seal(List<OwnTask> tasks, List<SavedTasks> blocks) {
+        Collections.sort(tasks);
+        for (int from = 0, to = 0; from < tasks.size(); from = to) {
+            for (long words = 0; words < FULL_BLOCK_WORDS && to < tasks.size(); to++) {
+                words += 1 + tasks.get(to).words().length;
+            }
+            blocks.add(SavedTasks.of(tasks.subList(from, to)));
+        }
+    }
+
+    private static void writeState(OwnTask task, ImageWriter out) {
+        out.writeLong(task.name.caller());
+        out.writeLong(task.name.number());
         out.writeBoolean(task.awaited);
         out.writeBoolean(task.frames != null);
         if (task.frames != null) {
@@ -130,11 +160,7 @@ public final class TaskImage {
         }
     }
 
-    private static void readState(TaskQueue queue, OwnTask task, ImageReader in) {
-        if (in.readBoolean()) {
-            task.recipe = null;
-            queue.finish(task, task.argument);
-        }
+    private static void readState(OwnTask task, ImageReader in) {
         if (in.readBoolean()) {
             task.hurry();
         }

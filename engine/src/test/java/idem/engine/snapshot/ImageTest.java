@@ -186,16 +186,17 @@ class ImageTest {
         int addedEachRound = 15;
         int elementInts = 700;
         int changingLongs = 6000;
-        Deque<int[]> queue = new ArrayDeque<>();
+        Deque<SealedInts> queue = new ArrayDeque<>();
         for (int round = 0; round < rounds; round++) {
             for (int i = 0; i < addedEachRound; i++) {
-                queue.addLast(random.ints(elementInts).toArray());
+                queue.addLast(
+                        new SealedInts(new int[][] {random.ints(elementInts).toArray(), {}}));
             }
             while (queue.size() > 100) {
                 queue.removeFirst();
             }
             ImageWriter out = new ImageWriter(STATICS, chain);
-            queue.forEach(out::writeQueuedInts);
+            queue.forEach(out::writeSealedInts);
             out.writeLongs(random.longs(changingLongs).toArray());
             store(out.finish());
         }
@@ -203,7 +204,7 @@ class ImageTest {
         assertThat(writtenBytes - (long) rounds * changingLongs * Long.BYTES).isLessThan(queuedBytes * 11 / 10);
         assertThat(stored).hasSizeLessThan(10);
         ImageReader in = new ImageReader(STATICS, stored);
-        queue.forEach(element -> assertThat(in.readQueuedInts()).isEqualTo(element));
+        queue.forEach(element -> assertThat(in.readSealedInts()).isEqualTo(element.part(0)));
     }
 
     @Test
