@@ -26,6 +26,7 @@ describes the code as it was then. For how it is now, read [ARCHITECTURE.md](../
 - [requests-as-words](requests-as-words.md): generated stubs that encode a call without allocating.
 - [channels-as-word-streams](channels-as-word-streams.md): numbering, hashing and dropping repeats, pair by pair.
 - [futures-by-pins](futures-by-pins.md): how long a future's value is kept, and how it reaches its holders.
+- [large-values](large-values.md): sharing what objects only read, not storing what nobody needs, and the collector.
 - [suspendable-frames](suspendable-frames.md): turning a blocked method into plain data.
 
 ## Checkpoints

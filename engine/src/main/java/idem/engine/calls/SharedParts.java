@@ -1,5 +1,6 @@
 package idem.engine.calls;
 
+import idem.api.spi.NamedFuture;
 import java.lang.ref.WeakReference;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
@@ -16,7 +17,18 @@ final class SharedParts {
 
     private final Map<Integer, Part> byStart = new ConcurrentHashMap<>();
 
+    private final long caller;
+    private final long number;
+    private final Map<Object, Values.Source> sourcesByArray;
+
     private record Part(WeakReference<Object> value, int end) {}
+
+    /** Keeps only the name of the future, since its words must not be reachable from here. */
+    SharedParts(NamedFuture<?> future, Map<Object, Values.Source> sourcesByArray) {
+        caller = future.caller();
+        number = future.number();
+        this.sourcesByArray = sourcesByArray;
+    }
 
     /** Reads the value at the reader's place, which may be one that another has read. */
     @Nullable
@@ -46,6 +58,9 @@ final class SharedParts {
         int privateBefore = in.privateParts;
         value = values.decode(in);
         if (value != null && in.privateParts == privateBefore && in.at - start >= LEAST_WORDS) {
+            if (Values.isPrimitiveArray(in.words[start])) {
+                sourcesByArray.put(value, new Values.Source(caller, number, start));
+            }
             byStart.put(start, new Part(new WeakReference<>(value), in.at));
         }
         return value;

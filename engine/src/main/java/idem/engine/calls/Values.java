@@ -69,6 +69,11 @@ public final class Values {
     @SuppressWarnings("UndefinedEquals") // The shards of a node have the very same array.
     private final Map<int[], SharedParts> partsByWords = Collections.synchronizedMap(new WeakHashMap<>());
 
+    private final Map<Object, Source> sourcesByArray = Collections.synchronizedMap(new WeakHashMap<>());
+
+    /** A future's name, and a place in the words of its value. */
+    public record Source(long caller, long number, int start) {}
+
     /** Describes a program by its loader and the binary names of its classes. */
     public Values(ClassLoader loader, Collection<String> classNames) {
         names = new ClassNames(loader, classNames);
@@ -126,10 +131,22 @@ public final class Values {
         return parts == null ? decode(in) : parts.read(this, in);
     }
 
-    /** Reads a value that nobody will change, and shares its parts with others who so read the same array of words. */
-    public @Nullable Object readShared(WordReader in) {
-        in.sharedParts = partsByWords.computeIfAbsent(in.array(), _ -> new SharedParts());
+    /** Reads a future's value that nobody will change, and shares its parts with others who so read the same array of words. */
+    public @Nullable Object readShared(NamedFuture<?> future, WordReader in) {
+        in.sharedParts = partsByWords.computeIfAbsent(in.array(), _ -> new SharedParts(future, sourcesByArray));
         return read(in);
+    }
+
+    /** {@return where an array of primitives is from, or null unless it is a part that objects share} */
+    public @Nullable Source sourceOf(Object array) {
+        return sourcesByArray.get(array);
+    }
+
+    /** Gives an array of primitives the elements that its source has, given all the {@code words} of that value. */
+    public void refill(Object array, int[] words, Source source) {
+        int start = source.start();
+        Object decoded = Primitives.readArray(words[start] - ARRAY_OF, new PlainReader(words, start + 1));
+        System.arraycopy(decoded, 0, array, 0, Array.getLength(array));
     }
 
     static boolean isPrimitiveArray(int tag) {

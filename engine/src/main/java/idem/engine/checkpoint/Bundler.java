@@ -59,6 +59,15 @@ public final class Bundler {
         return parts.stream().map(Part::stored).toList();
     }
 
+    /** Stores a layer that comes after the rest of its checkpoint, and so waits for no company. */
+    public synchronized CompletableFuture<Layer> storeLate(int epoch, byte[] content) {
+        List<Part> parts = Part.of(List.of(content));
+        if (epoch == openEpoch) {
+            put(epoch, content, parts);
+        }
+        return parts.getFirst().stored;
+    }
+
     private void add(Part part) {
         if (part.content.length > MOST_SMALL_BYTES) {
             put(openEpoch, part.content, List.of(part));

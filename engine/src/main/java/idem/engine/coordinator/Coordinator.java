@@ -159,7 +159,7 @@ public final class Coordinator {
 
     private void hear(Known now, int node, Report.Status status) {
         statuses.put(node, status);
-        now.epoch.hear(node, status);
+        now.epoch.hear(node, status, network);
         lending.hear(node, status.lendableNs(), status.borrowedNs(), status.loads());
         now.rebalancer.hear(node, status.backlogLimitBytes(), status.loads(), nanoClock.getAsLong());
         status.loads().stream()

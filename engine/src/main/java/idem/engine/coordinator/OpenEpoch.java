@@ -1,6 +1,8 @@
 package idem.engine.coordinator;
 
+import idem.engine.ports.Network;
 import idem.engine.protocol.Census;
+import idem.engine.protocol.Direction;
 import idem.engine.protocol.Report;
 import idem.engine.run.Course;
 import java.util.ArrayList;
@@ -12,6 +14,8 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.stream.Collectors;
 
 /** What the coordinator has heard in the open epoch. Losing it costs one round of reports. */
 final class OpenEpoch {
@@ -19,6 +23,7 @@ final class OpenEpoch {
     private final Set<Integer> owners = new HashSet<>();
     private final Set<Integer> idle = new HashSet<>();
     private final Map<Integer, Report.Checkpoint> checkpoints = new TreeMap<>();
+    private final Set<Integer> awaitingPins = new TreeSet<>();
     private boolean crowded;
 
     OpenEpoch(Course course) {
@@ -34,7 +39,7 @@ final class OpenEpoch {
         return owners;
     }
 
-    void hear(int node, Report.Status status) {
+    void hear(int node, Report.Status status, Network network) {
         if (status.epoch() != number() || !owners.contains(node)) {
             return;
         }
@@ -45,7 +50,16 @@ final class OpenEpoch {
         }
         crowded |= status.crowded();
 
-        status.checkpoints().forEach(checkpoint -> checkpoints.put(checkpoint.shard(), checkpoint));
+        boolean wasSealed = isSealed();
+        for (Report.Checkpoint checkpoint : status.checkpoints()) {
+            // Reports can overtake each other.
+            Report.Checkpoint latest =
+                    checkpoints.merge(checkpoint.shard(), checkpoint, (old, next) -> old.awaitsPins() ? next : old);
+            var _ = latest.awaitsPins() ? awaitingPins.add(latest.shard()) : awaitingPins.remove(latest.shard());
+        }
+        if (isSealed()) {
+            tellOfPins(wasSealed ? Set.of(node) : owners, network);
+        }
     }
 
     /** Says whether waiting for the usual time between checkpoints would only hold the run up. */
@@ -58,7 +72,7 @@ final class OpenEpoch {
     }
 
     boolean isComplete() {
-        return checkpoints.size() == course.shards().size();
+        return isSealed() && awaitingPins.isEmpty();
     }
 
     List<Report.Checkpoint> checkpoints() {
@@ -107,5 +121,19 @@ final class OpenEpoch {
                 busy.getMin(),
                 busy.getMax(),
                 busy.getAverage());
+    }
+
+    private boolean isSealed() {
+        return checkpoints.size() == course.shards().size();
+    }
+
+    /** A host that misses this goes on reporting that it waits, and is told again. */
+    private void tellOfPins(Set<Integer> nodes, Network network) {
+        Map<Integer, List<Integer>> shardsByNode = awaitingPins.stream()
+                .collect(Collectors.groupingBy(
+                        shard -> course.shards().get(shard).owner().node(), TreeMap::new, Collectors.toList()));
+        shardsByNode.keySet().retainAll(nodes);
+        shardsByNode.forEach(
+                (node, shards) -> network.toHost(node, new Direction.PinsArrived(number(), shards).toPacket()));
     }
 }

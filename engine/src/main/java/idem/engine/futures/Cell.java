@@ -49,6 +49,9 @@ public final class Cell extends NamedFuture<Object> {
     /** Whether its value is at its home, and is not fetched until an object reads it. */
     boolean dormant;
 
+    /** Whether it has been through a checkpoint of this shard's since its value came. */
+    boolean checkpointed;
+
     long settledNs;
 
     /** Null unless it is the future of a task of this shard's. */
@@ -166,7 +169,7 @@ public final class Cell extends NamedFuture<Object> {
             throw table.values().readFailure(in);
         }
         Object read = mayShare && end.large
-                ? table.values().readShared(in)
+                ? table.values().readShared(end, in)
                 : table.values().read(in);
         Object value = read instanceof Future<?> ready ? ready.get() : null;
         if (Values.isShareable(value)) {

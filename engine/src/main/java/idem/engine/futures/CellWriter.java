@@ -110,9 +110,7 @@ public final class CellWriter {
 
     /** Writes the cells, and returns the names of those whose values a reader will have to get from their homes. */
     public List<FutureName> writeTo(WordBuffer out) {
-        for (int i = 0; i < cells.size(); i++) {
-            addReferents(cells.get(i));
-        }
+        addAllReferents();
         out.putInt(cells.size());
         List<FutureName> lacking = new ArrayList<>(0);
         for (Cell cell : cells) {
@@ -127,9 +125,15 @@ public final class CellWriter {
         return lacking;
     }
 
-    /** Names the large values that something refers to. It is complete once the cells have been written. */
+    /** Names the large values that something refers to. It is complete once all referents have been added. */
     Set<FutureName> largeInUse() {
         return largeInUse;
+    }
+
+    void addAllReferents() {
+        for (int i = 0; i < cells.size(); i++) {
+            addReferents(cells.get(i));
+        }
     }
 
     private void addReferents(Cell cell) {

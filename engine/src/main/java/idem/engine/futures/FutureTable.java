@@ -25,6 +25,7 @@ public final class FutureTable {
     private final Consumer<Cell> suspension;
     private final Map<FutureName, Cell> cells = new HashMap<>();
     private final RecentCells recent = new RecentCells();
+    private final BorrowedArrays borrowed = new BorrowedArrays(this);
 
     /** Hears of changes that other shards may care about. */
     public interface Listener {
@@ -148,6 +149,10 @@ public final class FutureTable {
         return read;
     }
 
+    public BorrowedArrays borrowed() {
+        return borrowed;
+    }
+
     public boolean isWanted(FutureName name) {
         Cell cell = cells.get(name);
         return cell != null && !isHomeOf(cell) && !cell.isSettled() && !cell.dormant;
@@ -161,20 +166,35 @@ public final class FutureTable {
     /**
      * Writes the table together with {@code held}, the cells that the rest of the image has named.
      *
+     * @param deferred takes the large values that may wait for the epoch's pins; null if there will be none
      * @return the large values that this shard may still read or pass on, and that their homes must therefore keep
      */
-    public Set<FutureName> save(ImageWriter out, CellWriter held) {
+    public Set<FutureName> save(ImageWriter out, CellWriter held, @Nullable DeferredValues deferred) {
         var flags = new WordBuffer();
+        List<Cell> fresh = new ArrayList<>();
         cells.forEach((name, cell) -> {
             if (cell.isPrivate()) {
                 return;
             }
-            if (isHome.test(name.caller())) {
-                flags.putInt(held.include(cell)).putInt(cell.unanswered).putInt(cell.escaped ? 1 : 0);
+            if (deferred != null && mayDefer(cell)) {
+                fresh.add(cell);
+            } else if (isHome.test(name.caller())) {
+                saveOwn(cell, held, flags);
             } else if (!cell.large || isWanted(name)) {
                 held.add(cell);
             }
         });
+        held.addAllReferents();
+        for (Cell cell : fresh) {
+            if (deferred == null || held.largeInUse().contains(cell.name())) {
+                saveOwn(cell, held, flags);
+            } else {
+                deferred.add(cell);
+            }
+        }
+        if (deferred != null) {
+            cells.values().forEach(cell -> cell.checkpointed = cell.words != null);
+        }
         var contents = new WordBuffer();
         held.writeTo(contents);
         out.writeInts(contents.array(), 0, contents.size());
@@ -207,6 +227,13 @@ public final class FutureTable {
     Cell settled(FutureName name) {
         Cell cell = cells.get(name);
         return cell != null && cell.isSettled() ? cell : null;
+    }
+
+    /** Restores one of this shard's own futures that nothing here refers to. */
+    void keepForOthers(FutureName name, int[] words) {
+        Cell cell = named(name);
+        cell.escaped = true;
+        settle(cell, words, Cell.NONE, null);
     }
 
     boolean has(FutureName name) {
@@ -246,6 +273,21 @@ public final class FutureTable {
 
     void suspendFor(Cell cell) {
         suspension.accept(cell);
+    }
+
+    /** A value that has outlived a checkpoint may last, and later images can build on one that holds it. */
+    private boolean mayDefer(Cell cell) {
+        return cell.large
+                && !cell.checkpointed
+                && isHomeOf(cell)
+                && cell.words != null
+                && cell.nested.length == 0
+                && cell.escaped
+                && cell.unanswered == 0;
+    }
+
+    private static void saveOwn(Cell cell, CellWriter held, WordBuffer flags) {
+        flags.putInt(held.include(cell)).putInt(cell.unanswered).putInt(cell.escaped ? 1 : 0);
     }
 
     /** Returns the one cell for a future that is known to have a large value, without asking for that. */

@@ -48,7 +48,10 @@ public record Parcel(List<FutureName> names, int goodUntil, int[] contents, int[
         for (int left = in.getInt(); left > 0; left--) {
             names.add(FutureName.read(in));
         }
-        return new Parcel(names, in.getInt(), in.getWords(), in.getWords(), in.getBytes());
+        int goodUntil = in.getInt();
+        int[] contents = in.getWords();
+        byte[] chain = in.getBytes();
+        return new Parcel(names, goodUntil, contents, in.getWords(), chain);
     }
 
     /** Returns it as it is kept for those who want it later, and so do not wait for whatever it did. */
@@ -64,10 +67,11 @@ public record Parcel(List<FutureName> names, int goodUntil, int[] contents, int[
         return (long) contents.length + largeValue.length;
     }
 
-    void write(WordBuffer out) {
+    /** Returns a packet of what {@code out} holds and then this. A large value is copied only once. */
+    byte[] toPacket(WordBuffer out) {
         out.putInt(names.size());
         names.forEach(name -> name.write(out));
-        out.putInt(goodUntil).putWords(contents, 0, contents.length).putWords(largeValue, 0, largeValue.length);
-        out.putBytes(chain);
+        out.putInt(goodUntil).putWords(contents, 0, contents.length).putBytes(chain);
+        return out.putInt(largeValue.length).toBytesWith(largeValue);
     }
 }

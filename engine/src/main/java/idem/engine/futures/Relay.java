@@ -221,8 +221,7 @@ public final class Relay {
     private void send(Parcel parcel, int node, List<Integer> below) {
         var out = new WordBuffer().putInt(PacketKind.VALUES.code()).putInt(below.size());
         below.forEach(out::putInt);
-        parcel.write(out);
-        var sent = new Sent(node, out.toBytes());
+        var sent = new Sent(node, parcel.toPacket(out));
         if (parcel.words() <= RECENT_WORDS / RECENT_SENDS) {
             remember(sent);
         }

@@ -128,6 +128,10 @@ public final class Subscriptions implements FutureTable.Listener {
         pin.names().forEach(name -> pinnedIn.merge(name, pin.epoch(), Math::max));
     }
 
+    public boolean isPinned(FutureName name, int epoch) {
+        return pinnedIn.getOrDefault(name, 0) >= epoch;
+    }
+
     /** Takes the pin of a shard on {@code node}, and returns the values that should be sent to that shard directly. */
     public List<Cell> take(Pin pin, int node, FutureTable table) {
         var heard = new Heard(pin, node);

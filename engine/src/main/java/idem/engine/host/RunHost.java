@@ -289,6 +289,11 @@ public final class RunHost implements AutoCloseable {
                     reporter.doubt();
                 }
             }
+            case Direction.PinsArrived arrived ->
+                arrived.shards().stream()
+                        .map(runners::get)
+                        .filter(Objects::nonNull)
+                        .forEach(runner -> runner.send(shard -> shard.pinsArrived(arrived.epoch())));
             case Direction.SendFindings wanted -> sendFindings(wanted.shards());
             case Direction.Lend lend -> Lender.lend(lend.shares(), runners.values());
             case Direction.Successors named -> named.successions().forEach(each -> nameSuccessor(each, named.moving()));

@@ -36,6 +36,9 @@ public sealed interface Direction {
     /** The run has ended, and the coordinator lacks these shards' parts of the outcome. */
     record SendFindings(List<Integer> shards) implements Direction {}
 
+    /** Every shard has sealed its checkpoint of {@code epoch}, so these shards of the host's have had all its pins. */
+    record PinsArrived(int epoch, List<Integer> shards) implements Direction {}
+
     /** Names successors for some of the host's shards, which are either about to move or should be guarded against a loss. */
     record Successors(List<Succession> successions, boolean moving) implements Direction {}
 

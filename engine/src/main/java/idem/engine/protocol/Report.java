@@ -79,8 +79,12 @@ public sealed interface Report {
 
     record Failed(String why) implements Report {}
 
-    /** One shard's stored checkpoint, and what it shows. */
-    record Checkpoint(int shard, NewLayers layer, Census census, Usage usage) {}
+    /**
+     * One shard's stored checkpoint, and what it shows.
+     *
+     * @param awaitsPins whether it still lacks some large values, until it hears which of them are needed
+     */
+    record Checkpoint(int shard, NewLayers layer, boolean awaitsPins, Census census, Usage usage) {}
 
     /**
      * What a shard spent.

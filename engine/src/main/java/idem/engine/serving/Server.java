@@ -115,6 +115,9 @@ public final class Server {
     }
 
     private void turn(ActiveObject object) {
+        if (!population.futures().borrowed().areFilled(object)) {
+            return;
+        }
         if (object.protocol == null && object.failure == null) {
             bear(object);
         }

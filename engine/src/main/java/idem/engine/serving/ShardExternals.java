@@ -51,4 +51,19 @@ record ShardExternals(Population population, Services services, CellWriter held)
                 new Services.ShardPublisher(new WiredPublisher(publisher.patterns()), services);
         };
     }
+
+    @Override
+    public boolean isBorrowed(Object array) {
+        return population.futures().borrowed().contains(array);
+    }
+
+    @Override
+    public void writeBorrowed(Object array, ImageWriter out) {
+        population.futures().borrowed().write(array, held, out);
+    }
+
+    @Override
+    public Object readBorrowed(Class<?> elementType, int length, ImageReader in) {
+        return population.futures().borrowed().read(elementType, length, in);
+    }
 }

@@ -3,6 +3,8 @@ package idem.engine.shard;
 import idem.engine.checkpoint.Layer;
 import idem.engine.checkpoint.LayerBlob;
 import idem.engine.checkpoint.NewLayers;
+import idem.engine.futures.DeferredValues;
+import idem.engine.futures.FutureName;
 import idem.engine.links.Links;
 import idem.engine.protocol.Census;
 import idem.engine.protocol.Report;
@@ -12,6 +14,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Sees a shard's checkpoint through: taken, sealed with the batches in flight, stored, and committed or abandoned. */
@@ -34,13 +38,23 @@ final class Checkpoints {
     private long committedBytes;
     private ImageChain chain = ImageChain.EMPTY;
 
+    /** That of the checkpoint under way, or 0. */
+    private int openEpoch;
+
     private @Nullable Taken unsealed;
     private List<CompletableFuture<Layer>> storing = List.of();
     private @Nullable Stored stored;
 
-    record Taken(int epoch, Image image, Census census, Report.Usage usage) {}
+    record Taken(int epoch, Image image, DeferredValues deferred, Census census, Report.Usage usage) {}
 
-    private record Stored(int epoch, NewLayers layer, ImageChain chain) {}
+    private record Stored(
+            int epoch, NewLayers added, ImageChain chain, DeferredValues deferred, Census census, Report.Usage usage) {
+        Stored plus(List<Layer> more) {
+            List<Layer> layers =
+                    Stream.concat(added.layers().stream(), more.stream()).toList();
+            return new Stored(epoch, new NewLayers(layers, added.kept()), chain, deferred, census, usage);
+        }
+    }
 
     Checkpoints(int shard, Surroundings world, Driver driver, Links links) {
         this.shard = shard;
@@ -94,23 +108,49 @@ final class Checkpoints {
     }
 
     void taken(Taken checkpoint) {
+        openEpoch = checkpoint.epoch();
         unsealed = checkpoint;
     }
 
-    void sealIfReady() {
-        if (unsealed == null || !links.canSeal()) {
+    boolean canSeal() {
+        return unsealed != null && links.canSeal();
+    }
+
+    void seal() {
+        Taken taken = Objects.requireNonNull(unsealed);
+        int epoch = taken.epoch();
+        Image image = taken.image();
+        Census census = taken.census().plus(links.hasAllArrived() ? Census.NOTHING : Census.IN_FLIGHT);
+        var none = new NewLayers(List.of(), image.kept());
+        var sealed = new Stored(epoch, none, image.chain(), taken.deferred(), census, taken.usage());
+        unsealed = null;
+        List<byte[]> contents = layersOf(image, links.seal(), sealed.usage().snapshotNs());
+        store(sealed, world.bundler().store(epoch, contents));
+    }
+
+    /** Completes a checkpoint that has waited for its epoch's pins. A repeat does nothing. */
+    void storeDeferred(int epoch, Predicate<FutureName> pinned) {
+        Stored first = stored;
+        if (first == null || first.epoch() != epoch || first.deferred().isEmpty()) {
             return;
         }
-        int epoch = unsealed.epoch();
-        int kept = unsealed.image().kept();
-        ImageChain next = unsealed.image().chain();
-        Census census = unsealed.census().plus(links.hasAllArrived() ? Census.NOTHING : Census.IN_FLIGHT);
-        Report.Usage usage = unsealed.usage();
-        storing = world.bundler().store(epoch, layersOf(unsealed.image(), links.seal(), usage.snapshotNs()));
-        unsealed = null;
-        var _ = CompletableFuture.allOf(storing.toArray(CompletableFuture<?>[]::new))
+        stored = null;
+        first.deferred().retain(pinned);
+        List<CompletableFuture<Layer>> puts = List.of();
+        if (!first.deferred().isEmpty()) {
+            byte[] layer = first.deferred().takeLayer();
+            driver.wrote(layer.length, 0, 0);
+            puts = List.of(world.bundler().storeLate(epoch, layer));
+        }
+        store(first, puts);
+    }
+
+    /** Adds some layers to a checkpoint once they are stored, and reports it. */
+    private void store(Stored before, List<CompletableFuture<Layer>> puts) {
+        storing = puts;
+        var _ = CompletableFuture.allOf(puts.toArray(CompletableFuture<?>[]::new))
                 .whenComplete((_, failure) -> driver.post(() -> {
-                    if (storing.isEmpty() || links.checkpointed() != epoch) {
+                    if (openEpoch != before.epoch()) {
                         return;
                     }
                     if (failure != null) {
@@ -121,10 +161,17 @@ final class Checkpoints {
                                 failure);
                         return;
                     }
-                    List<Layer> layers =
-                            storing.stream().map(CompletableFuture::join).toList();
-                    stored = new Stored(epoch, onTop(layers, kept), next);
-                    driver.checkpointed(epoch, new Report.Checkpoint(shard, stored.layer(), census, usage));
+                    Stored now = before.plus(
+                            puts.stream().map(CompletableFuture::join).toList());
+                    stored = now;
+                    driver.checkpointed(
+                            now.epoch(),
+                            new Report.Checkpoint(
+                                    shard,
+                                    onTop(now.added().layers(), now.added().kept()),
+                                    !now.deferred().isEmpty(),
+                                    now.census(),
+                                    now.usage()));
                 }));
     }
 
@@ -149,13 +196,14 @@ final class Checkpoints {
     boolean close(int committedEpoch) {
         Stored last = stored;
         storing.forEach(put -> put.cancel(false));
+        openEpoch = 0;
         unsealed = null;
         storing = List.of();
         stored = null;
         if (last == null || last.epoch() != committedEpoch) {
             return false;
         }
-        List<Layer> layers = last.layer().on(recorded);
+        List<Layer> layers = last.added().on(builtOn);
         startFrom(layers, layers, last.chain());
         return true;
     }

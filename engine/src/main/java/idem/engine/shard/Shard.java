@@ -1,5 +1,7 @@
 package idem.engine.shard;
 
+import static java.util.function.Predicate.not;
+
 import idem.engine.channels.Arrivals;
 import idem.engine.channels.Channel;
 import idem.engine.channels.Dispatch;
@@ -11,6 +13,7 @@ import idem.engine.checkpoint.Layer;
 import idem.engine.checkpoint.LayerBlob;
 import idem.engine.futures.Cell;
 import idem.engine.futures.CellWriter;
+import idem.engine.futures.DeferredValues;
 import idem.engine.futures.FutureName;
 import idem.engine.futures.FutureTable;
 import idem.engine.futures.Parcel;
@@ -150,15 +153,18 @@ public final class Shard {
         List<byte[]> contents = IntStream.range(0, layers.size())
                 .mapToObj(i -> layers.get(i).within(blobs.get(i)))
                 .toList();
+        List<byte[]> stored =
+                contents.stream().filter(not(DeferredValues::isLayer)).toList();
         var in = new ImageReader(
                 world.program().statics(),
-                LayerBlob.images(contents),
+                LayerBlob.images(stored),
                 world.tuning().paging());
-        LayerBlob.resend(contents.getLast(), links);
+        LayerBlob.resend(stored.getLast(), links);
         PostImage.read(post, links, in);
         PopulationImage.read(population, services, in);
         TaskImage.read(tasks, world.program(), in);
         futures.restore(in);
+        contents.stream().filter(DeferredValues::isLayer).forEach(layer -> DeferredValues.restore(layer, futures));
         results.read(in);
         links.resume(in.readLongs());
         checkpoints.startFrom(checkpoint, layers, in.chain());
@@ -218,6 +224,11 @@ public final class Shard {
             post.allowSlack(next.slackWords());
         }
         standing = next;
+    }
+
+    /** Hears that every pin of {@code epoch} has reached its home. */
+    public void pinsArrived(int epoch) {
+        checkpoints.storeDeferred(epoch, name -> subscriptions.isPinned(name, epoch));
     }
 
     public void saved(String lastResult) {
@@ -299,7 +310,10 @@ public final class Shard {
         links.endTurn();
         subscriptions.flush(links.checkpointed());
         results.advance();
-        checkpoints.sealIfReady();
+        if (checkpoints.canSeal()) {
+            pinOwnInFlight(links.checkpointed());
+            checkpoints.seal();
+        }
         long leftNs = world.nanoClock().getAsLong();
         gauge.update(leftNs, new LoadGauge.Totals(meter.spent(leftNs - enteredNs), server.steps(), lendableTaskNs));
         tracer.begin(nextWait(), leftNs);
@@ -422,7 +436,8 @@ public final class Shard {
         links.flush();
         subscriptions.checkpoint(futures);
 
-        Snapshot snapshot = snapshot(checkpoints.foundation(epoch));
+        var deferred = new DeferredValues();
+        Snapshot snapshot = snapshot(checkpoints.foundation(epoch), deferred);
         Image image = snapshot.image();
         pin(epoch, snapshot.largeInUse());
         dispatch.flush();
@@ -437,7 +452,7 @@ public final class Shard {
         enteredNs = endNs;
         interims.observe(endNs - startNs, image.newBytes());
         interims.checkpointed(endNs);
-        checkpoints.taken(new Checkpoints.Taken(epoch, image, census, usage));
+        checkpoints.taken(new Checkpoints.Taken(epoch, image, deferred, census, usage));
     }
 
     /** It needs no pins: homes forget nothing until the next commit, and then it is no longer used. */
@@ -446,7 +461,7 @@ public final class Shard {
         tracer.begin(WaitKind.CHECKPOINT, startNs);
         dispatch.flush();
         links.flush();
-        Image image = snapshot(interims.foundation(standing.epoch())).image();
+        Image image = snapshot(interims.foundation(standing.epoch()), null).image();
         long snapshotNs = world.nanoClock().getAsLong() - startNs;
         enteredNs = startNs + snapshotNs;
         interims.observe(snapshotNs, image.newBytes());
@@ -454,14 +469,14 @@ public final class Shard {
         driver.offered(bytes, snapshotNs);
     }
 
-    private Snapshot snapshot(ImageChain foundation) {
+    private Snapshot snapshot(ImageChain foundation, @Nullable DeferredValues deferred) {
         var out = new ImageWriter(
                 world.program().statics(), foundation, world.tuning().paging());
         var held = CellWriter.forCheckpointOf(futures);
         PostImage.write(post, held, out);
         PopulationImage.write(population, services, held, out);
         TaskImage.write(tasks, held.producers(), out);
-        Set<FutureName> largeInUse = futures.save(out, held);
+        Set<FutureName> largeInUse = futures.save(out, held, deferred);
         results.write(out);
         out.writeLongs(links.positions());
         return new Snapshot(out.finish(), largeInUse);
@@ -477,6 +492,7 @@ public final class Shard {
 
     private void pin(int epoch, Set<FutureName> largeInUse) {
         Set<FutureName> names = links.unsettledInFlight(epoch);
+        names.removeIf(this::isHomeOf);
         names.addAll(futures.wanted());
         names.addAll(largeInUse);
         for (Pin pin : Pin.covering(names, epoch, futures::isWanted)) {
@@ -488,6 +504,17 @@ public final class Shard {
                 links.confirmBeforeSeal(home);
             }
         }
+    }
+
+    /** Receivers are slow to ack, so until the seal most batches seem to be in flight. Only pins that travel can't wait for it. */
+    private void pinOwnInFlight(int epoch) {
+        List<FutureName> own =
+                links.unsettledInFlight(epoch).stream().filter(this::isHomeOf).toList();
+        Pin.covering(own, epoch, _ -> false).forEach(subscriptions::pin);
+    }
+
+    private boolean isHomeOf(FutureName name) {
+        return world.program().shardOf(name.caller()) == index;
     }
 
     private void await(Cell future) {

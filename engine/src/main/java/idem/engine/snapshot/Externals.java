@@ -10,4 +10,19 @@ public interface Externals {
 
     /** Reads what {@link #write} wrote. */
     Object read(ImageReader in);
+
+    /** Says whether the elements of a large array of primitives can be had from elsewhere, and need not be written. */
+    default boolean isBorrowed(Object array) {
+        return false;
+    }
+
+    /** Writes where they can be had. */
+    default void writeBorrowed(Object array, ImageWriter out) {
+        throw new InternalError("no array is borrowed");
+    }
+
+    /** Reads what {@link #writeBorrowed} wrote, and returns an array whose elements may come later. */
+    default Object readBorrowed(Class<?> elementType, int length, ImageReader in) {
+        throw new InternalError("no array is borrowed");
+    }
 }

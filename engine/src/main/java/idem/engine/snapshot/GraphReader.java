@@ -109,7 +109,7 @@ final class GraphReader {
     }
 
     private Object readNew(@Nullable Shape shape, Externals externals) {
-        Object object = shape == null ? externals.read(image) : readHead(shape);
+        Object object = shape == null ? externals.read(image) : readHead(shape, externals);
         Kind kind = shape == null ? null : shape.kind;
         if (kind != Kind.BOX) {
             met.add(object);
@@ -118,15 +118,11 @@ final class GraphReader {
         return object;
     }
 
-    private Object readHead(Shape shape) {
+    private Object readHead(Shape shape, Externals externals) {
         return switch (shape.kind) {
             case FIELDS -> RawFields.allocate(shape.type);
             case REFERENCE_ARRAY -> Array.newInstance(shape.type.componentType(), in.readLength());
-            case PRIMITIVE_ARRAY -> {
-                Object array = Array.newInstance(shape.type.componentType(), in.readLength());
-                in.readArray(array, ArrayBytes.size(array));
-                yield array;
-            }
+            case PRIMITIVE_ARRAY -> readPrimitiveArray(shape.type.componentType(), externals);
             case BOX -> shape.readBox(in);
             case STRING -> in.readString();
             case ENUM -> readEnum(shape.type);
@@ -138,6 +134,17 @@ final class GraphReader {
             case CHARSET -> Charset.forName(in.readString());
             case BOUND_TO_JVM -> throw ImageException.misread("no image holds a " + shape.type.getName());
         };
+    }
+
+    private Object readPrimitiveArray(Class<?> elementType, Externals externals) {
+        long count = in.readCount();
+        int length = Math.toIntExact(count / 2);
+        if (count % 2 == 1) {
+            return externals.readBorrowed(elementType, length, image);
+        }
+        Object array = Array.newInstance(elementType, length);
+        in.readArray(array, ArrayBytes.size(array));
+        return array;
     }
 
     private Object readEnum(Class<?> type) {

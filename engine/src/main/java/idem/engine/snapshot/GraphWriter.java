@@ -114,7 +114,7 @@ final class GraphWriter {
             if (type.external) {
                 externals.write(object, image);
             } else {
-                writeHead(object, type.shape);
+                writeHead(object, type.shape, externals);
             }
         } else if (number < current / 2) {
             writeTag(Tag.FROM_START, number);
@@ -124,14 +124,11 @@ final class GraphWriter {
     }
 
     @SuppressWarnings("EnumOrdinal") // Both sides run the same program and JDK.
-    private void writeHead(Object object, Shape shape) {
+    private void writeHead(Object object, Shape shape, Externals externals) {
         switch (shape.kind) {
             case FIELDS, CACHE -> {}
             case REFERENCE_ARRAY -> out.writeCount(((Object[]) object).length);
-            case PRIMITIVE_ARRAY -> {
-                out.writeCount(Array.getLength(object));
-                out.writeArray(object, 0, ArrayBytes.size(object));
-            }
+            case PRIMITIVE_ARRAY -> writePrimitiveArray(object, externals);
             case BOX -> shape.writePrimitives(object, out);
             case STRING -> out.writeString((String) object);
             case ENUM -> out.writeCount(((Enum<?>) object).ordinal());
@@ -143,6 +140,17 @@ final class GraphWriter {
             case BOUND_TO_JVM ->
                 throw new ImageException("a checkpoint met a " + shape.type.getName() + ", which can't leave this JVM;"
                         + " keep it out of the object's state");
+        }
+    }
+
+    private void writePrimitiveArray(Object array, Externals externals) {
+        long sizeBytes = ArrayBytes.size(array);
+        boolean borrowed = sizeBytes >= StreamWriter.LARGE_BYTES && externals.isBorrowed(array);
+        out.writeCount(2L * Array.getLength(array) + (borrowed ? 1 : 0));
+        if (borrowed) {
+            externals.writeBorrowed(array, image);
+        } else {
+            out.writeArray(array, 0, sizeBytes);
         }
     }
 

@@ -12,7 +12,8 @@ package idem.engine.snapshot;
  *           | 4n+2                     the object n (zigzag-coded) from the one whose body this is
  *           | 4n+3 [class] head        a new object of the image's nth class, which follows the first time
  * class     = 1 if external | 0 name fingerprint
- * head      = a box's or string's value, an ordinal, a name, an external, an array's length, and the elements if primitive
+ * head      = a box's or string's value, an ordinal, a name, an external, an array's length, or primitives
+ * primitives = twice the length, and the elements | twice the length plus 1, and where they are borrowed from
  * body      = the primitive fields and then the references; or a reference array's elements
  * </pre>
  *

@@ -3,8 +3,8 @@ package idem.engine.tasks;
 import idem.api.Future;
 import idem.api.RequestFailedException;
 import idem.api.spi.Activity;
+import idem.engine.calls.PlainReader;
 import idem.engine.calls.WordList;
-import idem.engine.calls.WordReader;
 import idem.engine.frames.Continuation;
 import idem.engine.frames.Dispatcher;
 import idem.engine.frames.Strand;
@@ -158,7 +158,7 @@ public final class TaskRunner implements Dispatcher {
     }
 
     private @Nullable Object takeArgument(Task task) {
-        var in = new ArgumentReader(task.argument);
+        var in = new PlainReader(task.argument, 0);
         task.argument = Task.NO_WORDS;
         strand.pin();
         try {
@@ -195,16 +195,5 @@ public final class TaskRunner implements Dispatcher {
         var words = new WordList();
         program.values().writeFailure(failure.type(), failure.detail(), words);
         return words;
-    }
-
-    private static final class ArgumentReader extends WordReader {
-        ArgumentReader(int[] argument) {
-            words = argument;
-        }
-
-        @Override
-        protected Future<?> future(long caller, long number) {
-            throw new InternalError("a task's argument names a future");
-        }
     }
 }

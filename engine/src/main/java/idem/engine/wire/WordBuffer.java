@@ -6,6 +6,8 @@ import java.util.Arrays;
 
 /** A packet being put together from 32-bit words. {@link WordCursor} takes it apart. */
 public final class WordBuffer {
+    private static final int[] NO_WORDS = {};
+
     private int[] words = new int[64];
     private int size;
 
@@ -73,8 +75,17 @@ public final class WordBuffer {
     }
 
     public byte[] toBytes() {
-        byte[] bytes = new byte[Math.multiplyExact(size, Integer.BYTES)];
-        ByteBuffer.wrap(bytes).order(ByteOrder.LITTLE_ENDIAN).asIntBuffer().put(words, 0, size);
+        return toBytesWith(NO_WORDS);
+    }
+
+    /** Returns the bytes of these words, and then of {@code tail}. */
+    public byte[] toBytesWith(int[] tail) {
+        byte[] bytes = new byte[Math.multiplyExact(Math.addExact(size, tail.length), Integer.BYTES)];
+        ByteBuffer.wrap(bytes)
+                .order(ByteOrder.LITTLE_ENDIAN)
+                .asIntBuffer()
+                .put(words, 0, size)
+                .put(tail);
         return bytes;
     }
 

@@ -8,6 +8,7 @@ import idem.api.Publisher;
 import idem.api.Wiring;
 import idem.examples.common.Scramble;
 import idem.examples.fanout.Fanout;
+import idem.examples.scenarios.Scenarios;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -49,12 +50,44 @@ class LargeValuesTest {
     }
 
     @Test
+    void valuesThatAllTheirReadersAreDoneWithAreNotStored() {
+        int days = 40;
+        var script = new Script(
+                Workload.sized(
+                        Scenarios.class, "markets=1", "portfolios=3", "instruments=50", "paths=250", "days=" + days),
+                3,
+                6);
+
+        assertThat(script.finish().violations()).isEmpty();
+        long madeBytes = days * 50L * 250 * Double.BYTES;
+        assertThat(script.count("checkpoint_image_bytes")).isLessThan(madeBytes / 2);
+    }
+
+    @Test
     void valuesThatAreHandedDownLongAfterTheyWereFilledSurviveAnySchedule() {
         int schedules = Integer.getInteger("idem.schedules", 500);
         Campaign campaign = Campaign.run(Workload.sized(Heirlooms.class).subject(), 0, schedules, THREADS);
 
         assertThat(campaign.failures()).isEmpty();
         assertThat(campaign.coverage().of("epochs committed")).isGreaterThan(8L * schedules);
+    }
+
+    @Test
+    void arraysThatCheckpointsOnlyNameComeBackUnderAnySchedule() {
+        int schedules = Integer.getInteger("idem.schedules", 200);
+
+        assertThat(Campaign.run(Workload.sized(Almanacs.class).subject(), 0, schedules, THREADS)
+                        .failures())
+                .isEmpty();
+    }
+
+    @Test
+    void valuesThatWaitedForPinsComeBackUnderAnySchedule() {
+        int schedules = Integer.getInteger("idem.schedules", 200);
+        Workload workload = Workload.sized(Scenarios.class, "portfolios=6", "instruments=60", "paths=10", "days=8");
+
+        assertThat(Campaign.run(workload.subject(), 0, schedules, THREADS).failures())
+                .isEmpty();
     }
 
     private static Workload filledFanout(int readers) {

@@ -1,0 +1,65 @@
+# Large values
+
+**Problem.** Programs that passed arrays of 0.5 to 5 MB took one to four times as long on four nodes as in one plain thread. Every `get()` decoded
+a copy, the disks took hundreds of times the lasting state, the nodes paused for their collectors, and the reference boxed every element.
+We wrote two such programs. In `scenarios`, 1,000 objects with 40 MB in all each read one of 16 new futures of 2 MB every day. In
+`transpose`, 32 objects exchange all of their 1 GiB in blocks of 1 MB in every round.
+
+## Sharing
+
+| option | verdict |
+| --- | --- |
+| Immutable array types in the API | Not built. Programs that use `double[]` would gain nothing. |
+| Copy on the first write | Not built. It needs a barrier at every store to an array, and the aliases that the program has made by then can't be redirected. |
+| Decode into recycled arrays | Not built. It needs the same proof that the last reader has let go, and still copies 2 GB a day. |
+| *Chosen: prove, for each call of `get()`, that its result is only read* | Nothing changes for the programmer, and a use that the proof doesn't know costs only the copy that it cost before. |
+
+The proof must also exclude identity, since `f.get() == f.get()` is false. A record's `equals` compares arrays by identity, so a record that
+is given a shared part is followed like the part. Calls return to the site that made them, up to four deep. Otherwise one accessor would join
+every reader to the code that fills the array in the first place.
+
+Filling a set or a map runs the reader's `hashCode`, which may count or write. So tables and their keys are never shared. Decoded parts are held
+weakly, because the words stay until a commit, which is far longer than they are read.
+
+Both executors trust the same proof, so comparing them can't show a flaw in it. A perturbed reference therefore never shares, and
+`SharedValues` in the corpus tries some thirty ways to change or compare a value.
+
+## Not storing
+
+A value was stored in three places.
+
+1. **With every object that held it,** in a field or a suspended frame. An image now names the future instead, and pins it. It does so only
+   once for each value: an object that keeps a small part for long would otherwise keep the whole in memory, twice. That limit is only reasoning.
+2. **At its home, in case somebody asked.** Only the pins say whether anybody will, and they come after the home's image is taken. Guessing would
+   have needed a way to abandon an epoch after a wrong guess. So the home reports that it waits, the coordinator says when all shards have sealed,
+   and only what is pinned is stored. It costs a round trip, in the epochs that have such values.
+3. **In batches that crossed the line,** which is unchanged.
+
+**A wrong guess** was that the second would be enough by itself. At first it saved not a byte in the simulator: the caller pinned every future that its
+unacknowledged batches mentioned, and small batches are acknowledged late. It now pins its own futures at the seal, when it knows which batches were in flight. A shard that passes on
+another's futures still pins all that it has no ack for.
+
+## The collector
+
+**On several cores, the settings were not the cause.** The garbage was. One run of each, with the summed pauses of the worst node:
+
+| young generation | `scenarios`, 40 days | its pauses | `transpose`, 5 rounds | its pauses |
+| --- | --- | --- | --- | --- |
+| a fifth of the heap, before sharing | 35.8 s | 4.6 s | 19.2 s | 7.2 s |
+| the same, after: *kept* | 8.4 | 0.8 | 15.4 | 2.4 |
+| 1,000 MiB, touched beforehand | 9.1 | 0.4 | 22.9 | 7.4 |
+| G1's own choice, with regions of 1 MiB | 11.4 | 1.2 | did not finish | 5.9 |
+
+These times are from the client's launch. A larger young generation leaves too little for logs and checkpoints, which live for seconds, and full collections follow one another.
+Under G1 we presume that a block of just over 1 MiB took two regions.
+
+**On one core they were.** Three nodes, each pinned to a core of a busy machine, ran `night` with every 200th policy. Each kept 290 to 440 MB alive. Of that, 190 to 270 MB was in arrays of
+doubles that we take to be the books' totals, of which a node among 600 has far fewer. Waiting samples and logs took 70 to 115 MB.
+
+| heap at the start | full collections on each node | young ones over 20 ms | the longest pause |
+| --- | --- | --- | --- |
+| 320 MiB | 4, 2, 2 | 20, 9, 12 | 640 ms |
+| 1,536 MiB, touched, and no tidying within that | none | 6, 1, 10 | 47 ms |
+
+Nearly all of each long pause was the kernel's, as the heap grew into fresh memory, and the full collections were our own tidying. The median pause stayed at 5 to 7 ms.
+The machine's load differed too much to compare the runs' times. We chose 1,792 MiB for a margin. It costs a node several seconds at its start, so only a node that has its machine to itself does so.
