@@ -52,8 +52,12 @@ final class Pair {
     private long confirmed;
     private long knownGapAt;
     private long silentSinceMs;
-    /** How much longer than usual the slowest of the unconfirmed frames, and its receipt, may take. */
+    /** How much longer than usual the longest of the unconfirmed frames may take. */
     private long allowanceMs;
+    /** How long any of them and its receipt may linger. */
+    private long lingerMs;
+    /** The last frame that may not linger, if its receipt may, and no scout has followed it. */
+    private long unescorted;
 
     private long changedMs;
     private long penaltyMs;
@@ -76,6 +80,7 @@ final class Pair {
         sent = Envelope.numberBeforeFirst(life);
         confirmed = sent;
         knownGapAt = sent;
+        unescorted = sent;
     }
 
     PendingCalls calls() {
@@ -198,6 +203,11 @@ final class Pair {
     }
 
     private void watchPath(long nowMs) {
+        // Somebody is waiting for that frame. If it was lost, a scout behind it shows that sooner than its receipt
+        // could.
+        if (confirmed < unescorted && nowMs - silentSinceMs > patienceMs() - lingerMs) {
+            sendInOrder(Frame.ofSignal(Frame.Kind.SCOUT));
+        }
         if (search == null && nowMs - silentSinceMs > patienceMs()) {
             search = new Search(self, peer, limits);
             doubted = path;
@@ -278,6 +288,7 @@ final class Pair {
 
         silentSinceMs = limits.nowMs();
         allowanceMs = confirmed == sent ? 0 : allowanceMs;
+        lingerMs = confirmed == sent ? 0 : lingerMs;
         search = null;
         if (envelope.gapAt() > knownGapAt) {
             knownGapAt = envelope.gapAt();
@@ -289,9 +300,13 @@ final class Pair {
         if (confirmed == sent) {
             silentSinceMs = limits.nowMs();
         }
-        boolean late = Linger.pays(links.degree()) && Receipts.mayBeLate(frame);
-        long lingerMs = late ? frame.linger().millis() + Linger.LONGEST.millis() : 0;
-        allowanceMs = Math.max(allowanceMs, frame.bodyBytes() / BYTES_PER_MS + path.hops() * lingerMs);
+        allowanceMs = Math.max(allowanceMs, frame.bodyBytes() / BYTES_PER_MS);
+        if (frame.kind() == Frame.Kind.SCOUT) {
+            unescorted = confirmed;
+        } else if (Linger.pays(links.degree()) && Receipts.mayBeLate(frame)) {
+            lingerMs = Math.max(lingerMs, path.hops() * (frame.linger().millis() + Linger.LONGEST.millis()));
+            unescorted = frame.linger().equals(Linger.NONE) ? sent + 1 : unescorted;
+        }
         receipts.sent(frame);
         return hops.send(path.route(), frame.in(receipts.envelope(life, ++sent, path)));
     }
@@ -301,7 +316,7 @@ final class Pair {
     }
 
     private long patienceMs() {
-        return limits.timeout().millis() + recentPenaltyMs() + allowanceMs;
+        return limits.timeout().millis() + recentPenaltyMs() + allowanceMs + lingerMs;
     }
 
     private long recentPenaltyMs() {

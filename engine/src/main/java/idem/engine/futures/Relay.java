@@ -10,6 +10,7 @@ import java.util.BitSet;
 import java.util.Collection;
 import java.util.Deque;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -53,6 +54,8 @@ public final class Relay {
     private final Deque<Sent> recentSends = new ArrayDeque<>();
 
     private final LargeValues large = new LargeValues();
+    private Set<Pin> pins = new HashSet<>();
+    private int pinsEpoch;
     private long recentWords;
     private long valuesReceived;
 
@@ -140,6 +143,18 @@ public final class Relay {
         if (parcel != null) {
             spread(parcel, List.of(node));
         }
+    }
+
+    /**
+     * Says whether a shard is the first here to have this pin, and so must send it. The others can rely on that one, since
+     * the epoch can't commit without its checkpoint.
+     */
+    public synchronized boolean isFirstWith(Pin pin) {
+        if (pin.epoch() > pinsEpoch) {
+            pinsEpoch = pin.epoch();
+            pins = new HashSet<>();
+        }
+        return pins.add(pin);
     }
 
     /** Counts the values that have come to this node by subscription. */

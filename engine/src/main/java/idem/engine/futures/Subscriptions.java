@@ -5,7 +5,6 @@ import idem.engine.trace.Tracer;
 import idem.engine.wire.WordCursor;
 import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -40,17 +39,12 @@ public final class Subscriptions implements FutureTable.Listener {
     private final Map<FutureName, Audience> audiences = new HashMap<>();
     private final Map<FutureName, Integer> pinnedIn = new HashMap<>();
 
-    /** Pins that found nothing to send. A node's other shards mostly send the same, which would change nothing. */
-    private final Set<Heard> heardInVain = new HashSet<>();
-
     private List<FutureName> keptAtCheckpoint = List.of();
     private List<FutureName> unknownAtCheckpoint = List.of();
     private long nowNs;
     private long activity;
     private long keptBytes;
     private long keptBytesAtCheckpoint;
-
-    private record Heard(Pin pin, int node) {}
 
     public Subscriptions(int shard, Relay relay, Tracer tracer, LongSupplier nanoClock) {
         this.shard = shard;
@@ -134,21 +128,15 @@ public final class Subscriptions implements FutureTable.Listener {
 
     /** Takes the pin of a shard on {@code node}, and returns the values that should be sent to that shard directly. */
     public List<Cell> take(Pin pin, int node, FutureTable table) {
-        var heard = new Heard(pin, node);
-        if (heardInVain.contains(heard)) {
-            return List.of();
-        }
         pin(pin);
-        long activityBefore = activity;
         List<Cell> overdue = new ArrayList<>(0);
         for (FutureName name : pin.lacking() ? pin.names() : List.<FutureName>of()) {
             Cell cell = remind(node, name, table);
             if (cell != null) {
                 overdue.add(cell);
+                // The shard may speak for others on its node.
+                subscribe(node, name, table);
             }
-        }
-        if (activity == activityBefore) {
-            heardInVain.add(heard);
         }
         return overdue;
     }
@@ -197,7 +185,6 @@ public final class Subscriptions implements FutureTable.Listener {
 
     /** Forgets what nobody pinned. No checkpoint of {@code epoch} lacks these values, so no replay will ask for them. */
     public void commit(int epoch, FutureTable table) {
-        heardInVain.clear();
         pinnedIn.values().removeIf(pinned -> pinned < epoch);
         keptAtCheckpoint.stream().filter(name -> !pinnedIn.containsKey(name)).forEach(table::forget);
         unknownAtCheckpoint.stream()

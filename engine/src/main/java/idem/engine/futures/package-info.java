@@ -10,7 +10,8 @@
  * first reads it, from the home or from a node that asked earlier, and keeps one copy for all its shards.
  *
  * <p>That path is best effort. What makes it safe is the <em>pin</em>: in every epoch, each shard names to their homes,
- * over its reliable links, the futures that its checkpoint holds without their values. The home answers a pin with the
+ * over its reliable links, the futures that its checkpoint holds without their values, unless another
+ * shard of its node has. The home answers a pin with the
  * value if that is overdue, and forgets a value once an epoch commits in which nobody pinned it.
  *
  * <p>A value is a fact that every replay agrees on, so it may be accepted from any source, any number of times.

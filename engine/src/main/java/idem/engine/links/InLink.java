@@ -67,17 +67,17 @@ final class InLink {
         }
     }
 
-    /** Tells the sender at leisure what has come, so that its checkpoint need not ask. Says whether that is still to do. */
-    boolean acknowledgeUnasked(int checkpointed, long nowNs) {
-        if (ackedTaken == taken) {
-            return false;
-        }
+    boolean owesAck() {
+        return ackedTaken < taken;
+    }
+
+    /** Tells the sender at leisure what has come, so that its checkpoint need not ask. Call it until nothing is owed. */
+    void acknowledgeUnasked(int checkpointed, long nowNs) {
         if (owedSinceNs.isEmpty()) {
             owedSinceNs = OptionalLong.of(nowNs);
         } else if (nowNs - owedSinceNs.getAsLong() >= UNASKED_ACK_AFTER_NS) {
             acknowledge(checkpointed, false, Links.IDLE_LINGER_NS);
         }
-        return ackedTaken < taken;
     }
 
     long lingerNs() {

@@ -7,6 +7,7 @@ import idem.engine.trace.RunClock;
 import idem.engine.wire.ByteWriter;
 import idem.engine.wire.PacketKind;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
@@ -35,11 +36,13 @@ public final class Links {
     private final Map<Integer, OutLink> outgoing = new HashMap<>();
     private final Map<Integer, InLink> incoming = new HashMap<>();
     private final Set<Integer> toConfirm = new HashSet<>();
+    /** The peers that owe this shard an ack, or are owed one. */
+    private final BitSet timed = new BitSet();
+
     private final TrafficCounter urgentBatches = new TrafficCounter();
     private List<Owner> owners;
     private int checkpointed;
     private long logBytes;
-    private boolean hasTimers;
     private long remoteBatches;
 
     /** Batches that a checkpoint must hold, in order, for one receiver. */
@@ -127,7 +130,7 @@ public final class Links {
             urgentBatches.count(receiver);
         }
         logBytes += to(receiver).send(unsettled, lingerNs, nanoClock.getAsLong());
-        hasTimers = true;
+        timed.set(receiver);
     }
 
     /** Hands the network all that the other methods have sent. */
@@ -159,21 +162,23 @@ public final class Links {
         }
         if (PacketKind.of(packet) == PacketKind.ACK) {
             to(peer).acknowledge(packet, nanoClock.getAsLong());
+            updateTimer(peer);
             return false;
         }
-        hasTimers |= isDear(peer);
-        return incoming.computeIfAbsent(peer, _ -> new InLink(burst, routeTo(peer), 0))
+        boolean next = incoming.computeIfAbsent(peer, _ -> new InLink(burst, routeTo(peer), 0))
                 .take(packet, bodyBytes, checkpointed);
+        updateTimer(peer);
+        return next;
     }
 
     public void follow(List<Owner> newOwners) {
         owners = newOwners;
-        hasTimers = true;
         long nowNs = nanoClock.getAsLong();
         outgoing.forEach((peer, link) -> link.follow(owners.get(peer), nowNs));
         incoming.entrySet()
                 .removeIf(link -> link.getValue().senderIncarnation()
                         != owners.get(link.getKey()).incarnation());
+        outgoing.keySet().forEach(this::updateTimer);
     }
 
     /** Asks at once what arrived, since packets to {@code node} may have been lost. */
@@ -184,16 +189,21 @@ public final class Links {
 
     public void tick() {
         long nowNs = nanoClock.getAsLong();
-        hasTimers = false;
-        outgoing.forEach((peer, link) -> {
-            link.tick(nowNs, isDear(peer));
-            hasTimers |= !link.isAcked();
-        });
-        incoming.forEach((peer, link) -> hasTimers |= isDear(peer) && link.acknowledgeUnasked(checkpointed, nowNs));
+        for (int peer = timed.nextSetBit(0); peer >= 0; peer = timed.nextSetBit(peer + 1)) {
+            OutLink out = outgoing.get(peer);
+            InLink in = incoming.get(peer);
+            if (out != null) {
+                out.tick(nowNs, isDear(peer));
+            }
+            if (in != null && in.owesAck() && isDear(peer)) {
+                in.acknowledgeUnasked(checkpointed, nowNs);
+            }
+            updateTimer(peer);
+        }
     }
 
     public boolean hasTimers() {
-        return hasTimers;
+        return !timed.isEmpty();
     }
 
     /** Lists the futures that batches which may end up in the checkpoint of {@code epoch} mention unsettled. */
@@ -264,6 +274,12 @@ public final class Links {
 
     public long logBytes() {
         return logBytes;
+    }
+
+    private void updateTimer(int peer) {
+        OutLink out = outgoing.get(peer);
+        InLink in = incoming.get(peer);
+        timed.set(peer, (out != null && !out.isAcked()) || (in != null && in.owesAck() && isDear(peer)));
     }
 
     /** Says whether a packet to {@code peer} that is in a hurry is likely to cost a write of its own at each hop. */

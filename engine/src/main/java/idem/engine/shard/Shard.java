@@ -499,7 +499,7 @@ public final class Shard {
             int home = world.program().shardOf(pin.first().caller());
             if (home == index) {
                 subscriptions.pin(pin);
-            } else {
+            } else if (world.relay().isFirstWith(pin)) {
                 dispatch.pin(home, pin);
                 links.confirmBeforeSeal(home);
             }

@@ -106,6 +106,14 @@ class RelayTest {
     }
 
     @Test
+    void oneShardOfANodeSendsEachPinInEachEpoch() {
+        Relay relay = relays.get(7);
+        assertThat(IntStream.of(3, 3, 4, 4).mapToObj(epoch -> relay.isFirstWith(new Pin(NAME, 100, epoch, true))))
+                .containsExactly(true, false, true, false);
+        assertThat(relay.isFirstWith(new Pin(NAME, 101, 4, true))).isTrue();
+    }
+
+    @Test
     void onlyTheLatestSendsAreKeptForAReset() {
         for (int number = 0; number < 1_000; number++) {
             relays.get(HOME).spread(parcelOf(new FutureName(HOME, number)), List.of(1));
