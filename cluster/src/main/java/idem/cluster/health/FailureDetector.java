@@ -40,6 +40,8 @@ final class FailureDetector {
         long excusedUntilMs;
         boolean refused;
         boolean accused;
+        /** Whether the last probe between the two was that node's. */
+        boolean probesFirst;
 
         Watch(NodeRecord node) {
             this.node = node;
@@ -96,6 +98,14 @@ final class FailureDetector {
         if (watch != null && watch.quietMs <= REPEAT_MS && !watch.refused) {
             watch.excusedUntilMs = nowMs + RECONNECTING_MS;
             probe(peer);
+        }
+    }
+
+    /** Two nodes that judge each other leave it to one to probe. Taking turns, they would do so a fifth more often. */
+    void probedBy(Address peer) {
+        Watch watch = watches.get(peer);
+        if (watch != null) {
+            watch.probesFirst = true;
         }
     }
 
@@ -161,7 +171,8 @@ final class FailureDetector {
             return false;
         }
         watch.quietMs += TICK_MS;
-        if (isRepeatDue(watch.quietMs)) {
+        if (watch.probesFirst ? watch.quietMs > REPEAT_MS : isRepeatDue(watch.quietMs)) {
+            watch.probesFirst = false;
             probe(watch.node.address());
         }
         boolean due = !watch.accused && nowMs >= watch.excusedUntilMs && watch.quietMs - REPEAT_MS >= timeout.millis();

@@ -90,7 +90,10 @@ public final class Health implements LinkListener {
 
     private void hear(Address from, Signal signal) {
         switch (signal) {
-            case Signal.Probe _ -> transport.send(from, Service.HEALTH, Label.NONE, new Signal.Echo().encode());
+            case Signal.Probe _ -> {
+                transport.send(from, Service.HEALTH, Label.NONE, new Signal.Echo().encode());
+                asJudge(judge -> judge.probedBy(from));
+            }
             case Signal.Echo _ -> {}
             case Signal.LeaderSilent(long term) -> asJudge(judge -> judge.seconded(from, term));
             case Signal.Challenge(int node, long sinceNs) -> {
