@@ -68,6 +68,10 @@ public final class NodeJvm {
             // calls.
             "-XX:Tier4MinInvocationThreshold=200");
 
+    /** Several threads run this code at once, and until it is optimized they fight over its profile's counters. */
+    private static final String SHARED_SNAPSHOTS =
+            "-XX:CompileCommand=CompileThresholdScaling,idem.engine.snapshot.*::*,0.05";
+
     private static final List<String> CROWDED = List.of(
             // There is too little work to repay the optimizing compiler.
             "-XX:TieredStopAtLevel=1",
@@ -96,6 +100,9 @@ public final class NodeJvm {
     static List<String> options(int heapMiB, int cores, boolean ownMachine, List<String> chosen) {
         List<String> options = new ArrayList<>(LAUNCHER);
         options.addAll(ALWAYS);
+        if (cores > 1) {
+            options.add(SHARED_SNAPSHOTS);
+        }
         options.add("-Xmx" + heapMiB + "m");
         boolean ownCollector = chosen.stream().anyMatch(option -> option.matches("-XX:\\+Use\\w+GC"));
         if (!ownCollector) {
