@@ -23,6 +23,7 @@ final class Admission {
     private final ObjectTable table;
     private final StaticObjects statics;
     private final Externals externals;
+    private final Paging paging;
 
     /** The pages that have room, and that no thread has taken, by class. Those of guests are under null. */
     private final Map<@Nullable Class<?>, ArrayDeque<Page>> roomy = new HashMap<>();
@@ -72,22 +73,28 @@ final class Admission {
         }
 
         /** No other thread may be at work. */
-        void admitAlone(Object object) {
-            if (table.numberOf(object) == ObjectTable.NONE) {
-                Page page = pageFor(object, statics.numberOf(object) >= 0);
-                table.register(object, page.nextNumber());
-                add(object, page);
+        boolean admitAlone(Object object) {
+            if (table.numberOf(object) != ObjectTable.NONE) {
+                return false;
             }
+            Page page = pageFor(object, statics.numberOf(object) >= 0);
+            table.register(object, page.nextNumber());
+            add(object, page);
+            return true;
         }
 
         private boolean claim(Object object) {
             if (IdentityHashes.peek(object) == IdentityHashes.NONE) {
                 // Static objects all have hashes.
                 Page page = pageFor(object, false);
-                if (IdentityHashes.offer(object, page.nextNumber())) {
+                if (table.stamp(object, page.nextNumber())) {
                     add(object, page);
                     return true;
                 }
+            }
+            // One thread keeps the order, so that its bytes don't depend on what happens to have a hash.
+            if (paging.threads() == 1) {
+                return admitAlone(object);
             }
             if (table.numberOf(object) == ObjectTable.NONE) {
                 doubtful.add(object);
@@ -126,7 +133,8 @@ final class Admission {
         }
     }
 
-    Admission(ObjectTable table, StaticObjects statics, Externals externals) {
+    Admission(ObjectTable table, StaticObjects statics, Externals externals, Paging paging) {
+        this.paging = paging;
         this.table = table;
         this.statics = statics;
         this.externals = externals;
@@ -139,7 +147,7 @@ final class Admission {
     }
 
     /** Admits whatever is new in the frontier, and all that it leads to. */
-    void admitAll(Frontier frontier, Paging paging) {
+    void admitAll(Frontier frontier) {
         List<Admitter> admitters = Stream.generate(() -> new Admitter(frontier))
                 .limit(paging.threads())
                 .toList();

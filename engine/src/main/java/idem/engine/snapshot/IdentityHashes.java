@@ -5,7 +5,7 @@ import java.lang.invoke.MethodHandle;
 
 /**
  * Chooses the identity hash of an object that has none yet, by writing it into the object's header as the JVM would. No
- * program can see that hash. An {@link ObjectTable} makes it the object's number, and so needs no hash table.
+ * program can see that hash. An {@link ObjectTable} puts the object's number there, and so needs no hash table.
  *
  * <p>The header's layout is tried out first. If it is not as expected, every object seems to have a hash already.
  */

@@ -25,7 +25,10 @@ final class ObjectTable {
 
     private int firstFree = 1;
 
-    /** The few objects whose identity hash is not their number, since they had one before they came. */
+    /** A hash is a number with these bits flipped. Otherwise, objects of different graphs would collide in identity maps. */
+    private final int salt = System.identityHashCode(this) | 1 << (Integer.SIZE - 2);
+
+    /** The few objects whose identity hash does not hold their number, since they had one before they came. */
     private final IdentityHashMap<Object, Integer> hashedBefore = new IdentityHashMap<>();
 
     /** A bit for the low end of each of their hashes, which spares most other objects the search. */
@@ -78,7 +81,7 @@ final class ObjectTable {
         if (hash == IdentityHashes.NONE) {
             return NONE;
         }
-        return get(hash) == object ? hash : hashedBefore.getOrDefault(object, NONE);
+        return get(hash ^ salt) == object ? hash ^ salt : hashedBefore.getOrDefault(object, NONE);
     }
 
     /** Does the same for an object that is known to be here, without a look at its page. */
@@ -87,12 +90,17 @@ final class ObjectTable {
         if (hash == IdentityHashes.NONE) {
             throw new IllegalStateException("a " + object.getClass().getName() + " has no number in its graph");
         }
-        return (filter[wordOf(hash)] & 1L << hash) == 0 ? hash : hashedBefore.getOrDefault(object, hash);
+        return (filter[wordOf(hash)] & 1L << hash) == 0 ? hash ^ salt : hashedBefore.getOrDefault(object, hash ^ salt);
+    }
+
+    /** Puts a number into an object's identity hash, unless that is set already, and says whether it did. */
+    boolean stamp(Object object, int number) {
+        return number != salt && IdentityHashes.offer(object, number ^ salt);
     }
 
     /** Lets {@link #numberOf} find an object. Several threads may do this at once, while none asks. */
     void register(Object object, int number) {
-        if (!IdentityHashes.offer(object, number)) {
+        if (!stamp(object, number)) {
             synchronized (hashedBefore) {
                 hashedBefore.put(object, number);
                 int hash = System.identityHashCode(object);

@@ -104,8 +104,8 @@ final class PagedGraph {
         var frontier = new Frontier();
         frontier.add(root);
         paging.forEach(table.pages(), cells(), page -> page.compare(frontier));
-        var admission = new Admission(table, statics, externals);
-        admission.admitAll(frontier, paging);
+        var admission = new Admission(table, statics, externals, paging);
+        admission.admitAll(frontier);
         long cells = cells();
         // A graph that takes on futures or children probably drops others, and the engine is waiting to forget those.
         boolean due = ++imagesSinceCollection >= MOST_IMAGES_BETWEEN_COLLECTIONS

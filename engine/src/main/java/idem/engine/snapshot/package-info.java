@@ -5,7 +5,7 @@
  * field by field. {@code ChunkWriter} and {@code ChunkReader} cut that stream and the large arrays into chunks, and
  * store only those that no earlier blob of the {@link idem.engine.snapshot.ImageChain chain} holds.
  *
- * <p>Writing visits every object and reads every byte, but copies and stores only what changed. Besides the blob it
- * needs about 16 bytes for each object of the largest graph.
+ * <p>A graph that has grown large is not walked again for each image. {@code PagedGraph} remembers it, finds what has
+ * changed by comparing, and adds that to the image as sealed blocks. Large arrays of primitives are read and hashed every time.
  */
 package idem.engine.snapshot;

@@ -188,7 +188,18 @@ class PagedGraphTest {
     }
 
     @Test
-    void anObjectsNumberBecomesItsIdentityHashOnThisJvm() {
+    void oneThreadWritesTheSameBytesWhateverHasAHashAlready() {
+        paging = Paging.on(1);
+        byte[] plain = write(pairs(20_000)).blob();
+        List<Object> hashed = pairs(20_000);
+        var _ = System.identityHashCode(hashed.get(15_000));
+
+        tracker = new Tracker();
+        assertThat(write(hashed).blob()).isEqualTo(plain);
+    }
+
+    @Test
+    void anIdentityHashCanBeChosenOnThisJvm() {
         var object = new Object();
         assertThat(IdentityHashes.offer(object, Integer.MAX_VALUE - 7)).isTrue();
         assertThat(IdentityHashes.offer(object, 8)).isFalse();
