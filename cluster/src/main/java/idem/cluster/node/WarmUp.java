@@ -64,6 +64,8 @@ final class WarmUp implements AutoCloseable {
                     results += new Rehearsal(stage, hosts, submission, i).run(length.dividedBy(REHEARSALS));
                 }
             }
+            // A few hundred MiB of garbage have grown old, and now is the time at which a pause holds nobody up.
+            System.gc();
             done.complete(results);
         } catch (InterruptedException | CancellationException _) {
             close();
