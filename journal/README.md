@@ -81,6 +81,7 @@ describes the code as it was then. For how it is now, read [ARCHITECTURE.md](../
 - [slow-is-not-dead](slow-is-not-dead.md): why healthy nodes lost their shards on 600 VMs, and what the leader was spared.
 - [tracing-the-critical-path](tracing-the-critical-path.md): how each result comes to know what it waited for, and what that costs.
 - [judged-by-neighbours](judged-by-neighbours.md): one verdict within about a second, with no heartbeats to the leader.
+- [a-quick-start](a-quick-start.md): the client's steps side by side, and nodes that warm themselves up.
 
 ## Testing
 - [simulated-schedules](simulated-schedules.md): the seeded simulator, and the bugs that it found.
