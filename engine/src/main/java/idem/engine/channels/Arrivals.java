@@ -66,6 +66,14 @@ public final class Arrivals {
         tracer.tookIn();
     }
 
+    /** Takes a channel's words by a shortcut, and says whether it could. */
+    boolean take(Channel channel, Shortcut shortcut) {
+        Inbox inbox = post.existingInbox(channel);
+        boolean taken = inbox != null && shortcut.take(inbox);
+        segments += taken ? 1 : 0;
+        return taken;
+    }
+
     private Cell[] applyFuturesAndNotes(int fromShard, WordCursor in) {
         Cell[] cells = post.futures().absorb(in);
         while (in.hasMore()) {

@@ -41,6 +41,9 @@ public final class Dispatch {
     private final Tracer tracer;
     private final List<Bundle> pending = new ArrayList<>();
 
+    /** Those that have grown since they were last passed on. */
+    private final List<Bundle> fresh = new ArrayList<>();
+
     /** The pending bundles again, by receiver. */
     private @Nullable Bundle[] byReceiver = {};
 
@@ -53,6 +56,15 @@ public final class Dispatch {
         final int receiver;
         final List<Outbox> segments = new ArrayList<>();
         List<Cell> gifts = List.of();
+        List<Shortcut> shortcuts = List.of();
+
+        /** How many batches the shortcuts have saved. */
+        int saved;
+
+        /** The first words go in a batch, which carries the trace. Often no more follow, and a shortcut would be wasted. */
+        boolean sentOnce;
+
+        boolean isFresh;
 
         /** What is in the log already. */
         @Nullable
@@ -70,6 +82,15 @@ public final class Dispatch {
 
         Bundle(int receiver) {
             this.receiver = receiver;
+        }
+
+        void clear() {
+            segments.clear();
+            gifts = List.of();
+            shortcuts = List.of();
+            saved = 0;
+            creditSlackNs = OptionalLong.empty();
+            cause = null;
         }
 
         WordBuffer note(int kind) {
@@ -91,7 +112,23 @@ public final class Dispatch {
     }
 
     public boolean isEmpty() {
-        return pending.isEmpty();
+        return fresh.isEmpty();
+    }
+
+    /** As {@link #flush}, but by shortcuts where there are any. Says whether it made a batch. */
+    public boolean pass(FusedShards others) {
+        boolean batched = false;
+        for (int i = 0; i < fresh.size(); i++) {
+            Bundle bundle = fresh.get(i);
+            bundle.isFresh = false;
+            if (!bundle.sentOnce || !takeShortcuts(bundle, others)) {
+                bundle.sentOnce = true;
+                send(bundle, Buffers.ofThisThread());
+                batched = true;
+            }
+        }
+        fresh.clear();
+        return batched;
     }
 
     /** Sends all that has been gathered. No entry may be open. */
@@ -103,9 +140,12 @@ public final class Dispatch {
         Buffers buffers = Buffers.ofThisThread();
         for (Bundle bundle : pending) {
             byReceiver[bundle.receiver] = null;
-            send(bundle, buffers);
+            if (bundle.isFresh || !bundle.shortcuts.isEmpty()) {
+                send(bundle, buffers);
+            }
         }
         pending.clear();
+        fresh.clear();
     }
 
     /**
@@ -115,7 +155,8 @@ public final class Dispatch {
     void endTurn(Buffers buffers) {
         Outbox only = begunInTurn == 1 ? latest : null;
         begunInTurn = 0;
-        if (only != null && only.size() >= LONG_SEGMENT_WORDS && leavesNode(only.receiverShard)) {
+        // A receiver may have moved since it took words by a shortcut, and those must be logged first.
+        if (only != null && only.shortcut == null && only.size() >= LONG_SEGMENT_WORDS && leavesNode(only.receiverShard)) {
             Bundle bundle = to(only.receiverShard);
             log(bundle, bundle.segments.removeLast(), buffers);
         }
@@ -161,10 +202,41 @@ public final class Dispatch {
             byReceiver[receiver] = bundle;
             pending.add(bundle);
         }
+        if (!bundle.isFresh) {
+            bundle.isFresh = true;
+            fresh.add(bundle);
+        }
         return bundle;
     }
 
+    /** Says whether that left nothing for a batch. */
+    private static boolean takeShortcuts(Bundle bundle, FusedShards others) {
+        boolean onlySegments = bundle.notes == null && bundle.batch == null && bundle.gifts.isEmpty();
+        Arrivals receiver = onlySegments ? others.visit(bundle.receiver) : null;
+        if (receiver == null) {
+            return false;
+        }
+        for (int i = 0; i < bundle.segments.size(); i++) {
+            Outbox outbox = bundle.segments.get(i);
+            if (outbox.shortcut == null) {
+                outbox.shortcut = new Shortcut(outbox);
+                bundle.shortcuts = bundle.shortcuts.isEmpty() ? new ArrayList<>() : bundle.shortcuts;
+                bundle.shortcuts.add(outbox.shortcut);
+            }
+            if (!receiver.take(outbox.channel, outbox.shortcut)) {
+                return false;
+            }
+        }
+        bundle.segments.clear();
+        bundle.saved++;
+        return true;
+    }
+
     private void send(Bundle bundle, Buffers buffers) {
+        for (Shortcut shortcut : bundle.shortcuts) {
+            bundle.segments.add(shortcut.close());
+        }
+        links.countSaved(bundle.receiver, bundle.saved);
         for (Cell gift : bundle.gifts) {
             batchOf(bundle).add(gift);
         }
@@ -178,6 +250,7 @@ public final class Dispatch {
         } else {
             links.send(bundle.receiver, unsettled);
         }
+        bundle.clear();
     }
 
     /** Moves an outbox's words to the link's log. */

@@ -11,6 +11,7 @@ import idem.engine.calls.Stub;
 import idem.engine.calls.WordList;
 import idem.engine.calls.Words;
 import idem.engine.futures.Cell;
+import idem.engine.wire.WordBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -42,6 +43,9 @@ public final class Outbox extends Outlet {
 
     @Nullable
     Inbox localInbox;
+
+    @Nullable
+    Shortcut shortcut;
 
     private @Nullable Caller caller;
     private @Nullable Protocol protocol;
@@ -264,6 +268,20 @@ public final class Outbox extends Outlet {
         earlierMentioned = null;
         lastMentioned = null;
         return array;
+    }
+
+    /** Goes back to an earlier position and hash, and puts the entries that have left since before those that have not. */
+    void rewind(long start, long startHash, WordBuffer entries) {
+        closeRun();
+        int[] array = post.buffers().take(entries.size() + end);
+        System.arraycopy(entries.array(), 0, array, 0, entries.size());
+        System.arraycopy(words, 0, array, entries.size(), end);
+        post.buffers().give(words);
+        words = array;
+        end += entries.size();
+        framing += entries.size() - (int) (position - start);
+        position = start;
+        hash = startHash;
     }
 
     @Override

@@ -161,6 +161,11 @@ public final class Subscriptions implements FutureTable.Listener {
         return null;
     }
 
+    /** Says whether there is anything to {@link #flush}. */
+    public boolean hasNews() {
+        return !newlyWanted.isEmpty() || !satisfied.isEmpty() || !due.isEmpty();
+    }
+
     /** Hands the relay what has come up since the last call. {@code checkpointed} is this shard's latest epoch. */
     public void flush(int checkpointed) {
         nowNs = nanoClock.getAsLong();

@@ -12,12 +12,13 @@ import idem.engine.snapshot.Paging;
  */
 public record HostSettings(int cores, long backlogBytes, Tuning tuning) {
     private static final long SLICE_NS = 4_000_000;
+    private static final long BRIEF_TURN_NS = 16_000;
     private static final int POLL_QUANTUM = 256;
 
     public static HostSettings of(int cores, long heapBytes) {
         return new HostSettings(
                 cores,
                 heapBytes / 4,
-                new Tuning(SLICE_NS, POLL_QUANTUM, heapBytes / 256, false).with(Paging.on(cores)));
+                new Tuning(SLICE_NS, POLL_QUANTUM, heapBytes / 256, false).with(Paging.on(cores)).withBriefTurnNs(BRIEF_TURN_NS));
     }
 }

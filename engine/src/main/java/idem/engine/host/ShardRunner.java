@@ -33,6 +33,9 @@ final class ShardRunner implements Driver, Contention.Contender {
 
     private static final int MOST_EXTRA_SLICES = 63;
 
+    /** So many shards in a row may be handed one worker before it goes back to be shared out. */
+    private static final int MOST_SUCCESSORS = 64;
+
     private static final int TICKS_BETWEEN_TIMERS = 5;
     private static final int SLICES_BETWEEN_COUNTS = 8;
 
@@ -49,11 +52,14 @@ final class ShardRunner implements Driver, Contention.Contender {
     private volatile @Nullable Shard shard;
     private volatile @Nullable Thread worker;
     private long backlogBytes;
+    private @Nullable ShardRunner successor;
+    private long usualTurnNs;
     private int slices;
     private int ticks;
     private long deniedNs;
 
     private volatile boolean dismissed;
+    private volatile boolean fused;
     private volatile boolean wantsTick;
     private volatile boolean paused;
     private volatile boolean idle;
@@ -179,7 +185,7 @@ final class ShardRunner implements Driver, Contention.Contender {
 
     @Override
     public boolean isQueued() {
-        return shard != null && scheduled.get() && worker == null;
+        return shard != null && scheduled.get() && worker == null && !fused;
     }
 
     @Override
@@ -271,21 +277,110 @@ final class ShardRunner implements Driver, Contention.Contender {
         }
     }
 
+    /** Asks for a worker, for a shard that has just been marked as scheduled. */
+    void queue() {
+        workers.execute(slice, Demand.ONLY_MAIL);
+    }
+
+    boolean isWorkerWanted() {
+        return workers.areWanted();
+    }
+
+    /** Hears how long a turn took. One that was held up by a pause is soon forgotten. */
+    void took(Shard running, long ns) {
+        usualTurnNs += (Math.min(ns, 2 * running.tuning().longTurnNs()) - usualTurnNs) / 4;
+    }
+
+    /** Returns the shard, for the thread that has just marked it as scheduled to run, or null if it is worth waking a worker for. */
+    @Nullable
+    Shard joinFusionIfBrief() {
+        Shard running = shard;
+        fused = running != null && !paused && usualTurnNs < running.tuning().briefTurnNs();
+        return fused ? running : null;
+    }
+
+    /** Lets other shards have this one's worker. */
+    void standBy() {
+        fused = true;
+        worker = null;
+    }
+
+    /** Says whether the shard can take further turns. */
+    boolean takeFusedTurn(Runnable turn) {
+        if (!dismissed) {
+            worker = Thread.currentThread();
+            guarded(turn);
+            worker = null;
+        }
+        return !dismissed && !paused;
+    }
+
+    void leaveFusion() {
+        Shard running = shard;
+        if (running != null && !dismissed) {
+            guarded(() -> {
+                running.enter();
+                leave(running);
+            });
+        }
+        endSlice(running);
+    }
+
+    void takeMail(Shard running) {
+        running.enter();
+        for (int left = EVENTS_PER_SLICE; left > 0; left--) {
+            Consumer<Shard> event = events.poll();
+            if (event == null) {
+                break;
+            }
+            event.accept(running);
+        }
+        account(running.backlogBytes());
+        exposureNs = running.exposureNs();
+        accountedEpoch = running.epoch();
+        paused = overseer.isBacklogFull();
+        running.checkpointIfDue();
+    }
+
     private void schedule() {
-        if (!scheduled.get() && scheduled.compareAndSet(false, true)) {
-            workers.execute(slice, Demand.ONLY_MAIL);
-        } else {
+        if (scheduled.get() || !scheduled.compareAndSet(false, true)) {
             workers.expedite();
+            Shard running = fused ? shard : null;
+            if (running != null) {
+                FusedSlice.notice(running);
+            }
+        } else if (!FusedSlice.offer(this)) {
+            queue();
         }
     }
 
+    /** Waking another worker for a successor would take longer than many turns do. */
     private void slice() {
+        ShardRunner next = sliceAlone();
+        for (int left = MOST_SUCCESSORS; next != null && left > 0 && !workers.areWanted(); left--) {
+            next.workers.borrow();
+            next = next.sliceAlone();
+        }
+        if (next != null) {
+            next.queue();
+        }
+    }
+
+    private @Nullable ShardRunner sliceAlone() {
         Shard running = shard;
         if (running != null && !dismissed) {
             worker = Thread.currentThread();
             guarded(() -> takeTurn(running));
             worker = null;
         }
+        ShardRunner next = successor;
+        successor = null;
+        endSlice(running);
+        return next;
+    }
+
+    private void endSlice(@Nullable Shard running) {
+        fused = false;
         if (dismissed || running == null) {
             // It stays marked as scheduled, and so never runs again.
             discard();
@@ -311,7 +406,9 @@ final class ShardRunner implements Driver, Contention.Contender {
     /** A long method keeps a worker that nobody else wants, or it would wait for one again after every slice. */
     private void takeTurn(Shard running) {
         advance(running);
-        for (int extra = 0; extra < extraSlices(running) && !paused && !dismissed && !workers.areWanted(); extra++) {
+        for (int extra = 0;
+                extra < extraSlices(running) && successor == null && !paused && !dismissed && !workers.areWanted();
+                extra++) {
             advance(running);
         }
         for (int extra = 0; extra < MOST_EXTRA_SLICES && keepsWorkerForTasks(running); extra++) {
@@ -320,7 +417,7 @@ final class ShardRunner implements Driver, Contention.Contender {
     }
 
     private boolean keepsWorkerForTasks(Shard running) {
-        return workers.work() == Work.TASKS && workers.isStillOldest(running.demand(!paused));
+        return workers.work() == Work.TASKS && successor == null && workers.isStillOldest(running.demand(!paused));
     }
 
     private static long extraSlices(Shard running) {
@@ -328,20 +425,19 @@ final class ShardRunner implements Driver, Contention.Contender {
     }
 
     private void advance(Shard running) {
-        running.enter();
-        for (int left = EVENTS_PER_SLICE; left > 0; left--) {
-            Consumer<Shard> event = events.poll();
-            if (event == null) {
-                break;
-            }
-            event.accept(running);
+        takeMail(running);
+        Work work = paused && workers.work() == Work.OBJECTS ? Work.NOTHING : workers.work();
+        took(running, running.run(work));
+        if (!running.isRunnable() && !paused && running.tuning().briefTurnNs() > 0) {
+            successor = new FusedSlice(this, running).run();
         }
-        account(running.backlogBytes());
-        exposureNs = running.exposureNs();
-        accountedEpoch = running.epoch();
-        paused = overseer.isBacklogFull();
-        Work work = workers.work();
-        running.advance(paused && work == Work.OBJECTS ? Work.NOTHING : work);
+        if (!dismissed) {
+            leave(running);
+        }
+    }
+
+    private void leave(Shard running) {
+        running.leave();
         account(running.backlogBytes());
         wantsTick = running.hasTimers();
         lendableNs = running.lendableNs();

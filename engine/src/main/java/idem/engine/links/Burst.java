@@ -29,6 +29,10 @@ final class Burst {
         packets.add(new Conveyor.Packet(node, header, body, lingerNs));
     }
 
+    boolean isEmpty() {
+        return packets.isEmpty();
+    }
+
     void flush(boolean turnIsOver) {
         if (!packets.isEmpty()) {
             long nowUs = clock.nowUs();

@@ -113,6 +113,13 @@ public final class Links {
         send(receiver, List.of(), lingerNs);
     }
 
+    /** Hears of batches that would have been sent, were the receiver on another node. */
+    public void countSaved(int receiver, int batches) {
+        if (batches > 0) {
+            urgentBatches.count(receiver, batches);
+        }
+    }
+
     /** Hears the least time that any request of the latest batch from {@code sender} will wait here. */
     public void observeSlack(int sender, long slackNs) {
         Objects.requireNonNull(incoming.get(sender)).observe(slackNs, checkpointed);
@@ -127,7 +134,7 @@ public final class Links {
     private void send(int receiver, List<FutureName> unsettled, long lingerNs) {
         remoteBatches += nodeOf(receiver) == nodeOf(shard) ? 0 : 1;
         if (lingerNs == 0) {
-            urgentBatches.count(receiver);
+            urgentBatches.count(receiver, 1);
         }
         logBytes += to(receiver).send(unsettled, lingerNs, nanoClock.getAsLong());
         timed.set(receiver);
@@ -141,6 +148,10 @@ public final class Links {
     /** As {@link #flush}, and lets go of the other shards' packets that were waiting for this one's. */
     public void endTurn() {
         burst.flush(true);
+    }
+
+    public boolean hasUnflushed() {
+        return !burst.isEmpty();
     }
 
     /** Returns the number that the next batch to {@code receiver} will get. */

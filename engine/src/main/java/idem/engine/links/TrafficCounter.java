@@ -18,8 +18,8 @@ final class TrafficCounter {
     /** Those of the last stretch in which anything was sent. */
     private Set<Integer> earlierReceivers = Set.of();
 
-    void count(int receiver) {
-        counts.merge(receiver, 1L, Long::sum);
+    void count(int receiver, long batches) {
+        counts.merge(receiver, batches, Long::sum);
     }
 
     /**

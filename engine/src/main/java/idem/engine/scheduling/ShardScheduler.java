@@ -169,6 +169,12 @@ public final class ShardScheduler {
             workers.execute(serveNext);
         }
 
+        /** Begins a turn for objects on a worker that another shard has handed over, at that one's expense. */
+        public void borrow() {
+            purpose = Purpose.OBJECTS;
+            turnsGiven = 0;
+        }
+
         /** Charges the shard little for about as long as a replay takes. */
         public void favour() {
             favouredNs.set(REPLAY_NS);

@@ -6,6 +6,7 @@ import idem.engine.channels.Arrivals;
 import idem.engine.channels.Channel;
 import idem.engine.channels.Dispatch;
 import idem.engine.channels.DivergenceException;
+import idem.engine.channels.FusedShards;
 import idem.engine.channels.Post;
 import idem.engine.channels.PostImage;
 import idem.engine.channels.Sweeper;
@@ -61,7 +62,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * One incarnation of one shard, as a state machine. Its driver calls {@link #enter}, then any of the methods that take
- * events, then {@link #advance}, all on one thread.
+ * events, then {@link #checkpointIfDue}, {@link #run} and {@link #leave}, all on one thread. Before it leaves, it may take
+ * turns with other shards: {@link #pack}, {@link #send}, {@link #stepAside}, and later {@link #runTurn}.
  */
 public final class Shard {
     /** The share of a slice that others may cut off. With all of it, a shard might get nothing done. */
@@ -275,8 +277,7 @@ public final class Shard {
         return links.hasTimers() || results.unsaved() > 0;
     }
 
-    /** Takes a checkpoint if one is wanted, does a slice of that work, and sends what there is to send. */
-    public void advance(Work work) {
+    public void checkpointIfDue() {
         if (standing.checkpointWanted() && links.checkpointed() < standing.epoch()) {
             stage = Occupation.Stage.CHECKPOINT;
             checkpoint(standing.epoch());
@@ -285,6 +286,11 @@ public final class Shard {
             takeInterim();
         }
         interims.offerIfOwed(standing.epoch(), enteredNs);
+        turnToMessages();
+    }
+
+    /** Does a slice of that work, and returns how long it has had the thread. */
+    public long run(Work work) {
         if (work == Work.TASKS && tasks.size() > 0) {
             beginSlice(work);
             int tasksBefore = tasks.size();
@@ -302,18 +308,57 @@ public final class Shard {
             boolean onlyComputed = server.steps() == stepsBefore + 1 && hasAwakeObjects() && dispatch.isEmpty();
             computingSlices = onlyComputed ? computingSlices + 1 : 0;
         }
-        if (stage != Occupation.Stage.MESSAGES) {
-            stage = Occupation.Stage.MESSAGES;
-            tracer.begin(WaitKind.MESSAGES);
-        }
+        turnToMessages();
+        return tracer.lookedNs() - enteredNs;
+    }
+
+    /**
+     * Runs objects briefly, in a slice that is shared with other shards, and returns the time. A turn
+     * with no events needs no {@link #enter}, and is taken to have begun at {@code startNs}, when the last one ended.
+     */
+    public long runTurn(boolean entered, long startNs) {
+        enteredNs = entered ? enteredNs : startNs;
+        beginSlice(
+                Work.OBJECTS,
+                entered ? world.nanoClock().getAsLong() : startNs,
+                world.tuning().longTurnNs());
+        server.runSlice(world.tuning().pollQuantum());
+        computingSlices = 0;
+        long nowNs = world.nanoClock().getAsLong();
+        stage = Occupation.Stage.MESSAGES;
+        tracer.begin(WaitKind.MESSAGES, nowNs);
+        return nowNs;
+    }
+
+    /** Hands those shards what it can directly, and says whether there is anything else to {@link #send}. */
+    public boolean pack(FusedShards others) {
+        return dispatch.pass(others) || subscriptions.hasNews() || links.hasUnflushed();
+    }
+
+    public void send() {
+        links.endTurn();
+        subscriptions.flush(links.checkpointed());
+    }
+
+    /** Lets another shard have the thread until its next turn, and returns the time. */
+    public long stepAside() {
+        store();
+        return stepAside(world.nanoClock().getAsLong());
+    }
+
+    /** As {@link #stepAside()}, after a turn that had no events and sent nothing. */
+    public long stepAside(long nowNs) {
+        var _ = meter.spent(nowNs - enteredNs);
+        tracer.begin(WaitKind.TURNS, nowNs);
+        return nowNs;
+    }
+
+    /** Sends all that there is to send, before the shard gives the thread back. */
+    public void leave() {
         dispatch.flush();
         links.endTurn();
         subscriptions.flush(links.checkpointed());
-        results.advance();
-        if (checkpoints.canSeal()) {
-            pinOwnInFlight(links.checkpointed());
-            checkpoints.seal();
-        }
+        store();
         long leftNs = world.nanoClock().getAsLong();
         gauge.update(leftNs, new LoadGauge.Totals(meter.spent(leftNs - enteredNs), server.steps(), lendableTaskNs));
         tracer.begin(nextWait(), leftNs);
@@ -324,6 +369,18 @@ public final class Shard {
         results.cancel();
 
         var _ = checkpoints.close(-1);
+    }
+
+    public Arrivals arrivals() {
+        return arrivals;
+    }
+
+    public int index() {
+        return index;
+    }
+
+    public Tuning tuning() {
+        return world.tuning();
     }
 
     public int epoch() {
@@ -406,12 +463,31 @@ public final class Shard {
         return population.awake() > 0;
     }
 
+    /** Gets on with storing results and checkpoints. */
+    private void store() {
+        results.advance();
+        if (checkpoints.canSeal()) {
+            pinOwnInFlight(links.checkpointed());
+            checkpoints.seal();
+        }
+    }
+
+    private void turnToMessages() {
+        if (stage != Occupation.Stage.MESSAGES) {
+            stage = Occupation.Stage.MESSAGES;
+            tracer.begin(WaitKind.MESSAGES);
+        }
+    }
+
     private void beginSlice(Work work) {
         // Whole nodes may be waiting for a value that has just come, so it doesn't wait for the slice.
         subscriptions.flush(links.checkpointed());
         links.flush();
-        long nowNs = world.nanoClock().getAsLong();
-        sliceEndNs = nowNs + world.tuning().sliceNs();
+        beginSlice(work, world.nanoClock().getAsLong(), world.tuning().sliceNs());
+    }
+
+    private void beginSlice(Work work, long nowNs, long lengthNs) {
+        sliceEndNs = nowNs + lengthNs;
         inTasks = work == Work.TASKS;
         tracer.begin(inTasks ? WaitKind.TASKS : WaitKind.RUNNING, nowNs);
         stage = Occupation.Stage.OBJECTS;

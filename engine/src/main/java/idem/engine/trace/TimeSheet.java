@@ -17,6 +17,7 @@ final class TimeSheet {
             WaitKind.MEMORY,
             WaitKind.CHECKPOINT,
             WaitKind.CORE,
+            WaitKind.TURNS,
             WaitKind.MESSAGES,
             WaitKind.TASKS);
 

@@ -43,6 +43,11 @@ public final class Tracer {
         begin(next, clock.localNs());
     }
 
+    /** Returns the last time that it was told. */
+    public long lookedNs() {
+        return sheet.lookedNs();
+    }
+
     public void sample() {
         sample(clock.localNs());
     }

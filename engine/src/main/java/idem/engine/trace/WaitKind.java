@@ -5,6 +5,7 @@ public enum WaitKind {
     RUNNING("objects ran"),
     TASKS("the shard, or another on its node, ran tasks"),
     CORE("a shard waited for a core"),
+    TURNS("objects of several shards took brief turns on one core"),
     MESSAGES("a shard took messages in, or sent them"),
     SENDING("a batch was packed, waited for its link's window, or was lost and sent again"),
     NETWORK("a batch or a future's value was on its way"),

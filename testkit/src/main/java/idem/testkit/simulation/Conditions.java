@@ -50,7 +50,8 @@ public record Conditions(
                 dice.scale(100 * MS, SECOND),
                 dice.between(1, 24),
                 dice.scale(500 * MS, 8 * SECOND));
-        return dice.oneIn(3) ? drawn.withEagerInterims() : drawn;
+        Conditions eager = dice.oneIn(3) ? drawn.withEagerInterims() : drawn;
+        return eager.with(eager.settings.tuning().withBriefTurnNs(eager.workerDelayNs));
     }
 
     Conditions withEagerInterims() {

@@ -127,6 +127,7 @@ class PlantedBugsTest {
                 probe("idem/engine/futures/FutureTable", "forget", "futures forgotten"),
                 probe("idem/engine/channels/Post", "forget", "channels forgotten"),
                 probe("idem/engine/channels/Dispatch", "give", "values given in answer to a pin"),
+                probe("idem/engine/channels/Shortcut", "close", "shortcuts taken"),
                 probe(OUT_LINK, "goBack", "links rewound"),
                 Patch.call("idem/engine/checkpoint/LayerBlob", "resend", "send", "resend"));
         Map<String, Long> reached = PatchedIdem.run(probes, "reach");
