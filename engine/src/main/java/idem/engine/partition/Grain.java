@@ -7,11 +7,18 @@ import java.util.List;
  *
  * <p>Small ones are the rule, since they can be balanced, and requests that flow one way cross between them in long
  * batches. But objects that call each other wait for each other, so each of their requests that crosses is a packet of its
- * own, or nearly, and a hop that the run waits for.
+ * own, or nearly, and a hop that the run waits for. And where each object has many receivers, nearly every pair of shards
+ * has a link, which needs a batch in each round of the program even if that holds only marks.
  */
 public final class Grain {
     /** Large shards must keep at least one reference in this many from crossing. */
     private static final int WORTHWHILE = 10;
+
+    /** In a dense graph an object has so many receivers on average. */
+    private static final int DENSE = 4;
+
+    /** A shard with fewer objects is too coarse to be as heavy as the others. */
+    private static final int LEAST_OBJECTS = 4;
 
     private Grain() {}
 
@@ -19,11 +26,15 @@ public final class Grain {
     public static int choose(List<int[]> sendersByObject, int few, int many) {
         Graph graph = new Graph(sendersByObject);
         long enough = graph.edges() / WORTHWHILE;
-        if (few >= many || graph.mutualWithin(new int[graph.size()]) <= enough) {
+        boolean dense = graph.edges() >= (long) DENSE * graph.size() && graph.size() >= (long) LEAST_OBJECTS * few;
+        if (few >= many || (!dense && graph.mutualWithin(new int[graph.size()]) <= enough)) {
             return many;
         }
-        long kept = graph.mutualWithin(Partition.of(sendersByObject, few, 1).shardOf())
-                - graph.mutualWithin(Partition.of(sendersByObject, many, 1).shardOf());
-        return kept > enough ? few : many;
+        int[] large = Partition.of(sendersByObject, few, 1).shardOf();
+        int[] small = Partition.of(sendersByObject, many, 1).shardOf();
+        boolean keepsCalls = graph.mutualWithin(large) - graph.mutualWithin(small) > enough;
+        // A link for each object costs more than that object's request does.
+        boolean savesLinks = dense && graph.links(small) - graph.links(large) > graph.size();
+        return keepsCalls || savesLinks ? few : many;
     }
 }

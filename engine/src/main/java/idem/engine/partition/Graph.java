@@ -1,7 +1,10 @@
 package idem.engine.partition;
 
 import java.util.Arrays;
+import java.util.BitSet;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 
 /** Who can call whom, leaving out the wiring and an object's calls to itself. */
 final class Graph {
@@ -70,6 +73,19 @@ final class Graph {
             }
         }
         return count;
+    }
+
+    /** Counts the pairs of shards in which the first can call the second. */
+    long links(int[] shardOf) {
+        Map<Integer, BitSet> sendersByShard = new HashMap<>();
+        for (int object = 0; object < size(); object++) {
+            BitSet sending = sendersByShard.computeIfAbsent(shardOf[object], _ -> new BitSet());
+            for (int sender : senders[object]) {
+                sending.set(shardOf[sender]);
+            }
+            sending.clear(shardOf[object]);
+        }
+        return sendersByShard.values().stream().mapToLong(BitSet::cardinality).sum();
     }
 
     long weight(int object) {

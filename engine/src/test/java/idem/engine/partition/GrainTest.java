@@ -37,6 +37,25 @@ class GrainTest {
     }
 
     @Test
+    void manySendersThatEachFeedManyMergesGetLargeShards() {
+        assertThat(shardsForMerges(400, 32)).isEqualTo(FEW);
+    }
+
+    @Test
+    void theyKeepSmallOnesIfTheyAreTooFewToBalanceOrTooManyForLinksToMatter() {
+        assertThat(shardsForMerges(40, 32)).isEqualTo(MANY);
+        assertThat(shardsForMerges(40_000, 32)).isEqualTo(MANY);
+    }
+
+    private static int shardsForMerges(int senders, int merges) {
+        int[] all = IntStream.range(0, senders).toArray();
+        List<int[]> graph = IntStream.range(0, senders + merges)
+                .mapToObj(object -> object < senders ? new int[0] : all)
+                .toList();
+        return Grain.choose(graph, FEW, MANY);
+    }
+
+    @Test
     void aGraphThatNoCutSuitsKeepsSmallShards() {
         assertThat(shardsFor(4096, -1500, -700, 700, 1500)).isEqualTo(MANY);
     }
