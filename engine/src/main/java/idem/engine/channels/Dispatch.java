@@ -156,7 +156,10 @@ public final class Dispatch {
         Outbox only = begunInTurn == 1 ? latest : null;
         begunInTurn = 0;
         // A receiver may have moved since it took words by a shortcut, and those must be logged first.
-        if (only != null && only.shortcut == null && only.size() >= LONG_SEGMENT_WORDS && leavesNode(only.receiverShard)) {
+        if (only != null
+                && only.shortcut == null
+                && only.size() >= LONG_SEGMENT_WORDS
+                && leavesNode(only.receiverShard)) {
             Bundle bundle = to(only.receiverShard);
             log(bundle, bundle.segments.removeLast(), buffers);
         }

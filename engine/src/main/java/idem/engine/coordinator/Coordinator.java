@@ -209,7 +209,7 @@ public final class Coordinator {
             quarantine.judge(statuses, now.epoch.owners(), nanoClock.getAsLong());
         }
         if (now.epoch.owners().contains(Owner.NOBODY.node())) {
-            move(course, movesOf(now.rebalancer.deal(admitted()), RunCommand.Cause.PLACEMENT));
+            move(course, movesOf(now.rebalancer.start(admitted()), RunCommand.Cause.PLACEMENT));
         } else if (lost) {
             scheduler.lost(nanoClock.getAsLong());
             handovers.abandon();

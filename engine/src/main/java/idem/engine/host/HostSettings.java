@@ -19,6 +19,8 @@ public record HostSettings(int cores, long backlogBytes, Tuning tuning) {
         return new HostSettings(
                 cores,
                 heapBytes / 4,
-                new Tuning(SLICE_NS, POLL_QUANTUM, heapBytes / 256, false).with(Paging.on(cores)).withBriefTurnNs(BRIEF_TURN_NS));
+                new Tuning(SLICE_NS, POLL_QUANTUM, heapBytes / 256, false)
+                        .with(Paging.on(cores))
+                        .withBriefTurnNs(BRIEF_TURN_NS));
     }
 }

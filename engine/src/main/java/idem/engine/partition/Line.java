@@ -11,14 +11,23 @@ import java.util.stream.IntStream;
  *
  * @param weights along the line: the room that each shard should have, in shards of workers
  * @param firstHub shards from this number on hold hubs, whether or not they are in the line
+ * @param colocated shards that start on one node, wherever the line has them: see {@link Colocation}
  */
-public record Line(int[] shards, int[] weights, int firstHub) {
+public record Line(int[] shards, int[] weights, int firstHub, int[] colocated) {
     public static final Line EMPTY = new Line(new int[0], new int[0], Integer.MAX_VALUE);
 
     /** A hub can't be split, and the whole run waits for it. So the hubs get a share of the workers' room. */
     private static final double HUB_ROOM = 1.0 / 16;
 
     private static final double CENTRAL_ROOM = 1.0 / 32;
+
+    public Line(int[] shards, int[] weights, int firstHub) {
+        this(shards, weights, firstHub, new int[0]);
+    }
+
+    public Line withColocated(int[] together) {
+        return new Line(shards, weights, firstHub, together);
+    }
 
     static Line of(Roles roles, Walk walk, int[] shardOf, int shards) {
         Role[] roleOf = new Role[shards];

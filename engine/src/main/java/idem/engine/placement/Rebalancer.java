@@ -7,6 +7,7 @@ import idem.engine.ports.Member;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
@@ -90,6 +91,14 @@ public final class Rebalancer {
                 .toList();
         int[] nobody = IntStream.generate(() -> NOWHERE).limit(traffic.length).toArray();
         return moves(nobody, Placer.deal(line, traffic.length, nodes), willing);
+    }
+
+    /** Places a new run. Only here do its colocated shards share a node, so that {@link #deal} can part them again. */
+    public Map<Integer, Integer> start(List<Member> members) {
+        Map<Integer, Integer> nodes = deal(members);
+        Member largest = Collections.max(willing(members), Comparator.comparingInt(Member::cores));
+        IntStream.of(line.colocated()).forEach(shard -> nodes.put(shard, largest.node()));
+        return nodes;
     }
 
     /**

@@ -1,16 +1,19 @@
 package idem.engine.plan;
 
 import idem.engine.calls.Stubs;
+import idem.engine.partition.Colocation;
 import idem.engine.partition.Grain;
 import idem.engine.partition.Line;
 import idem.engine.partition.Partition;
 import idem.verifier.program.CheckedProgram;
 import idem.verifier.program.WiredObject;
+import idem.verifier.program.WiringRequest;
 import java.util.List;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 
 /**
  * A checked program as the blobs that a run starts from. Its input is not among them: whatever the wiring kept of it is
@@ -23,6 +26,9 @@ public record Submission(byte[] plan, List<byte[]> packs, int shards, Line line)
     /** Whoever takes over one of a lost node's shards then has only a third more to do. */
     private static final int LEAST_SHARDS_PER_NODE = 3;
 
+    /** A program with more state than this may need the memory of several nodes. */
+    private static final long MOST_COLOCATED_BYTES = 1 << 20;
+
     /** Prepares a program for a cluster of {@code nodes}, which have {@code cores} in all.
      *
      * @param onPack is given each of the packs as soon as it is made, on any thread, so that storing it can begin
@@ -30,15 +36,20 @@ public record Submission(byte[] plan, List<byte[]> packs, int shards, Line line)
     public static Submission of(CheckedProgram program, int nodes, int cores, Consumer<byte[]> onPack) {
         int many = Math.multiplyExact(Math.max(cores, 1), SHARDS_PER_CORE);
         int few = Math.max(cores, Math.max(nodes, 1) * LEAST_SHARDS_PER_NODE);
-        return inShards(program, Grain.choose(sendersIn(program), few, many), nodes, onPack);
+        List<int[]> senders = sendersIn(program);
+        int[] started =
+                program.requests().stream().mapToInt(WiringRequest::receiver).toArray();
+        boolean colocated = Colocation.suits(senders, started, cores / Math.max(nodes, 1));
+        return inShards(program, Grain.choose(senders, few, many), nodes, colocated, onPack);
     }
 
     /** Prepares a program with about {@code wantedShards}; busy objects may get a few more of their own. */
     public static Submission inShards(CheckedProgram program, int wantedShards) {
-        return inShards(program, wantedShards, wantedShards, _ -> {});
+        return inShards(program, wantedShards, wantedShards, false, _ -> {});
     }
 
-    private static Submission inShards(CheckedProgram program, int wantedShards, int nodes, Consumer<byte[]> onPack) {
+    private static Submission inShards(
+            CheckedProgram program, int wantedShards, int nodes, boolean colocated, Consumer<byte[]> onPack) {
         var runnable = CompletableFuture.supplyAsync(() -> runnableClasses(program));
         Partition partition = Partition.of(sendersIn(program), wantedShards, nodes);
         var writer = new InitialImages(program, partition);
@@ -52,7 +63,13 @@ public record Submission(byte[] plan, List<byte[]> packs, int shards, Line line)
                 wantedShards,
                 packing.firstPack(),
                 packing.lastPack());
-        return new Submission(plan.encode(), packing.packs(), partition.shards(), partition.line());
+        Line line = partition.line();
+        if (colocated && packing.packs().stream().mapToLong(pack -> pack.length).sum() <= MOST_COLOCATED_BYTES) {
+            // The empty shards are for children, and stay spread.
+            line = line.withColocated(
+                    IntStream.of(partition.shardOf()).distinct().toArray());
+        }
+        return new Submission(plan.encode(), packing.packs(), partition.shards(), line);
     }
 
     private static List<int[]> sendersIn(CheckedProgram program) {

@@ -13,7 +13,13 @@ import idem.engine.snapshot.Paging;
  * @param eagerInterims whether interim checkpoints are taken far more often than they pay, as a test
  */
 public record Tuning(
-        long sliceNs, long briefTurnNs, int pollQuantum, long queueBytes, boolean roundTrips, boolean eagerInterims, Paging paging) {
+        long sliceNs,
+        long briefTurnNs,
+        int pollQuantum,
+        long queueBytes,
+        boolean roundTrips,
+        boolean eagerInterims,
+        Paging paging) {
     public Tuning(long sliceNs, int pollQuantum, long queueBytes, boolean roundTrips) {
         this(sliceNs, 0, pollQuantum, queueBytes, roundTrips, false, Paging.on(1));
     }

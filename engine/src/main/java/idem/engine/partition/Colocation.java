@@ -1,0 +1,56 @@
+package idem.engine.partition;
+
+import java.util.Arrays;
+import java.util.List;
+import java.util.stream.IntStream;
+
+/**
+ * Finds programs that should start on one node. A few objects with few references most often take turns, and are then a
+ * hundred times as slow on several nodes. If they don't, one node with about a core for each is not much worse than many.
+ * Either way the placer needs seconds to find out, and a short run is over by then.
+ */
+public final class Colocation {
+    /** A ring or a star has so many references for each object at most. Denser graphs are built to work in parallel. */
+    private static final int SPARSE = 2;
+
+    private Colocation() {}
+
+    /**
+     * Says whether a graph, as {@link Partition#of} takes it, should start on one node of so many {@code cores}.
+     *
+     * @param started the receiver of each of the wiring's requests
+     */
+    public static boolean suits(List<int[]> sendersByObject, int[] started, int cores) {
+        Graph graph = new Graph(sendersByObject);
+        return graph.edges() <= (long) SPARSE * graph.size() && breadth(graph, started) < 2L * cores;
+    }
+
+    /** Guesses how many objects can be busy at once. In a ring that is one for each token, and one that lags. */
+    private static int breadth(Graph graph, int[] started) {
+        int[] tokens = new int[graph.size()];
+        IntStream.of(started).forEach(object -> tokens[object]++);
+        int[] walkOf = new int[graph.size()];
+        Arrays.fill(walkOf, -1);
+        int breadth = graph.size();
+        for (int first = 0; first < graph.size(); first++) {
+            int object = first;
+            for (; object >= 0 && walkOf[object] < 0; object = graph.soleSender(object)) {
+                walkOf[object] = first;
+            }
+            if (object >= 0 && walkOf[object] == first) {
+                breadth -= idleInRing(graph, object, tokens);
+            }
+        }
+        return breadth;
+    }
+
+    private static int idleInRing(Graph graph, int station, int[] tokens) {
+        int idle = -1;
+        int next = station;
+        do {
+            idle += 1 - tokens[next];
+            next = graph.soleSender(next);
+        } while (next != station);
+        return Math.max(0, idle);
+    }
+}

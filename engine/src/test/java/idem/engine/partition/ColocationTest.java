@@ -1,0 +1,48 @@
+package idem.engine.partition;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import java.util.function.IntFunction;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+class ColocationTest {
+    private static final int[] FIRST = {0};
+
+    private static List<int[]> graph(int size, IntFunction<IntStream> senders) {
+        return IntStream.range(0, size)
+                .mapToObj(object -> senders.apply(object).toArray())
+                .toList();
+    }
+
+    private static List<int[]> star(int clients) {
+        return graph(1 + clients, object -> object == 0 ? IntStream.rangeClosed(1, clients) : IntStream.empty());
+    }
+
+    @Test
+    void aFewObjectsStartTogetherIfANodeHasAboutACoreForEach() {
+        assertThat(Colocation.suits(star(8), FIRST, 8)).isTrue();
+        assertThat(Colocation.suits(star(8), FIRST, 4)).isFalse();
+        assertThat(Colocation.suits(star(1), FIRST, 1)).isFalse();
+    }
+
+    @Test
+    void aRingCountsByItsTokens() {
+        List<int[]> ring = graph(500, object -> IntStream.of((object + 1) % 500));
+        assertThat(Colocation.suits(ring, FIRST, 2)).isTrue();
+        assertThat(Colocation.suits(ring, IntStream.range(0, 100).toArray(), 8)).isFalse();
+    }
+
+    @Test
+    void aPipelineDoesNot() {
+        assertThat(Colocation.suits(graph(500, object -> IntStream.of(object - 1)), FIRST, 8))
+                .isFalse();
+    }
+
+    @Test
+    void objectsThatAllCallEachOtherStartApart() {
+        assertThat(Colocation.suits(graph(6, _ -> IntStream.range(0, 6)), FIRST, 8))
+                .isFalse();
+    }
+}
