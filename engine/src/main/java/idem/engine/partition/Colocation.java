@@ -13,6 +13,9 @@ public final class Colocation {
     /** A ring or a star has so many references for each object at most. Denser graphs are built to work in parallel. */
     private static final int SPARSE = 2;
 
+    /** It leaves some room for a wrong guess, as of a ring that is really a pipeline. */
+    private static final int SHARDS_PER_BUSY_OBJECT = 3;
+
     private Colocation() {}
 
     /**
@@ -23,6 +26,14 @@ public final class Colocation {
     public static boolean suits(List<int[]> sendersByObject, int[] started, int cores) {
         Graph graph = new Graph(sendersByObject);
         return graph.edges() <= (long) SPARSE * graph.size() && breadth(graph, started) < 2L * cores;
+    }
+
+    /**
+     * Returns the most shards that a graph which {@link #suits} is worth cutting into. A token pays for each shard on its way,
+     * so a ring must not be cut finer just because there are more cores.
+     */
+    public static int mostShards(List<int[]> sendersByObject, int[] started, int nodes) {
+        return Math.max(SHARDS_PER_BUSY_OBJECT * breadth(new Graph(sendersByObject), started), 2 * nodes);
     }
 
     /** Guesses how many objects can be busy at once. In a ring that is one for each token, and one that lags. */

@@ -7,8 +7,8 @@ import java.util.List;
  *
  * <p>Small ones are the rule, since they can be balanced, and requests that flow one way cross between them in long
  * batches. But objects that call each other wait for each other, so each of their requests that crosses is a packet of its
- * own, or nearly, and a hop that the run waits for. And where each object has many receivers, nearly every pair of shards
- * has a link, which needs a batch in each round of the program even if that holds only marks.
+ * own, or nearly, and a hop that the run waits for. And each link between two shards needs a batch in each round of the
+ * program, even if that holds only marks. That is most of a round's cost where links are about as many as objects.
  */
 public final class Grain {
     /** Large shards must keep at least one reference in this many from crossing. */
@@ -16,6 +16,9 @@ public final class Grain {
 
     /** In a dense graph an object has so many receivers on average. */
     private static final int DENSE = 4;
+
+    /** Shards with fewer objects than this would do less in a round than their own two batches cost. */
+    private static final int SCANTY = 8;
 
     /** A shard with fewer objects is too coarse to be as heavy as the others. */
     private static final int LEAST_OBJECTS = 4;
@@ -26,15 +29,17 @@ public final class Grain {
     public static int choose(List<int[]> sendersByObject, int few, int many) {
         Graph graph = new Graph(sendersByObject);
         long enough = graph.edges() / WORTHWHILE;
-        boolean dense = graph.edges() >= (long) DENSE * graph.size() && graph.size() >= (long) LEAST_OBJECTS * few;
-        if (few >= many || (!dense && graph.mutualWithin(new int[graph.size()]) <= enough)) {
+        boolean linksMatter = graph.size() >= (long) LEAST_OBJECTS * few
+                && (graph.edges() >= (long) DENSE * graph.size() || graph.size() < (long) SCANTY * many);
+        if (few >= many || (!linksMatter && graph.mutualWithin(new int[graph.size()]) <= enough)) {
             return many;
         }
         int[] large = Partition.of(sendersByObject, few, 1).shardOf();
         int[] small = Partition.of(sendersByObject, many, 1).shardOf();
         boolean keepsCalls = graph.mutualWithin(large) - graph.mutualWithin(small) > enough;
-        // A link for each object costs more than that object's request does.
-        boolean savesLinks = dense && graph.links(small) - graph.links(large) > graph.size();
+        // One link a shard is the least that any connected graph has, and says nothing of rounds.
+        long worthwhileLinks = Math.max(graph.size() / 2, 3L * (many - few) / 2);
+        boolean savesLinks = linksMatter && graph.links(small) - graph.links(large) > worthwhileLinks;
         return keepsCalls || savesLinks ? few : many;
     }
 }

@@ -45,6 +45,11 @@ public record Partition(int shards, int[] shardOf, Line line) {
         return new Partition(shards, shardOf, Line.of(roles, walk, shardOf, shards));
     }
 
+    /** Adds empty shards, for children, until there are so many. */
+    public Partition paddedTo(int wantedShards) {
+        return shards >= wantedShards ? this : new Partition(wantedShards, shardOf, Line.EMPTY);
+    }
+
     private static void cut(Graph graph, Walk walk, int[] shardOf, int firstShard, int shards) {
         int[] order = walk.order();
         long[] weightBefore = new long[order.length + 1];

@@ -13,6 +13,7 @@ import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 
 /**
@@ -40,18 +41,30 @@ public record Submission(byte[] plan, List<byte[]> packs, int shards, Line line)
         int[] started =
                 program.requests().stream().mapToInt(WiringRequest::receiver).toArray();
         boolean colocated = Colocation.suits(senders, started, cores / Math.max(nodes, 1));
-        return inShards(program, Grain.choose(senders, few, many), nodes, colocated, onPack);
+        int wanted = Grain.choose(senders, few, many);
+        int filled = colocated ? Math.min(wanted, Colocation.mostShards(senders, started, nodes)) : wanted;
+        return inShards(
+                program, wanted, () -> Partition.of(senders, filled, nodes).paddedTo(wanted), colocated, onPack);
     }
 
     /** Prepares a program with about {@code wantedShards}; busy objects may get a few more of their own. */
     public static Submission inShards(CheckedProgram program, int wantedShards) {
-        return inShards(program, wantedShards, wantedShards, false, _ -> {});
+        return inShards(
+                program,
+                wantedShards,
+                () -> Partition.of(sendersIn(program), wantedShards, wantedShards),
+                false,
+                _ -> {});
     }
 
     private static Submission inShards(
-            CheckedProgram program, int wantedShards, int nodes, boolean colocated, Consumer<byte[]> onPack) {
+            CheckedProgram program,
+            int wantedShards,
+            Supplier<Partition> cut,
+            boolean colocated,
+            Consumer<byte[]> onPack) {
         var runnable = CompletableFuture.supplyAsync(() -> runnableClasses(program));
-        Partition partition = Partition.of(sendersIn(program), wantedShards, nodes);
+        Partition partition = cut.get();
         var writer = new InitialImages(program, partition);
         Packing packing = Packing.of(partition.shards(), writer::imageOf, onPack);
         Names names = Names.of(program.objects().stream().map(WiredObject::name).toList());

@@ -31,6 +31,10 @@ class ColocationTest {
     void aRingCountsByItsTokens() {
         List<int[]> ring = graph(500, object -> IntStream.of((object + 1) % 500));
         assertThat(Colocation.suits(ring, FIRST, 2)).isTrue();
+        assertThat(Colocation.mostShards(ring, FIRST, 1)).isEqualTo(6);
+        assertThat(Colocation.mostShards(ring, FIRST, 50))
+                .as("enough to use every node's memory")
+                .isEqualTo(100);
         assertThat(Colocation.suits(ring, IntStream.range(0, 100).toArray(), 8)).isFalse();
     }
 

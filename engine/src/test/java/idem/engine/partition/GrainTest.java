@@ -2,6 +2,8 @@ package idem.engine.partition;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -45,6 +47,14 @@ class GrainTest {
     void theyKeepSmallOnesIfTheyAreTooFewToBalanceOrTooManyForLinksToMatter() {
         assertThat(shardsForMerges(40, 32)).isEqualTo(MANY);
         assertThat(shardsForMerges(40_000, 32)).isEqualTo(MANY);
+    }
+
+    @Test
+    void aFewHundredThatAreToldOfEachRoundGetLargeShardsOnlyIfTheyAlsoFeedAMerge() {
+        List<int[]> graph = new ArrayList<>(Collections.nCopies(401, new int[] {0}));
+        assertThat(Grain.choose(graph, FEW, MANY)).isEqualTo(MANY);
+        graph.add(IntStream.range(0, 401).toArray());
+        assertThat(Grain.choose(graph, FEW, MANY)).isEqualTo(FEW);
     }
 
     private static int shardsForMerges(int senders, int merges) {

@@ -14,8 +14,6 @@ import idem.examples.tally.Tally;
 import idem.examples.tangle.Tangle;
 import idem.examples.transpose.Transpose;
 import idem.examples.tree.Tree;
-import idem.examples.turns.Arbiter;
-import idem.examples.turns.Rally;
 import idem.verifier.FolderInput;
 import idem.verifier.MemoryInput;
 import idem.verifier.ProgramSource;
@@ -40,8 +38,6 @@ public record Workload(Class<? extends Program> program, Input input, String opt
                 sized(Tree.class, "below=1200", "leaf=20"),
                 sized(Transpose.class, "bands=3", "rows=20", "rounds=4"),
                 sized(Scenarios.class, "portfolios=6", "instruments=40", "days=6"),
-                sized(Rally.class, "rounds=60"),
-                sized(Arbiter.class, "clients=4", "rounds=15"),
                 sized(Firehose.class, "requests=9000", "futures=600", "work=5"));
     }
 
