@@ -1,0 +1,42 @@
+# Objects that take turns, and short rounds
+
+**Problem.** A few objects each got a shard of their own. When they took turns, every request was a batch, a log entry, a trace, two queues and the waking of a
+thread. `rally`, a call and its reply, took 6 µs a turn on one node. `ring` on three nodes took 12.8 s for a million turns, and had done a tenth of them after 6 s.
+`auction`, in which 400 bidders mark 32 markets in every round, took 15 s for 500 rounds on eight nodes, and the reference 2.6. These are from the shared VM under load.
+
+## Options
+
+Only the last was built, so the others are judged by reasoning.
+
+1. *Put such objects in one shard.* That is the fastest, but the graph of an arbiter and its clients is also that of a master and its workers, and a shard is never split.
+2. *Rehearse the program at submission,* to tell those apart. It sees only the beginning, runs the program in the client, and a wrong guess could fail a run for lack of memory.
+3. *Make a batch cheap.* Its cost is spread over a dozen parts that each have a purpose, so we expected half at best.
+4. **Fuse shards for the length of a slice** (`FusedSlice`). A worker whose shard has run dry goes on with the idle shards that it has just sent something, if their turns have lately
+   been shorter than a wake-up. From the second request on, words go straight from outbox to inbox (`Shortcut`). They are still sent in a batch, 4,096 words or a slice later, and the receiver drops them
+   by position, as it drops a replay's. So logs, checkpoints and moves know nothing of it, and the guess is made afresh in every slice.
+
+Requests that carry futures still go in batches, though on the same worker. The placer counts each shortcut as the batch that it saved, or it would see no reason to keep the shards together.
+
+**Dropped on the way.** At first a shard with long turns could join too, if nobody else was ready. It would then have held the others for a whole slice, and so serialised a
+pipeline. Now it is handed the worker after they have been let go.
+
+## Where they start
+
+The placer gathers a run that waits after 2.2 s at best, and a short run is over by then. A small sparse graph now starts on one node if that has about a core for each object that can be
+busy, and a ring counts by its tokens (`Colocation`). A wrong guess costs under half of the cores until the placer acts. The deal is unchanged, so a run that fills that node is still parted.
+
+**Wrong guess.** We expected a fused turn to cost about as much as one within a shard. It costs 0.55 to 0.7 µs, so `ring` took 3.1 s on one core, in 6 shards, and 7.6 s on 32 cores, in 16. A ring
+with one token is now cut into six shards however many cores there are. **The price** is that a ring which the wiring starts with one request, but which is really a pipeline, can use only six cores on one node.
+
+The profile of a fused turn of `rally` is flat: 36% is serving, which includes the future and the suspended frame, 24% the shortcut and its hash, and the rest the clock, the trace and changing shards.
+
+## Short rounds
+
+Each link needs a batch in every round, so `Grain` now also chooses large shards where that saves many links. For `auction` on 32 cores it makes 32 shards in place of 192.
+
+**The target of the reference's time is missed** where every sender marks many merges. 3,000 rounds of `auction` took 21.1 s on eight nodes of an idle machine, and 6.7 s on the reference, once each. A round has 12,800 marks,
+and each is a segment of its own. On one node, 27% of the time went on writing those, 21% on taking them in, 17% on the calls of `mark` and 14% on the merges' trees. The hottest lines are those that first touch an outbox or an inbox, so we
+take it to be cache misses. Eight JVMs also compile the same code eight times.
+
+**What would be needed** (reasoning). Marks should cost by the link, and not by the channel: a shard would send each merge the least mark of all its senders, and the merge's tree would have one entrant for
+each shard that has no request queued. Marks would then have to leave the channels' streams and hashes, since how they are combined depends on timing.
