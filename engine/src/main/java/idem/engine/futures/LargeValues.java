@@ -18,8 +18,12 @@ final class LargeValues {
 
     private record Kept(Parcel parcel, BitSet shards) {}
 
-    /** Keeps a parcel for {@code shards}, and returns it with the copy of its value that the node has already, if any. */
-    Parcel keep(Parcel parcel, BitSet shards) {
+    /**
+     * Keeps a parcel for {@code shards}, and returns it with the copy of its value that the node has already, if any.
+     *
+     * @param atHome whether the value's home is on this node, and so accounts for the same array
+     */
+    Parcel keep(Parcel parcel, BitSet shards, boolean atHome) {
         FutureName name = parcel.names().getFirst();
         Kept earlier = kept.get(name);
         var holders = (BitSet) shards.clone();
@@ -30,7 +34,7 @@ final class LargeValues {
                     parcel.names(), parcel.goodUntil(), parcel.contents(), earlier.parcel.largeValue(), parcel.chain());
         } else if (holders.isEmpty()) {
             return parcel;
-        } else {
+        } else if (!atHome) {
             unaccountedBytes += Integer.BYTES * parcel.words();
         }
         kept.put(name, new Kept(shared.withoutChain(), holders));

@@ -293,7 +293,11 @@ public final class Relay {
     }
 
     private void hand(Parcel parcel, BitSet shards) {
-        surroundings.deliver(parcel.isLarge() ? large.keep(parcel, shards) : parcel, shards);
+        surroundings.deliver(parcel.isLarge() ? large.keep(parcel, shards, isAtHome(parcel)) : parcel, shards);
+    }
+
+    private boolean isAtHome(Parcel parcel) {
+        return surroundings.nodeOf(surroundings.homeShard(parcel.names().getFirst())) == self;
     }
 
     private void remember(Parcel parcel) {

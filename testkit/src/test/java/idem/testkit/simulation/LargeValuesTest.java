@@ -64,6 +64,19 @@ class LargeValuesTest {
     }
 
     @Test
+    void aNodeCountsTheValuesOfItsOwnFuturesOnlyOnce() {
+        var script = new Script(
+                Workload.sized(Scenarios.class, "markets=1", "portfolios=3", "instruments=50", "paths=250", "days=10"),
+                1,
+                5);
+
+        assertThat(script.finish().violations()).isEmpty();
+        // The replies are in a log as well.
+        long madeBytes = 10 * 50L * 250 * Double.BYTES;
+        assertThat(script.count("peak_backlog_bytes")).isLessThan(5 * madeBytes / 2);
+    }
+
+    @Test
     void valuesThatAreHandedDownLongAfterTheyWereFilledSurviveAnySchedule() {
         int schedules = Integer.getInteger("idem.schedules", 500);
         Campaign campaign = Campaign.run(Workload.sized(Heirlooms.class).subject(), 0, schedules, THREADS);
