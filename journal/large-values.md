@@ -5,6 +5,29 @@ a copy, the disks took hundreds of times the lasting state, the nodes paused for
 We wrote two such programs. In `scenarios`, 1,000 objects with 40 MB in all each read one of 16 new futures of 2 MB every day. In
 `transpose`, 32 objects exchange all of their 1 GiB in blocks of 1 MB in every round.
 
+## Results
+
+Four nodes on one 32-core VM, with heaps of 2,100 and 2,300 MiB. Each figure is one run, in seconds from the client's launch.
+
+| | `scenarios`, 40 days | `transpose`, 5 rounds |
+| --- | --- | --- |
+| the plain loop | 9.8 | 7.9 |
+| before | 35.8 | 19.2 |
+| after | 8.4 | 15.4 |
+| stored before and after, one copy | 4.5 and 0.8 GB | 7.3 and 6.6 GB |
+| CPU of the plain loop, and of the reference | 9.9 and 30.4 | 10.4 and 70.0 |
+
+**The aim was a third of the plain loop's time, and both miss it.**
+
+- **`scenarios`** takes 0.14 s a day once it has started, where the plain loop takes 0.25. Its arithmetic is under a tenth of that on 32 cores. By reasoning, the rest is the caller's: every reply goes to the
+  caller's shard, which hashes it and sends it on to three nodes, so one thread handles 128 MB a day. It would need values that go from the callee straight to their readers,
+  with the caller getting only a name and a hash. The callee's shard would then be the home.
+- **`transpose`** is bound by its logs. Each node logs 256 MB a round, and asks for a commit at an eighth of its heap, so all the state is hashed, sent and synced three times over in every round.
+  Computing a round again would be cheaper. It would need senders that drop their logs without a commit, and a loss would then roll every shard back. That breaks the promise that only
+  the lost node's shards roll back, so it was not built.
+- **The reference** has a fixed cost of about 14 core-seconds on 32 threads. Its profile puts that down to code that is not yet optimized, polls included, and the kernel's time to a heap that grows to 10 GB. On a
+  busy machine, each further round of `transpose` cost it 4 core-seconds, about twice the plain loop's.
+
 ## Sharing
 
 | option | verdict |
