@@ -40,8 +40,6 @@ final class Interims {
     /** A successor that takes longer has failed, or has no room. */
     private static final long PATIENCE_NS = 4_000_000_000L;
 
-    private static final long GAP_NS = 1_000_000_000;
-
     private static final int NOBODY = Owner.NOBODY.node();
 
     private final int shard;
@@ -64,7 +62,6 @@ final class Interims {
     private long snapshotNs;
     private long imagedReplayNs;
     private long imagedSteps;
-    private long imagedNs;
     private long checkpointedNs;
     private boolean commitsAreQuick;
 
@@ -80,7 +77,6 @@ final class Interims {
         this.incarnation = incarnation;
         this.world = world;
         this.checkpoints = checkpoints;
-        imagedNs = world.nanoClock().getAsLong();
     }
 
     /** Hears what an image of either kind cost, and expects the next to cost the same. */
@@ -96,7 +92,8 @@ final class Interims {
     /** A shard that has done without interims for a whole epoch gives its successor up. */
     void committed(long nowNs) {
         commitsAreQuick = nowNs - checkpointedNs < SLOW_COMMIT_NS;
-        boolean needed = !moving;
+        boolean needed = !moving
+                && (imagedReplayNs > 0 || isDearToFetch() || world.tuning().eagerInterims());
         follow(needed ? successor : NOBODY);
         moving = false;
     }
@@ -141,9 +138,7 @@ final class Interims {
         }
         boolean pays = world.tuning().eagerInterims()
                 ? steps != imagedSteps
-                : newMove
-                        ? pays(replayNs - imagedReplayNs, imageBytes + logBytes, busy)
-                        : steps != imagedSteps && nowNs - imagedNs >= GAP_NS;
+                : pays(replayNs - imagedReplayNs, imageBytes + logBytes, busy);
         wantsSuccessor = successor == NOBODY && (wantsSuccessor || pays || isDearToFetch());
         return pays && successor != NOBODY && awaited == null;
     }
@@ -157,7 +152,6 @@ final class Interims {
     long send(Image image, List<Links.InFlight> logs, int epoch, long nowNs, long replayNs, long steps) {
         imagedReplayNs = replayNs;
         imagedSteps = steps;
-        imagedNs = nowNs;
         List<byte[]> contents = new ArrayList<>(List.of(image.blob(), LayerBlob.ofBatches(logs)));
         if (image.survivors() != null) {
             contents.addFirst(image.survivors());
