@@ -6,7 +6,6 @@ import idem.engine.protocol.Offer;
 import idem.engine.protocol.Report;
 import idem.engine.protocol.Succession;
 import idem.engine.run.Course;
-import idem.engine.run.ShardRecord;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -57,9 +56,12 @@ final class Standbys {
 
     /** A shard that gets no answer asks again. */
     void name(Map<Integer, Integer> nodesByShard, Course course, long nowNs) {
-        nodesByShard.forEach((shard, node) -> network.toHost(
-                course.shards().get(shard).owner().node(),
-                new Direction.Successors(List.of(new Succession(shard, node)), false).toPacket()));
+        nodesByShard.forEach((shard, node) -> {
+            var _ = expect(shard, node, course);
+            network.toHost(
+                    course.shards().get(shard).owner().node(),
+                    new Direction.Successors(List.of(new Succession(shard, node)), false).toPacket());
+        });
         wanted.clear();
         dueNs = nowNs + GAP_NS_PER_SHARD * course.shards().size();
     }
@@ -67,15 +69,25 @@ final class Standbys {
     /** Has nodes fetch the committed checkpoints of shards that are likely to be lost, unless they are their successors already. */
     void prepare(Map<Integer, Integer> nodesByShard, Course course) {
         nodesByShard.forEach((shard, node) -> {
-            ShardRecord record = course.shards().get(shard);
             Standby known = byShard.get(shard);
             if (known == null || known.node != node) {
-                var id = new Offer.Id(shard, record.owner().incarnation(), Offer.Id.BY_COORDINATOR);
-                byShard.put(shard, new Standby(node, id));
-                var offer = new Offer(id, course.epoch(), false, 0, record.checkpoint(), List.of());
+                var offer = new Offer(
+                        expect(shard, node, course),
+                        course.epoch(),
+                        false,
+                        0,
+                        course.shards().get(shard).checkpoint(),
+                        List.of());
                 network.toHost(node, new Direction.Prefetch(offer).toPacket());
             }
         });
+    }
+
+    /** Takes a node to be a shard's successor, until some host reports otherwise. */
+    private Offer.Id expect(int shard, int node, Course course) {
+        var id = new Offer.Id(shard, course.shards().get(shard).owner().incarnation(), Offer.Id.BY_COORDINATOR);
+        byShard.put(shard, new Standby(node, id));
+        return id;
     }
 
     private static boolean isCurrent(Offer.Id offer, Course course) {

@@ -11,6 +11,7 @@ import idem.engine.snapshot.Paging;
  *     and at the whole it stops running objects until one commits.
  */
 public record HostSettings(int cores, long backlogBytes, Tuning tuning) {
+    private static final long LEAST_STANDBY_BYTES = 2 << 20;
     private static final long SLICE_NS = 4_000_000;
     private static final long BRIEF_TURN_NS = 16_000;
     private static final int POLL_QUANTUM = 256;
@@ -22,5 +23,10 @@ public record HostSettings(int cores, long backlogBytes, Tuning tuning) {
                 new Tuning(SLICE_NS, POLL_QUANTUM, heapBytes / 256, false)
                         .with(Paging.on(cores))
                         .withBriefTurnNs(BRIEF_TURN_NS));
+    }
+
+    /** Returns how much of other nodes' shards it may keep in memory, in case they are lost. */
+    long standbyBytes() {
+        return Math.max(LEAST_STANDBY_BYTES, backlogBytes / 4);
     }
 }

@@ -151,7 +151,7 @@ public final class RunHost implements AutoCloseable {
                         nanoClock,
                         settings.tuning()),
                 workers);
-        launcher = new Launcher(world, blobs, nanoClock, settings.backlogBytes() / 4);
+        launcher = new Launcher(world, blobs, nanoClock, settings.standbyBytes());
     }
 
     public BlobRef plan() {

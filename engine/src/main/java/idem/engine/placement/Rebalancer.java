@@ -37,6 +37,16 @@ public final class Rebalancer {
     /** A run on one node can't show what crossing would cost it. So that fades, until it tries again. */
     private static final double WAIT_KEPT_PER_ROUND = 0.98;
 
+    /** If all shards had successors, a busy run would send twice the bytes. So only those that are dearest to lose get one. */
+    private static final int SHARDS_PER_GUARDED = 16;
+
+    private static final int LEAST_GUARDED = 8;
+
+    /** Roughly, for comparing what shards would cost to replay and to fetch. */
+    private static final double SECONDS_PER_EPOCH = 4;
+
+    private static final double FETCH_SECONDS_PER_BYTE = 20e-9;
+
     private final Line line;
     private final LoadEstimator loads;
     private final Traffic[] traffic;
@@ -115,10 +125,19 @@ public final class Rebalancer {
         return moves;
     }
 
-    /** Chooses where some {@code shards} should go if their nodes are lost, apart from each other and from the {@code known} successors. */
+    /** Chooses where the shards that are {@code asking} should go if their nodes are lost, apart from each other and from the {@code known} successors. */
     public Map<Integer, Integer> successors(
-            int[] owners, List<Member> members, Set<Integer> shards, Map<Integer, Integer> known) {
+            int[] owners, List<Member> members, Set<Integer> asking, Map<Integer, Integer> known) {
         List<Member> willing = willing(members);
+        Set<Integer> shards = IntStream.range(0, owners.length)
+                .boxed()
+                .sorted(Comparator.comparingDouble(this::lossSeconds).reversed())
+                .limit(Math.max(LEAST_GUARDED, owners.length / SHARDS_PER_GUARDED))
+                .filter(asking::contains)
+                .collect(Collectors.toSet());
+        if (shards.isEmpty()) {
+            return Map.of();
+        }
         int[] without = owners.clone();
         shards.forEach(shard -> without[shard] = NOWHERE);
         Map<Integer, Integer> others = new HashMap<>(known);
@@ -172,6 +191,12 @@ public final class Rebalancer {
                 .filter(member -> member.former() != member.node())
                 .forEach(member -> nodesByFormer.put(member.former(), member.node()));
         moves.replaceAll((shard, node) -> nodesByFormer.getOrDefault(owners[shard], node));
+    }
+
+    private double lossSeconds(int shard) {
+        double work =
+                new Forecast.Shard(NOWHERE, loads.coresOf(shard), shard >= line.firstHub(), 0, Traffic.NONE).work();
+        return SECONDS_PER_EPOCH * work + FETCH_SECONDS_PER_BYTE * (double) stateBytes[shard];
     }
 
     /** Houses the shards that are not {@code staying}. Replays run side by side only if each has a node to itself. */

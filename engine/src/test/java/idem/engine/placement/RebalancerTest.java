@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.Set;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -77,6 +78,9 @@ class RebalancerTest {
     @Test
     void successorsThatAreChosenOneByOneScatterAndGetTheirShards() {
         run.run(3);
+        run.rebalancer.hearSizes(Arrays.stream(run.owners)
+                .mapToLong(node -> node == 0 ? 100 << 20 : 0)
+                .toArray());
         Map<Integer, Integer> successors = new HashMap<>();
         IntStream.range(0, run.owners.length)
                 .filter(shard -> run.owners[shard] == 0)
@@ -85,6 +89,10 @@ class RebalancerTest {
         assertThat(successors.values()).hasSize(6).doesNotHaveDuplicates().doesNotContain(0);
         assertThat(run.rebalancer.house(run.owners, run.members.subList(1, NODES), successors))
                 .isEqualTo(successors);
+        Set<Integer> all = IntStream.range(0, run.owners.length).boxed().collect(Collectors.toSet());
+        assertThat(run.rebalancer.successors(run.owners, run.members, all, Map.of()))
+                .hasSize(8)
+                .containsKeys(successors.keySet().toArray(Integer[]::new));
     }
 
     @Test
