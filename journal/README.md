@@ -34,6 +34,7 @@ describes the code as it was then. For how it is now, read [ARCHITECTURE.md](../
 - [tables-without-addresses](tables-without-addresses.md): one answer from a hash table, whatever its keys do.
 - [exact-snapshots](exact-snapshots.md): restoring an object as if it had never moved.
 - [incremental-images](incremental-images.md): storing only what has changed.
+- [large-state](large-state.md): checkpoints of millions of small objects that cost what has changed.
 - [what-checkpoints-cost](what-checkpoints-cost.md): their disk and time, and the remedies.
 - [bounding-the-replay](bounding-the-replay.md): timing checkpoints so that a loss at any moment is soon made good.
 - [interim-checkpoints](interim-checkpoints.md): moves that copy first, hubs that checkpoint by themselves, and the other waits after a fault.

@@ -24,4 +24,4 @@ unchanged arrays took 18 ms and 6 kB. Unchanged small objects are still visited:
 and testing and hashing it there, gave the figures above with no such start. The window was kept.
 
 **Weak.** Inserting into a large map of small objects renumbers its nodes, so most of its chunks are likely to change.
-That is reasoning, not a measurement.
+That was reasoning, and it proved true: such states are now [kept in pages](large-state.md).
