@@ -47,3 +47,5 @@ busy while the mean was under 0.5. And letting the claims of a shard with tasks 
 **What would be needed.** Claims should wait until all of a node's shards have made theirs, rather than for a fixed time. An epoch
 should cost one probe for each pair of nodes, not of shards, and that could serve as the overlay's receipt too. Books' arrays of years
 are stored two to four times over.
+
+[Since then](one-write-a-round.md) the first has been built, and most probes have gone.
