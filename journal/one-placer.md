@@ -70,6 +70,22 @@ those pairs, forecast that nothing would cross any more, and did so again two se
 Batches for receivers that are not listed still count as crossing, and only gathering everything is forecast to end them. At 10 ms a shard, that is never worth it for more
 than about 900 shards, so such a run stays slow on more than 150 nodes (reasoning only). It would need children to start near their parents.
 
+### On real nodes that was not enough
+
+We then ran a like audit (seed 9103, 50 nodes on six cores of a machine whose load was 95 to 160), and logged each forecast. No ring gathered. Each seemed to need two to four cores, though all the workers
+together got one. The times are wall times, which an overloaded machine stretches fourfold, and waits for a worker doubled that.
+
+| added | what the forecasts showed | a ring of 57 results, about 90 s after its submission |
+| --- | --- | --- |
+| nothing | all on one node would take 1.5 to 6 times as long | 9 |
+| A wait to be woken counts only if another run has a worker (`Contention`) | 1.1 to 3 times | 9 |
+| Time that goes on taking in packets, about two thirds, is forecast to end with the gathering | The rings gathered. While their node restored them they showed no ties, and were spread again. | not seen |
+| No search for 10 s after that, and chance batches tie a shard to its node | Shards that happened to be silent were still moved away. | 54 |
+| Those ties are the node's mean, and spreading relieves nothing of the taking in | They stayed. | 30 |
+
+The last column mostly shows the machine's load, which we could not hold still: the rings took 35 to 65 s to gather. Each was run once. Time in which a worker has
+been put off its core by the system still counts as load, as it must where another process makes a node slow.
+
 ## What a restart forgot
 
 Another audit saw no run finish in 145 s of faults, four of which restarted every node. Most of that time went on starting twelve JVMs on an overloaded machine. But a like audit,

@@ -30,6 +30,10 @@ final class FairPool implements AutoCloseable {
         return !pool.getQueue().isEmpty();
     }
 
+    int runningTasks() {
+        return pool.getActiveCount();
+    }
+
     int waitingTasks() {
         return pool.getQueue().size();
     }

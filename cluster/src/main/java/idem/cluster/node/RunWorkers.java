@@ -50,6 +50,11 @@ final class RunWorkers implements Threads {
     }
 
     @Override
+    public boolean mayServeOthers() {
+        return held || pool.runningTasks() > running.size();
+    }
+
+    @Override
     public boolean areUrgentlyWanted() {
         return pool.hasWaitingLightRun();
     }

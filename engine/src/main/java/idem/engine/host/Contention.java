@@ -2,6 +2,7 @@ package idem.engine.host;
 
 import java.util.Collection;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 import java.util.function.LongSupplier;
 
 /**
@@ -9,10 +10,12 @@ import java.util.function.LongSupplier;
  * taken by other runs would seem idle to the placer.
  *
  * <p>A wait to be woken by another node's packet is left out. It is part of what crossing costs, and ends once the shards
- * are together. As a load, it would make a ring on a busy machine seem to need several cores, and so keep it spread.
+ * are together. As a load, it would make a ring on a busy machine seem to need several cores, and so keep it spread. The same
+ * goes for any wait to be woken while no other run has a worker.
  */
 final class Contention {
     private final int cores;
+    private final BooleanSupplier othersMayRun;
     private final LongSupplier nanoClock;
     private long sampledNs;
     private volatile boolean waking;
@@ -29,7 +32,8 @@ final class Contention {
         void denied(long ns);
     }
 
-    Contention(int cores, LongSupplier nanoClock) {
+    Contention(int cores, BooleanSupplier othersMayRun, LongSupplier nanoClock) {
+        this.othersMayRun = othersMayRun;
         this.cores = cores;
         this.nanoClock = nanoClock;
         sampledNs = nanoClock.getAsLong();
@@ -50,8 +54,9 @@ final class Contention {
         long nowNs = nanoClock.getAsLong();
         long elapsedNs = nowNs - sampledNs;
         sampledNs = nowNs;
+        boolean rivalled = !waking && othersMayRun.getAsBoolean();
         List<? extends Contender> queued = shards.stream()
-                .filter(shard -> shard.isQueued() && (shard.isBehind() || !waking))
+                .filter(shard -> shard.isQueued() && (shard.isBehind() || rivalled))
                 .toList();
         long unused =
                 cores - borrowing - shards.stream().filter(Contender::isRunning).count();

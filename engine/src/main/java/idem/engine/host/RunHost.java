@@ -129,7 +129,7 @@ public final class RunHost implements AutoCloseable {
         scheduler = new ShardScheduler(workers, nanoClock);
         borrower = new Borrower(network, scheduler);
         silences = new Silences(network, nanoClock);
-        contention = new Contention(settings.cores(), nanoClock);
+        contention = new Contention(settings.cores(), workers::mayServeOthers, nanoClock);
         switchboard = new Switchboard(node, network, silences, runClock, runners);
         conveyor = new Conveyor(node, switchboard, this::awaitsTurn, nanoClock);
         backlog = new Backlog(settings.backlogBytes());

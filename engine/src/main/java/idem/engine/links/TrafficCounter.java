@@ -8,6 +8,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.function.IntPredicate;
 import java.util.function.LongUnaryOperator;
+import java.util.stream.Collectors;
 
 /** Counts a shard's batches by receiver. */
 final class TrafficCounter {
@@ -34,13 +35,14 @@ final class TrafficCounter {
                 .limit(MOST_RECEIVERS)
                 .map(Map.Entry::getKey)
                 .toList();
+        Map<Boolean, Long> others = counts.keySet().stream()
+                .filter(receiver -> !listed.contains(receiver))
+                .collect(Collectors.partitioningBy(isRemote::test, Collectors.summingLong(counts::get)));
         var traffic = new Traffic(
                 listed.stream().mapToInt(receiver -> receiver).toArray(),
                 listed.stream().mapToLong(counts::get).map(rate).toArray(),
-                rate.applyAsLong(counts.entrySet().stream()
-                        .filter(other -> !listed.contains(other.getKey()) && isRemote.test(other.getKey()))
-                        .mapToLong(Map.Entry::getValue)
-                        .sum()));
+                rate.applyAsLong(others.getOrDefault(true, 0L)),
+                rate.applyAsLong(others.getOrDefault(false, 0L)));
         if (!counts.isEmpty()) {
             earlierReceivers = counts.keySet();
             counts = new HashMap<>();

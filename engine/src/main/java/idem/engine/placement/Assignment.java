@@ -3,6 +3,7 @@ package idem.engine.placement;
 import static idem.engine.placement.Forecast.NOWHERE;
 
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -29,7 +30,7 @@ final class Assignment {
     private static final double PACKET_SECONDS = 20e-6;
 
     /** A move must earn its price back within this time, after which speeds and loads may have changed. */
-    private static final double HORIZON_SECONDS = 10;
+    static final double HORIZON_SECONDS = 10;
 
     private static final double MOVE_SECONDS = 0.01;
     private static final double MOVE_SECONDS_PER_BYTE = 30e-9;
@@ -47,6 +48,9 @@ final class Assignment {
     private final double[] work;
     private final double[] heaviest;
     private final long[] bytes;
+    /** By node: the batches a second that each of its shards can be expected to exchange with the others by chance. */
+    private final double[] looseRate;
+
     private final double taskShare;
     private double crossing;
     private double powers;
@@ -61,6 +65,7 @@ final class Assignment {
         work = new double[forecast.nodes().size()];
         heaviest = new double[work.length];
         bytes = new long[work.length];
+        looseRate = new double[work.length];
         forecast.nodes().forEach(_ -> shardsByNode.add(new LinkedHashSet<>()));
         forecast.shards().forEach(_ -> edges.add(new ArrayList<>()));
         for (int shard = 0; shard < nodeOf.length; shard++) {
@@ -71,6 +76,9 @@ final class Assignment {
         }
         double cores = forecast.nodes().stream().mapToInt(Forecast.Node::cores).sum();
         taskShare = forecast.lendableCores() / cores;
+        Arrays.setAll(
+                looseRate,
+                node -> 2 * looseRate[node] / Math.max(1, shardsOn(node).size()));
         sumPowers();
     }
 
@@ -181,6 +189,7 @@ final class Assignment {
 
     private void connect(int shard, Traffic traffic) {
         crossing += (double) traffic.otherRemoteBatches() / Traffic.SECONDS;
+        looseRate[nodeOf[shard]] += (double) traffic.otherLocalBatches() / Traffic.SECONDS;
         for (int i = 0; i < traffic.receivers().length; i++) {
             int peer = traffic.receivers()[i];
             double rate = (double) traffic.batches()[i] / Traffic.SECONDS;
@@ -262,6 +271,8 @@ final class Assignment {
                 workByOrigin.merge(needs.node(), needs.work(), Double::sum);
                 pricedWork += needs.work() + price;
                 stateBytes += needs.bytes();
+                ratesByNode.merge(needs.node(), looseRate[needs.node()], Double::sum);
+                rate += looseRate[needs.node()];
                 for (Edge edge : edges.get(shard)) {
                     if (!leaving.contains(edge.peer)) {
                         ratesByNode.merge(nodeOf[edge.peer], edge.rate, Double::sum);

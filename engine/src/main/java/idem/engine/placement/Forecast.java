@@ -7,9 +7,10 @@ import java.util.List;
  *
  * @param nodes those that may run shards
  * @param lendableCores what the run uses besides its shards, for tasks that may run anywhere
+ * @param receivingShare how much of the shards' needs goes on taking in packets
  * @param waitSeconds how long the run as a whole waits for each batch that crosses between nodes
  */
-record Forecast(List<Node> nodes, List<Shard> shards, double lendableCores, double waitSeconds) {
+record Forecast(List<Node> nodes, List<Shard> shards, double lendableCores, double receivingShare, double waitSeconds) {
     static final int NOWHERE = -1;
 
     /**
@@ -34,6 +35,15 @@ record Forecast(List<Node> nodes, List<Shard> shards, double lendableCores, doub
     }
 
     Forecast withWait(double seconds) {
-        return new Forecast(nodes, shards, lendableCores, seconds);
+        return new Forecast(nodes, shards, lendableCores, receivingShare, seconds);
+    }
+
+    /** Returns the needs of the shards if no packet came to them from another node. */
+    Forecast withoutPackets() {
+        List<Shard> spared = shards.stream()
+                .map(shard -> new Shard(
+                        shard.node, (1 - receivingShare) * shard.cores, shard.hub, shard.bytes, shard.traffic))
+                .toList();
+        return new Forecast(nodes, spared, lendableCores, 0, waitSeconds);
     }
 }

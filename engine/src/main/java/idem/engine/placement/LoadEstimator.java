@@ -39,6 +39,8 @@ final class LoadEstimator {
     private final Map<Integer, Double> slownessByNode = new HashMap<>();
     private double pace;
     private double lendableCores;
+    /** The part of the pace that does not go on taking in packets. */
+    private double servingPace;
 
     /** What one node reported at one time. */
     record Sample(int node, List<ShardLoad> loads) {}
@@ -74,6 +76,11 @@ final class LoadEstimator {
         return lendableCores;
     }
 
+    /** Returns the share of the shards' needs that lately went on taking in packets. */
+    double receivingShare() {
+        return pace > 0 ? 1 - servingPace / pace : 0;
+    }
+
     double slownessOf(int node) {
         return slownessByNode.getOrDefault(node, COLD_SLOWNESS);
     }
@@ -95,17 +102,20 @@ final class LoadEstimator {
             slownessByNode.put(sample.node, target + (slownessOf(sample.node) - target) * Math.exp(-spanNs / memoryNs));
         }
         double busyNs = 0;
+        double receivingNs = 0;
         double lendableNs = 0;
         double expectedNs = Double.MIN_NORMAL;
         for (Sample sample : samples) {
             for (ShardLoad load : sample.loads) {
                 lendableNs += (double) load.lendableNs();
                 busyNs += (double) load.busyNs() / seen.getOrDefault(sample.node, 1.0);
+                receivingNs += (double) load.receivingNs() / seen.getOrDefault(sample.node, 1.0);
                 expectedNs += histories[load.shard()].weight() * (double) load.elapsedNs();
             }
         }
         double latestPace = busyNs / expectedNs;
         pace = Math.max(latestPace, PACE_KEPT * pace);
+        servingPace = Math.max((busyNs - receivingNs) / expectedNs, PACE_KEPT * servingPace);
         lendableCores = Math.max(lendableNs / (double) elapsedNs, PACE_KEPT * lendableCores);
         for (Sample sample : samples) {
             double blamed = Math.sqrt(seen.getOrDefault(sample.node, 1.0));

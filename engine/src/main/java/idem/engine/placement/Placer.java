@@ -76,7 +76,7 @@ final class Placer {
             }
             cores -= nodes.get(node).cores();
         }
-        return house(new Forecast(nodes, placed, 0, 0));
+        return house(new Forecast(nodes, placed, 0, 0, 0));
     }
 
     /**
@@ -132,7 +132,7 @@ final class Placer {
         placer.search();
         // Shards that seldom meet twice show few of their ties, so no small step leads to where none of them crosses.
         if (placer.waits) {
-            var together = new Assignment(forecast);
+            var together = new Assignment(forecast.withoutPackets());
             assignment =
                     together.gather() && together.cost() < (1 + WORTHWHILE) * assignment.cost() ? together : assignment;
         }

@@ -151,7 +151,8 @@ public final class Rebalancer {
     public Map<Integer, Integer> improve(int[] owners, List<Member> members, long nowNs) {
         if (!Arrays.equals(owners, lastOwners)) {
             lastOwners = owners;
-            searchDueNs = nowNs + 2 * ROUND_NS;
+            // A node that has just been given every shard is busy restoring them, and shows none of their ties.
+            searchDueNs = nowNs + (isGathered(owners) ? (long) (Assignment.HORIZON_SECONDS * 1e9) : 2 * ROUND_NS);
         }
         if (nowNs - searchDueNs < 0) {
             return Map.of();
@@ -167,8 +168,12 @@ public final class Rebalancer {
         }
         // Shards are not brought together before their sizes are known, nor once that has misled.
         var now = new Assignment(forecast);
-        waitSeconds = sized && !outgrewNode && couldGather(now, willing) ? nextWait(now) : 0;
-        return moves(owners, Placer.improve(forecast.withWait(waitSeconds)), willing);
+        waitSeconds = sized && !outgrewNode && couldGather(new Assignment(forecast.withoutPackets()), willing)
+                ? nextWait(now)
+                : 0;
+        // Parting shards would only add to what they spend on taking in batches.
+        Forecast relievable = isGathered(owners) ? forecast.withoutPackets() : forecast;
+        return moves(owners, Placer.improve(relievable.withWait(waitSeconds)), willing);
     }
 
     /**
@@ -217,6 +222,10 @@ public final class Rebalancer {
                             + (taken.get(node) ? Placer.TAKEN : 0)
                             + (warm.get(node) ? 0 : Placer.COLD);
         });
+    }
+
+    private boolean isGathered(int[] owners) {
+        return waitSeconds > 0 && IntStream.of(owners).allMatch(owner -> owner == owners[0]);
     }
 
     /** Traffic that was known before the loads would make a busy run look as if it only waited. */
@@ -269,7 +278,7 @@ public final class Rebalancer {
             long roomBytes = closed ? -1 : (long) (fullest * roomOf(member));
             nodes.add(new Forecast.Node(member.cores(), loads.slownessOf(member.node()), roomBytes));
         }
-        return new Forecast(nodes, shards, loads.lendableCores(), 0);
+        return new Forecast(nodes, shards, loads.lendableCores(), loads.receivingShare(), 0);
     }
 
     /** A node that has yet to report is taken to have room. */

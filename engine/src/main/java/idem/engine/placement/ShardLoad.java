@@ -4,7 +4,9 @@ package idem.engine.placement;
  * What a shard did since its host last reported on it.
  *
  * @param busyNs how long it held a worker for what only its own node can do
+ * @param receivingNs the part of that which went on taking in packets and timers
  * @param steps how often it started or resumed a request
  * @param lendableNs how long it held one besides, for tasks that could have been lent
  */
-public record ShardLoad(int shard, long elapsedNs, long busyNs, long steps, long lendableNs, Traffic traffic) {}
+public record ShardLoad(
+        int shard, long elapsedNs, long busyNs, long receivingNs, long steps, long lendableNs, Traffic traffic) {}

@@ -6,8 +6,9 @@ package idem.engine.placement;
  * @param receivers the few shards that get most
  * @param batches by receiver
  * @param otherRemoteBatches those for all other shards that are on other nodes
+ * @param otherLocalBatches and for those on its own
  */
-public record Traffic(int[] receivers, long[] batches, long otherRemoteBatches) {
-    public static final Traffic NONE = new Traffic(new int[0], new long[0], 0);
+public record Traffic(int[] receivers, long[] batches, long otherRemoteBatches, long otherLocalBatches) {
+    public static final Traffic NONE = new Traffic(new int[0], new long[0], 0, 0);
     public static final int SECONDS = 60;
 }

@@ -12,6 +12,11 @@ public interface Threads extends Executor {
         return areWanted();
     }
 
+    /** Says whether a thread that this run is not using may be running another. If not, it has only yet to wake. */
+    default boolean mayServeOthers() {
+        return true;
+    }
+
     /** Says whether a run that has lately used little is waiting, so that even a slice should be cut short. */
     default boolean areUrgentlyWanted() {
         return false;

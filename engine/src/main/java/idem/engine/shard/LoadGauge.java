@@ -22,11 +22,15 @@ final class LoadGauge {
     private boolean settled;
 
     /** Since the shard started here. {@code lendableNs} is the part of {@code busyNs} that went on tasks which could be lent. */
-    record Totals(long busyNs, long steps, long lendableNs) {
-        static final Totals NONE = new Totals(0, 0, 0);
+    record Totals(long busyNs, long receivingNs, long steps, long lendableNs) {
+        static final Totals NONE = new Totals(0, 0, 0, 0);
 
         Totals since(Totals before) {
-            return new Totals(busyNs - before.busyNs, steps - before.steps, lendableNs - before.lendableNs);
+            return new Totals(
+                    busyNs - before.busyNs,
+                    receivingNs - before.receivingNs,
+                    steps - before.steps,
+                    lendableNs - before.lendableNs);
         }
     }
 
@@ -70,6 +74,12 @@ final class LoadGauge {
         long lendableNs = (long) (stretch * (double) done.lendableNs);
         Traffic sent = nowNs - countedNs < TRAFFIC_LIFE_NS ? traffic : Traffic.NONE;
         return new ShardLoad(
-                shard, nowNs - before.atNs, done.busyNs + lostNs - lendableNs, done.steps, lendableNs, sent);
+                shard,
+                nowNs - before.atNs,
+                done.busyNs + lostNs - lendableNs,
+                (long) (stretch * (double) done.receivingNs),
+                done.steps,
+                lendableNs,
+                sent);
     }
 }

@@ -95,6 +95,11 @@ public final class Shard {
     private Direction.Standing standing;
     private boolean inTasks;
     private long enteredNs;
+    /** In all, the time that went on what had come, before a slice or without one. */
+    private long receivingNs;
+    /** Whether it has had a slice since it last gave the thread back. */
+    private boolean sliced;
+
     private long sliceEndNs;
     private long packetsReceived;
     private long computingSlices;
@@ -360,7 +365,11 @@ public final class Shard {
         subscriptions.flush(links.checkpointed());
         store();
         long leftNs = world.nanoClock().getAsLong();
-        gauge.update(leftNs, new LoadGauge.Totals(meter.spent(leftNs - enteredNs), server.steps(), lendableTaskNs));
+        receivingNs += sliced ? 0 : leftNs - enteredNs;
+        sliced = false;
+        gauge.update(
+                leftNs,
+                new LoadGauge.Totals(meter.spent(leftNs - enteredNs), receivingNs, server.steps(), lendableTaskNs));
         tracer.begin(nextWait(), leftNs);
     }
 
@@ -487,6 +496,8 @@ public final class Shard {
     }
 
     private void beginSlice(Work work, long nowNs, long lengthNs) {
+        receivingNs += nowNs - enteredNs;
+        sliced = true;
         sliceEndNs = nowNs + lengthNs;
         inTasks = work == Work.TASKS;
         tracer.begin(inTasks ? WaitKind.TASKS : WaitKind.RUNNING, nowNs);

@@ -7,7 +7,8 @@ import org.junit.jupiter.api.Test;
 
 class ContentionTest {
     private long nowNs;
-    private final Contention contention = new Contention(1, () -> nowNs);
+    private boolean othersMayRun = true;
+    private final Contention contention = new Contention(1, () -> othersMayRun, () -> nowNs);
 
     private long deniedInTick(boolean behind) {
         var shard = new Queued(behind);
@@ -32,6 +33,13 @@ class ContentionTest {
     @Test
     void soIsWaitingWithWorkInHandWhateverComes() {
         contention.packetCame();
+        assertThat(deniedInTick(true)).isEqualTo(20);
+    }
+
+    @Test
+    void butAWorkerThatNoOtherRunHasIsOnlySlowToWake() {
+        othersMayRun = false;
+        assertThat(deniedInTick(false)).isZero();
         assertThat(deniedInTick(true)).isEqualTo(20);
     }
 

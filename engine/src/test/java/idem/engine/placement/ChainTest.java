@@ -29,6 +29,23 @@ class ChainTest {
         assertThat(secondsApart).isLessThan(10);
     }
 
+    /** On an overloaded machine, taking in a packet costs far more than serving it. */
+    @Test
+    void aRingGathersAndStaysThoughItsPacketsTookSeveralCores() {
+        ModelRun run = ring(50, 300);
+        run.hopSeconds = 20e-3;
+        run.byChance = true;
+        run.receivingCores = 0.006;
+        run.run(5);
+        assertThat(run.crossings()).isZero();
+
+        run.receivingCores = 0.002;
+        run.stalled = true;
+        run.moves = 0;
+        run.run(20);
+        assertThat(run.moves).isZero();
+    }
+
     @Test
     void aRingOfThousandsGathersOnAFewNodes() {
         ModelRun run = ring(600, 3600);
@@ -87,7 +104,7 @@ class ChainTest {
     @Test
     void aRingThatNoLongerWorksStaysPut() {
         ModelRun run = ring(8, 48);
-        run.hopSeconds = Double.POSITIVE_INFINITY;
+        run.stalled = true;
 
         run.run(15);
 

@@ -43,7 +43,7 @@ class LendingTest {
     @Test
     void aNodeWhoseObjectsKeepItBusyLendsItsTasks() {
         hear(2, 2, 2, 2);
-        lending.hear(2, 2 * SECOND, 0, List.of(new ShardLoad(0, SECOND, SECOND * 3 / 4, 1, 0, Traffic.NONE)));
+        lending.hear(2, 2 * SECOND, 0, List.of(new ShardLoad(0, SECOND, SECOND * 3 / 4, 0, 1, 0, Traffic.NONE)));
         assertThat(lending.plan(MEMBERS, 0)).containsOnlyKeys(2);
     }
 

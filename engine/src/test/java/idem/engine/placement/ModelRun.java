@@ -29,6 +29,13 @@ final class ModelRun {
     /** If it is positive, the shards take turns in a ring, and each hop between nodes takes this long. */
     double hopSeconds;
 
+    /** What each shard takes of a core for packets and timers, whatever the run's pace. */
+    double receivingCores;
+
+    /** Whether the shards seem to have another receiver each time, so that they list none. */
+    boolean byChance;
+
+    boolean stalled;
     int moves;
     long searchCpuNs;
     private final Random random = new Random(1);
@@ -63,7 +70,7 @@ final class ModelRun {
         double sum = 0;
         for (int i = 0; i < seconds; i++) {
             nowNs += SECOND;
-            double rounds = 1 / roundSeconds();
+            double rounds = stalled ? 0 : 1 / roundSeconds();
             report(rounds);
             double capacity = members.stream()
                     .filter(member -> !member.voter() || members.size() < 100)
@@ -119,9 +126,21 @@ final class ModelRun {
                 if (owners[shard] == member.node()) {
                     double done = rounds * work[shard] * (1 + 0.15 * random.nextGaussian());
                     long busyNs = (long) (done * jitter * slowness.applyAsDouble(member.node()) * SECOND);
+                    long receivingNs = (long) (receivingCores * SECOND);
                     int[] next = {(shard + 1) % owners.length};
-                    var traffic = new Traffic(next, new long[] {(long) (rounds * Traffic.SECONDS)}, 0);
-                    loads.add(new ShardLoad(shard, SECOND, busyNs, (long) (done / STEP_SECONDS), 0, traffic));
+                    long batches = (long) (rounds * Traffic.SECONDS);
+                    boolean crosses = owners[next[0]] != owners[shard];
+                    var traffic = byChance
+                            ? new Traffic(new int[0], new long[0], crosses ? batches : 0, crosses ? 0 : batches)
+                            : new Traffic(next, new long[] {batches}, 0, 0);
+                    loads.add(new ShardLoad(
+                            shard,
+                            SECOND,
+                            busyNs + receivingNs,
+                            receivingNs,
+                            (long) (done / STEP_SECONDS),
+                            0,
+                            traffic));
                 }
             }
             rebalancer.hear(member.node(), roomBytes, loads, nowNs);

@@ -14,24 +14,24 @@ class LoadGaugeTest {
 
     @Test
     void aReplayIsLeftOut() {
-        gauge.update(900 * MS, new LoadGauge.Totals(900 * MS, 9000, 0));
+        gauge.update(900 * MS, new LoadGauge.Totals(900 * MS, 0, 9000, 0));
         assertThat(gauge.take(1000 * MS, 0)).isNull();
-        gauge.update(1900 * MS, new LoadGauge.Totals(1000 * MS, 10_000, 0));
-        assertThat(gauge.take(2000 * MS, 0)).isEqualTo(new ShardLoad(0, 1000 * MS, 100 * MS, 1000, 0, Traffic.NONE));
+        gauge.update(1900 * MS, new LoadGauge.Totals(1000 * MS, 0, 10_000, 0));
+        assertThat(gauge.take(2000 * MS, 0)).isEqualTo(new ShardLoad(0, 1000 * MS, 100 * MS, 0, 1000, 0, Traffic.NONE));
     }
 
     @Test
     void tasksThatCouldBeLentAreCountedApart() {
         assertThat(gauge.take(1000 * MS, 0)).isNull();
-        gauge.update(2000 * MS, new LoadGauge.Totals(210 * MS, 5, 200 * MS));
+        gauge.update(2000 * MS, new LoadGauge.Totals(210 * MS, 0, 5, 200 * MS));
         assertThat(gauge.take(2000 * MS, 210 * MS))
-                .isEqualTo(new ShardLoad(0, 1000 * MS, 20 * MS, 5, 400 * MS, Traffic.NONE));
+                .isEqualTo(new ShardLoad(0, 1000 * MS, 20 * MS, 0, 5, 400 * MS, Traffic.NONE));
     }
 
     @Test
     void timeForWhichOthersHadItsCoreCountsAsItsOwn() {
         assertThat(gauge.take(1000 * MS, 50 * MS)).isNull();
-        gauge.update(2000 * MS, new LoadGauge.Totals(100 * MS, 5, 0));
+        gauge.update(2000 * MS, new LoadGauge.Totals(100 * MS, 0, 5, 0));
         assertThat(Objects.requireNonNull(gauge.take(2000 * MS, 450 * MS)).busyNs())
                 .isEqualTo(500 * MS);
     }
