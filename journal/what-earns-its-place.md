@@ -33,6 +33,21 @@ Each node without a seat lost its links to a share of the others, one way and fo
 **Both stay.** We had expected the overlay's detours to have made them idle, and every run did end without them. But on a grid with many breaks they save 14 to 30%, and nothing else
 ends a run when two live nodes find no path at all.
 
-## Constants
+## What we meant to shrink, and did not
 
-Calls had each been given a timeout of their own, and most had the same. They now share three (`time/Timeouts`), and every list of results has one limit.
+**Constants** were to fall by a third. We count every named `int`, `long`, `double` and `Duration` constant in `engine` and `cluster`, tags and offsets of formats included, which were about 90 at first.
+
+| | `cluster` | `engine` |
+| --- | --- | --- |
+| before the redesign | 195 | 232 |
+| after it | 233 | 285 |
+| after the work on speed that followed | about 240 | about 370 |
+
+Calls had each been given a timeout of their own, and most had the same. They now share three (`time/Timeouts`), and every list of results has one limit. That took out 21, and added 3. Few of the rest repeat
+each other, and writing one as a multiple of another would only hide it. Taking out another 300 would mean taking out what they tune: detours, lingering, interim checkpoints, compaction, lending. Each of
+those has a measurement that speaks for it. So the figure is missed, and we no longer think that it can be met at this speed.
+
+**Health** has 800 lines, and about 1,300 with gossip, joining and `Membership`, against 614 for the star that it replaced. A star could be that short because the leader heard every node. With
+3√N peers, views need gossip, an accusation needs a challenge, and nodes that fail with their judges need a roll call. `HealthTest` has a case for each. To be shorter it would have to give up that bound on the leader's peers.
+
+**Adapters** did come down, from 15 to the ten that `ModuleRulesTest` lists. The other five now ask one of those for their threads, pauses and random draws.
