@@ -30,7 +30,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
     private final TcpLinks links;
     private final EventLoop loop;
     private final boolean dialled;
-    private final Outbox outbox;
+    private final SendQueue queue;
     private final FrameReader reader = new FrameReader();
     private final PendingCalls calls;
     private final AtomicBoolean drainPending = new AtomicBoolean();
@@ -44,12 +44,12 @@ final class Connection extends ChannelInboundHandlerAdapter {
     private boolean heardSinceSweep = true;
 
     /** Takes a null route for an accepted connection, which learns its route from the greeting. */
-    Connection(TcpLinks links, EventLoop loop, @Nullable Route route, Outbox outbox) {
+    Connection(TcpLinks links, EventLoop loop, @Nullable Route route, SendQueue queue) {
         this.links = links;
         this.loop = loop;
         this.route = route;
         this.dialled = route != null;
-        this.outbox = outbox;
+        this.queue = queue;
         this.calls = new PendingCalls(links.loop());
     }
 
@@ -73,15 +73,15 @@ final class Connection extends ChannelInboundHandlerAdapter {
             return true;
         }
         long nowNs = links.loop().nanoTime();
-        if (!outbox.offer(
+        if (!queue.offer(
                 frame, nowNs + (to == null ? 0 : faults.drawDelayNs(links.loop().random())))) {
             links.counters().framesDropped.increment();
             return false;
         }
         long dueNs = frame.linger().dueNs(nowNs, links.degree());
-        if (dueNs == nowNs || outbox.fillsBuffer()) {
+        if (dueNs == nowNs || queue.fillsBuffer()) {
             writeSoon();
-        } else if (outbox.bringForward(dueNs)) {
+        } else if (queue.bringForward(dueNs)) {
             onLoop(() -> writeIfDue(dueNs), dueNs - nowNs);
         }
         return true;
@@ -95,14 +95,14 @@ final class Connection extends ChannelInboundHandlerAdapter {
     }
 
     private void writeIfDue(long dueNs) {
-        if (outbox.isDueAt(dueNs) && !drainPending.get()) {
+        if (queue.isDueAt(dueNs) && !drainPending.get()) {
             drain();
         }
     }
 
     /** Passes on another node's frame if there is room. If not, its two ends will notice. */
     void forward(Frame frame) {
-        if (!outbox.hasRoomForOthers()) {
+        if (!queue.hasRoomForOthers()) {
             links.counters().framesDropped.increment();
         } else if (send(frame)) {
             links.counters().framesForwarded.increment();
@@ -203,7 +203,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
                 ? new TurnedAwayException(message)
                 : new IOException(message, cause);
         failure = located;
-        outbox.close();
+        queue.close();
         if (channel != null) {
             channel.close();
         }
@@ -268,7 +268,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
     /** Writes what is due with one flush, however many sends there have been since the last. */
     private void drain() {
         drainPending.set(false);
-        outbox.beginWrite();
+        queue.beginWrite();
         Channel open = channel;
         if (open == null || peer == null || failure != null) {
             return;
@@ -282,7 +282,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
             fail(new IOException("there was no memory for a send buffer", e));
         }
         Route to = route;
-        if (outbox.recoveredFromOverflow() && to != null) {
+        if (queue.recoveredFromOverflow() && to != null) {
             links.receiver().overflowed(to.address());
         }
     }
@@ -291,10 +291,10 @@ final class Connection extends ChannelInboundHandlerAdapter {
     private long write(Channel open) {
         long nowNs = links.loop().nanoTime();
         for (int i = 0; i < BUFFERS_PER_TURN; i++) {
-            ByteBuf bytes = open.isWritable() ? outbox.take(open.alloc(), nowNs) : null;
+            ByteBuf bytes = open.isWritable() ? queue.take(open.alloc(), nowNs) : null;
             if (bytes == null) {
                 open.flush();
-                return outbox.nanosUntilDue(nowNs);
+                return queue.nanosUntilDue(nowNs);
             }
             links.counters().bytesSent.add(bytes.readableBytes());
             links.counters().writes.increment();
@@ -322,7 +322,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
                 loop.execute(task);
             }
         } catch (RejectedExecutionException closed) {
-            outbox.close();
+            queue.close();
         }
     }
 }

@@ -243,7 +243,7 @@ final class TcpLinks implements Links {
     }
 
     private Connection create(EventLoop thread, @Nullable Route route) {
-        Connection connection = new Connection(this, thread, route, new Outbox(queuedBytes, heapBytes));
+        Connection connection = new Connection(this, thread, route, new SendQueue(queuedBytes, heapBytes));
         open.add(connection);
         return connection;
     }

@@ -26,7 +26,7 @@ class SocketsTest {
                 var sockets = new Sockets(null, 1)) {
             for (long startNs = System.nanoTime(); System.nanoTime() - startNs < PATIENCE.toNanos(); ) {
                 EventLoop loop = sockets.nextLoop();
-                var connection = new Connection(links, loop, null, new Outbox(new AtomicLong(), HEAP_BYTES));
+                var connection = new Connection(links, loop, null, new SendQueue(new AtomicLong(), HEAP_BYTES));
                 var answer = new CompletableFuture<byte[]>();
                 connection.call(Service.RAFT, new byte[0], answer);
                 sockets.dial(down, loop, connection);

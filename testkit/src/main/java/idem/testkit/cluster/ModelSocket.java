@@ -46,7 +46,7 @@ final class ModelSocket {
     /** What has arrived and is yet to be read. One read takes all of it, so no connection waits for another's backlog. */
     private final Queue<Runnable> unread = new ArrayDeque<>();
 
-    private List<Frame> outbox = new ArrayList<>();
+    private List<Frame> queue = new ArrayList<>();
     private @Nullable ModelSocket other;
     private long writeDueNs = Long.MAX_VALUE;
     private long lastArrivalNs;
@@ -75,7 +75,7 @@ final class ModelSocket {
         if (closed) {
             return;
         }
-        outbox.add(frame.whole());
+        queue.add(frame.whole());
         long dueNs = frame.linger().dueNs(timeline.nowNs() + links.phaseNs, links.degree()) - links.phaseNs;
         if (dueNs < writeDueNs) {
             writeDueNs = dueNs;
@@ -159,11 +159,11 @@ final class ModelSocket {
     private void write() {
         writeDueNs = Long.MAX_VALUE;
         ModelSocket peer = other;
-        if (peer == null || closed || outbox.isEmpty()) {
+        if (peer == null || closed || queue.isEmpty()) {
             return;
         }
-        List<Frame> packet = outbox;
-        outbox = new ArrayList<>();
+        List<Frame> packet = queue;
+        queue = new ArrayList<>();
         long bytes = packet.stream().mapToLong(Frame::wireBytes).sum();
         timeline.witness(bytes);
         links.server.traffic.count(packet);

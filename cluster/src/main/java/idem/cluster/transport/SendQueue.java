@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
  * <p>Frames stay in their senders' arrays until the socket has room. They are then copied once, many small ones or a
  * slice of a large one at a time, into a buffer that the kernel can read.
  */
-final class Outbox {
+final class SendQueue {
     private static final int BUFFER_BYTES = 128 << 10;
     /** A link with less than this waiting is healthy, and is not made to pay for others that are stuck. */
     private static final long GUARANTEED_BYTES = 64 << 10;
@@ -34,7 +34,7 @@ final class Outbox {
     private @Nullable Frame current;
     private int written;
 
-    Outbox(AtomicLong nodeBytes, long heapBytes) {
+    SendQueue(AtomicLong nodeBytes, long heapBytes) {
         this.nodeBytes = nodeBytes;
         nodeLimitBytes = heapBytes / 3;
         linkLimitBytes = nodeLimitBytes / 2;
