@@ -30,6 +30,22 @@ with one token is now cut into six shards however many cores there are. **The pr
 
 The profile of a fused turn of `rally` is flat: 36% is serving, which includes the future and the suspended frame, 24% the shortcut and its hash, and the rest the clock, the trace and changing shards.
 
+## Measured
+
+Seconds, with the check, on the shared VM at a load of 40 to 50. Each is the worst of three runs, or for `arbiter` the only one before the load rose, and every byte was right. Pekko ran in one JVM with the settings
+of the main job, and its times vary twofold.
+
+| | rounds | plain loop | one core | eight cores | three nodes | Pekko, at best |
+| --- | --- | --- | --- | --- | --- | --- |
+| `rally` | 1,000,000 | 0.07 | 4.2 | 4.2 | 5.0 | 9.0 |
+| `ring` | 200,000 | 0.10 | 3.6 | 3.7 | 3.5 | 9.7 |
+| `arbiter` | 120,000 | 0.07 | 4.8 | 4.1 | 5.3 | 7.4 |
+
+With one market, 5,000 rounds of `auction` took 8.0, 8.4 and 11.2 s on eight nodes, and 13.8, 10.2 and 12.4 on the reference.
+
+`medium` on three one-core nodes then took 117 to 124 core-seconds, against 115 to 120 before, and was the slower in each of three pairs. So a fusion now begins only if no other shard is waiting for a worker. The
+table is from before that change.
+
 ## Short rounds
 
 Each link needs a batch in every round, so `Grain` now also chooses large shards where that saves many links. For `auction` on 32 cores it makes 32 shards in place of 192.

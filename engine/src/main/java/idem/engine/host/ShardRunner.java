@@ -428,7 +428,9 @@ final class ShardRunner implements Driver, Contention.Contender {
         takeMail(running);
         Work work = paused && workers.work() == Work.OBJECTS ? Work.NOTHING : workers.work();
         took(running, running.run(work));
-        if (!running.isRunnable() && !paused && running.tuning().briefTurnNs() > 0) {
+        // Where shards are queueing, no worker sleeps, and those that were just woken must take their places in the
+        // queue.
+        if (!running.isRunnable() && !paused && running.tuning().briefTurnNs() > 0 && !workers.areWanted()) {
             successor = new FusedSlice(this, running).run();
         }
         if (!dismissed) {
