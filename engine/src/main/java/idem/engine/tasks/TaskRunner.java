@@ -85,13 +85,18 @@ public final class TaskRunner implements Dispatcher {
         try {
             long endNs = startNs;
             for (Task task = queue.first(); task != null; ) {
-                endNs = runAndTime(task, endNs);
+                long begunNs = endNs;
+                endNs = runAndTime(task, begunNs);
                 Task next = queue.first();
                 if (!task.finished || next == null || next.awaited != task.awaited || sliceOver.getAsBoolean()) {
                     return;
                 }
                 // Another shard may have an older one, but asking costs more than a few short tasks do.
                 if (next.name.number() > task.name.number() && endNs - startNs > sliceNs / LOOKS_PER_SLICE) {
+                    return;
+                }
+                // The next would probably be cut off, and a task's first suspension costs a look at the whole stack.
+                if ((endNs - startNs) + (endNs - begunNs) > sliceNs) {
                     return;
                 }
                 task = next;
