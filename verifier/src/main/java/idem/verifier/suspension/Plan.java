@@ -40,8 +40,11 @@ final class Plan {
                 method -> method.callers.stream().filter(this::canSave).toList());
         Set<String> callbacks = hierarchy.callbackSignatures();
         graph.methods().forEach(method -> addHandles(method, callbacks));
+        Set<String> taskFunctions = TaskFunctions.among(graph.methods());
         doubtful = graph.closure(
-                method -> method.isInitializer() || callbacks.contains(method.code.name + method.code.desc),
+                method -> method.isInitializer()
+                        || (callbacks.contains(method.code.name + method.code.desc)
+                                && !taskFunctions.contains(method.owner.name)),
                 method -> method.callees);
     }
 
