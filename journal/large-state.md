@@ -35,9 +35,10 @@ fell within. The plain loop took 26 s, and the reference 48 to 69.
 | --- | --- | --- | --- |
 | the first version that landed, alone, one run of each kind | 23% | 0.4, 1.4 | 4.0 |
 | the present one, three clusters at a time on an overloaded host | 23%, 23%, 21% | 0.3 to 1.5 in six runs | 3.1, 2.9, 2.5 |
+| the same, two at a time on a quiet host | 18%, 22%, **26%** | 0.4 to 1.9 in six runs | 3.6, 2.2, 3.6 |
 
-So **the share is missed**, narrowly, and the other two targets are met for this layout. The runs without a fault took 41 s alone, and
-53 to 75 s in company.
+So **the share is missed**, and the other two targets are met for this layout. The runs without a fault took 36 to 47 s, and
+53 to 75 s on the overloaded host.
 
 One run each of the other layouts, with the node lost at 85%:
 
@@ -69,8 +70,9 @@ to rebuild, and 1 s to replay. The heap holds 870 MB for a map that we reckon at
   numbers as well would spare marking its misses, for 4 bytes a reference.
 - **The loss.** A successor that had rebuilt the state beforehand, and applied each checkpoint's blocks to it, would only have to
   replay. We did not find out why two layouts took longer; the machine's host was overloaded at the time.
-- **The JVM's own collections** of such a heap took up to 1.3 s of one checkpoint. On the overloaded host, two of three runs without a
-  fault had a recovery all the same; we suppose that such a pause had the node taken for dead.
+- **The JVM's own collections** of such a heap took up to 1.3 s of one checkpoint. Three of the seven runs
+  without a fault had a recovery all the same, and two runs with one rolled back 180 and 216 shards where 36 is usual. We did not find
+  the cause; such a pause may have had a node taken for dead.
 
 ## The main job
 Its objects are small, and are written whole as before. With 200 policies on a one-core node, a checkpoint took about 65 ms of CPU
