@@ -61,7 +61,7 @@ public final class Arrivals {
             segment(inbox, in, batch, cells);
         }
         if (leastSlackNs != Long.MAX_VALUE) {
-            links.observeSlack(fromShard, leastSlackNs);
+            links.observeSlack(fromShard, leastSlackNs, nowNs);
         }
         tracer.tookIn();
     }

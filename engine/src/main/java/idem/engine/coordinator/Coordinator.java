@@ -211,7 +211,9 @@ public final class Coordinator {
         if (now.epoch.owners().contains(Owner.NOBODY.node())) {
             move(course, movesOf(now.rebalancer.start(admitted()), RunCommand.Cause.PLACEMENT));
         } else if (lost) {
-            scheduler.lost(nanoClock.getAsLong());
+            long nowNs = nanoClock.getAsLong();
+            scheduler.lost(nowNs);
+            lending.hurry(nowNs);
             handovers.abandon();
             evacuate(now);
         } else if (hasOwnersOutside(now, admitted())) {

@@ -32,6 +32,9 @@ final class Reporter {
      */
     private static final long LEAST_QUIET_NS = 40_000_000;
 
+    /** A restored shard may bring seconds of tasks that the run is waiting for, and other nodes must soon help with those. */
+    private static final long FLOOD_NS = 1_000_000_000;
+
     private final Network network;
     private final LongSupplier nanoClock;
     private final long backlogLimitBytes;
@@ -42,6 +45,7 @@ final class Reporter {
     private boolean reportedIdle;
     private boolean reportedCrowded;
     private long reportedUnguarded;
+    private long reportedLendableNs;
 
     private List<Integer> reportedUnreachable = List.of();
     private volatile boolean doubted;
@@ -90,7 +94,8 @@ final class Reporter {
                 || !unreachable.equals(reportedUnreachable);
         long gapNs = standing.reportGapNs();
         long routineNs = Math.max(LEAST_ROUTINE_NS, gaps * gapNs);
-        return (crowded && !reportedCrowded) || sinceNs >= (news ? gapNs : routineNs);
+        boolean flooded = lendableNs(runners) > 2 * reportedLendableNs + FLOOD_NS;
+        return flooded || (crowded && !reportedCrowded) || sinceNs >= (news ? gapNs : routineNs);
     }
 
     void report(Collection<ShardRunner> runners, long borrowedNs, boolean crowded, List<Integer> unreachable) {
@@ -100,6 +105,7 @@ final class Reporter {
         reportedNs = nanoClock.getAsLong();
         reportedIdle = isIdle(runners);
         reportedCrowded = crowded;
+        reportedLendableNs = lendableNs(runners);
         reportedUnguarded = unguarded(runners);
         gaps = Math.min(
                 gaps + 1, reportedIdle && borrowedNs == 0 ? MOST_GAPS_BETWEEN_REPORTS : MOST_GAPS_WHILE_WORKING);
@@ -121,7 +127,7 @@ final class Reporter {
                         progress,
                         exposureOf(runners),
                         loads,
-                        runners.stream().mapToLong(ShardRunner::lendableNs).sum(),
+                        reportedLendableNs,
                         borrowedNs,
                         stored)
                 .toPacket());
@@ -134,6 +140,10 @@ final class Reporter {
             exposure = exposure.plus(runner.isYetToTrim(standing.epoch()) ? 0 : runner.exposureNs());
         }
         return runners.stream().anyMatch(ShardRunner::isAhead) ? exposure.whileAhead() : exposure;
+    }
+
+    private static long lendableNs(Collection<ShardRunner> runners) {
+        return runners.stream().mapToLong(ShardRunner::lendableNs).sum();
     }
 
     private static long unguarded(Collection<ShardRunner> runners) {

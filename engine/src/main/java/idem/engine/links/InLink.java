@@ -60,9 +60,9 @@ final class InLink {
     }
 
     /** Hears the least time that any request of the latest batch will wait here. */
-    void observe(long slackNs, int checkpointed) {
+    void observe(long slackNs, long nowNs, int checkpointed) {
         int beforeNs = slack.lingerNs();
-        if (slack.observe(slackNs)) {
+        if (slack.observe(slackNs, nowNs)) {
             acknowledge(checkpointed, false, slack.lingerNs() < beforeNs ? 0 : slack.lingerNs());
         }
     }

@@ -121,8 +121,8 @@ public final class Links {
     }
 
     /** Hears the least time that any request of the latest batch from {@code sender} will wait here. */
-    public void observeSlack(int sender, long slackNs) {
-        Objects.requireNonNull(incoming.get(sender)).observe(slackNs, checkpointed);
+    public void observeSlack(int sender, long slackNs, long nowNs) {
+        Objects.requireNonNull(incoming.get(sender)).observe(slackNs, nowNs, checkpointed);
     }
 
     /** Returns how long the batches that come from {@code sender} may have lingered at each hop. */

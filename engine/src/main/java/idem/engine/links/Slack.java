@@ -16,6 +16,15 @@ final class Slack {
     private static final int SLACK_PER_LINGER = 4;
     private static final int FIRST_BATCHES_TO_RAISE = 3;
 
+    /**
+     * While a recovery holds the run up, urgent requests queue for seconds too, and the first batch afterwards would linger
+     * in full. So a link lingers for longer than this only once it has had the room for many times as long.
+     */
+    private static final int MOST_UNPROVEN_NS = 1 << 26;
+
+    private static final int PROOF_PER_LINGER = 16;
+
+    private long roomySinceNs;
     private int lingerNs;
     private long batchesToRaise = FIRST_BATCHES_TO_RAISE;
     private long roomyBatches;
@@ -32,7 +41,7 @@ final class Slack {
     }
 
     /** Takes the least time that any request of a batch will wait, and says whether the sender must be told. */
-    boolean observe(long slackNs) {
+    boolean observe(long slackNs, long nowNs) {
         int roomNs = lingerWithin(slackNs);
         if (slackNs < lingerNs) {
             batchesToRaise *= 2;
@@ -43,7 +52,10 @@ final class Slack {
             return false;
         }
         leastRoomNs = roomyBatches == 0 ? roomNs : Math.min(leastRoomNs, roomNs);
-        return ++roomyBatches == batchesToRaise && change(leastRoomNs);
+        roomySinceNs = roomyBatches == 0 ? nowNs : roomySinceNs;
+        boolean proven = nowNs - roomySinceNs >= (long) PROOF_PER_LINGER * leastRoomNs;
+        int nextNs = proven ? leastRoomNs : Math.min(leastRoomNs, MOST_UNPROVEN_NS);
+        return ++roomyBatches >= batchesToRaise && nextNs > lingerNs && change(nextNs);
     }
 
     private boolean change(int nextNs) {

@@ -35,6 +35,12 @@ final class Assignment {
     private static final double MOVE_SECONDS = 0.01;
     private static final double MOVE_SECONDS_PER_BYTE = 30e-9;
 
+    /** The stalls of a round overlap, and a round must be worth this much anyway. A longer one holds the whole run up. */
+    private static final double USUAL_STALL_SECONDS = 0.5;
+
+    /** A new owner has yet to compile what it replays, and sends its output again. */
+    private static final double STALL_PER_REPLAY = 2;
+
     /** A shard may need this much more than was forecast for it on another node. Without it, noise would move shards. */
     private static final double MARGIN = 0.25;
 
@@ -251,6 +257,7 @@ final class Assignment {
 
         private final double heaviestLeaving;
         private final double heaviestStaying;
+        private final double stretch;
         private double pricedWork;
         private double rate;
         private long stateBytes;
@@ -258,6 +265,11 @@ final class Assignment {
         Departure(List<Integer> shards) {
             this.shards = shards;
             from = nodeOf[shards.getFirst()];
+            double stallSeconds = shards.stream()
+                    .mapToDouble(shard -> forecast.shards().get(shard).stallSeconds())
+                    .max()
+                    .orElse(0);
+            stretch = 1 + STALL_PER_REPLAY * Math.max(0, stallSeconds - USUAL_STALL_SECONDS) / HORIZON_SECONDS;
             Set<Integer> leaving = Set.copyOf(shards);
             heaviestLeaving = heaviestOf(shards.stream());
             heaviestStaying = heaviestLeaving < heaviest[from]
@@ -292,7 +304,10 @@ final class Assignment {
                 return Double.POSITIVE_INFINITY;
             }
             double others = powers - power(from, 0, heaviest[from]) - power(to, 0, heaviest[to]);
-            return root(others + power(from, -workOn(from), heaviestStaying) + power(to, workOn(to), heaviestOn(to)))
+            return stretch
+                            * root(others
+                                    + power(from, -workOn(from), heaviestStaying)
+                                    + power(to, workOn(to), heaviestOn(to)))
                     + (crossing + rateWith(from) - rateWith(to)) * forecast.waitSeconds();
         }
 

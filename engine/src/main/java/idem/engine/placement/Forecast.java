@@ -26,8 +26,14 @@ record Forecast(List<Node> nodes, List<Shard> shards, double lendableCores, doub
      *
      * @param node the position in {@link #nodes} of the one that has it, or {@link #NOWHERE}
      * @param cores how much it needs of a core of the usual speed
+     * @param stallSeconds how long it would stand still if it moved
      */
-    record Shard(int node, double cores, boolean hub, long bytes, Traffic traffic) {
+    record Shard(int node, double cores, boolean hub, long bytes, Traffic traffic, double stallSeconds) {
+        /** Describes one of which only its work is known. */
+        Shard(int node, double cores, boolean hub) {
+            this(node, cores, hub, 0, Traffic.NONE, 0);
+        }
+
         /** A hub's work comes on top of the others' in every round of the program, so it is given room for twice as much. */
         double work() {
             return hub ? 2 * cores : cores;
@@ -42,7 +48,12 @@ record Forecast(List<Node> nodes, List<Shard> shards, double lendableCores, doub
     Forecast withoutPackets() {
         List<Shard> spared = shards.stream()
                 .map(shard -> new Shard(
-                        shard.node, (1 - receivingShare) * shard.cores, shard.hub, shard.bytes, shard.traffic))
+                        shard.node,
+                        (1 - receivingShare) * shard.cores,
+                        shard.hub,
+                        shard.bytes,
+                        shard.traffic,
+                        shard.stallSeconds))
                 .toList();
         return new Forecast(nodes, spared, lendableCores, 0, waitSeconds);
     }

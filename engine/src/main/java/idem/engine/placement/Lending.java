@@ -20,6 +20,8 @@ import java.util.TreeMap;
  */
 public final class Lending {
     private static final long ROUND_NS = 1_000_000_000;
+    private static final long HURRIED_ROUND_NS = ROUND_NS / 8;
+    private static final long HURRIED_FOR_NS = 2 * ROUND_NS;
 
     /** Tasks come in bursts, and reports are up to a round old. So a node lends only once it is this far behind the mean. */
     private static final double TOLERATED_SHARE = 0.2;
@@ -34,6 +36,7 @@ public final class Lending {
 
     private final Map<Integer, Backlog> backlogsByNode = new HashMap<>();
     private long dueNs;
+    private long hurriedUntilNs;
 
     /** So much of a node's work that it should lend to another. */
     public record Share(int borrower, long ns) {}
@@ -50,6 +53,13 @@ public final class Lending {
     }
 
     public Lending(long nowNs) {
+        dueNs = nowNs;
+        hurriedUntilNs = nowNs;
+    }
+
+    /** Hears that shards were lost. The run waits until their tasks are done again, so for a while rounds come quickly. */
+    public void hurry(long nowNs) {
+        hurriedUntilNs = nowNs + HURRIED_FOR_NS;
         dueNs = nowNs;
     }
 
@@ -70,7 +80,7 @@ public final class Lending {
         if (nowNs - dueNs < 0) {
             return Map.of();
         }
-        dueNs = nowNs + ROUND_NS;
+        dueNs = nowNs + (nowNs - hurriedUntilNs < 0 ? HURRIED_ROUND_NS : ROUND_NS);
         List<Integer> nodes = new ArrayList<>();
         double allNs = 0;
         double allCores = 0;

@@ -60,7 +60,7 @@ final class Placer {
     /** Places a run of which nothing has been measured: each node gets a stretch of the line, and the rest are dealt. */
     static int[] deal(Line line, int shards, List<Forecast.Node> nodes) {
         List<Forecast.Shard> placed =
-                new ArrayList<>(Collections.nCopies(shards, new Forecast.Shard(NOWHERE, 1, false, 0, Traffic.NONE)));
+                new ArrayList<>(Collections.nCopies(shards, new Forecast.Shard(NOWHERE, 1, false)));
         int cores = coresOf(nodes);
         // No shard can use more than a core, so it needs no more room than that.
         int most = Math.max(1, IntStream.of(line.weights()).sum() / cores);
@@ -72,7 +72,7 @@ final class Placer {
             double leftForOthers = left * (cores - nodes.get(node).cores()) / cores;
             for (; next < weights.length && left - weights[next] / 2.0 >= leftForOthers; next++) {
                 left -= weights[next];
-                placed.set(line.shards()[next], new Forecast.Shard(node, weights[next], false, 0, Traffic.NONE));
+                placed.set(line.shards()[next], new Forecast.Shard(node, weights[next], false));
             }
             cores -= nodes.get(node).cores();
         }

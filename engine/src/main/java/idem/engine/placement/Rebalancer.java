@@ -51,6 +51,7 @@ public final class Rebalancer {
     private final LoadEstimator loads;
     private final Traffic[] traffic;
     private final long[] stateBytes;
+    private final double[] stallSeconds;
     private final Map<Integer, Long> roomBytesByNode = new HashMap<>();
     private final List<LoadEstimator.Sample> unmeasured = new ArrayList<>();
 
@@ -71,12 +72,14 @@ public final class Rebalancer {
         traffic = new Traffic[shards];
         Arrays.fill(traffic, Traffic.NONE);
         stateBytes = new long[shards];
+        stallSeconds = new double[shards];
         measuredNs = nowNs;
     }
 
     /** Hears how much state a node may be given, and what its shards have done. */
     public void hear(int node, long roomBytes, List<ShardLoad> shards, long nowNs) {
         roomBytesByNode.put(node, roomBytes);
+        shards.forEach(load -> stallSeconds[load.shard()] = (double) load.moveStallNs() / 1e9);
         if (!shards.isEmpty()) {
             warm.set(node);
         }
@@ -199,8 +202,7 @@ public final class Rebalancer {
     }
 
     private double lossSeconds(int shard) {
-        double work =
-                new Forecast.Shard(NOWHERE, loads.coresOf(shard), shard >= line.firstHub(), 0, Traffic.NONE).work();
+        double work = new Forecast.Shard(NOWHERE, loads.coresOf(shard), shard >= line.firstHub()).work();
         return SECONDS_PER_EPOCH * work + FETCH_SECONDS_PER_BYTE * (double) stateBytes[shard];
     }
 
@@ -264,7 +266,12 @@ public final class Rebalancer {
 
             int position = positions.getOrDefault(owners[shard], NOWHERE);
             shards.add(new Forecast.Shard(
-                    position, loads.coresOf(shard), shard >= line.firstHub(), stateBytes[shard], traffic[shard]));
+                    position,
+                    loads.coresOf(shard),
+                    shard >= line.firstHub(),
+                    stateBytes[shard],
+                    traffic[shard],
+                    stallSeconds[shard]));
             heldBytes.merge(owners[shard], stateBytes[shard], Long::sum);
         }
         // A run that is larger than the nodes would like must still be balanced, though no node may become the fullest.

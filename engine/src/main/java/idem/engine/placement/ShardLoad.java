@@ -7,6 +7,23 @@ package idem.engine.placement;
  * @param receivingNs the part of that which went on taking in packets and timers
  * @param steps how often it started or resumed a request
  * @param lendableNs how long it held one besides, for tasks that could have been lent
+ * @param moveStallNs how long it would stand still if it moved now, for a replay or an interim checkpoint
  */
 public record ShardLoad(
-        int shard, long elapsedNs, long busyNs, long receivingNs, long steps, long lendableNs, Traffic traffic) {}
+        int shard,
+        long elapsedNs,
+        long busyNs,
+        long receivingNs,
+        long steps,
+        long lendableNs,
+        Traffic traffic,
+        long moveStallNs) {
+    public ShardLoad(
+            int shard, long elapsedNs, long busyNs, long receivingNs, long steps, long lendableNs, Traffic traffic) {
+        this(shard, elapsedNs, busyNs, receivingNs, steps, lendableNs, traffic, 0);
+    }
+
+    public ShardLoad withMoveStall(long stallNs) {
+        return new ShardLoad(shard, elapsedNs, busyNs, receivingNs, steps, lendableNs, traffic, stallNs);
+    }
+}

@@ -143,6 +143,12 @@ final class Interims {
         return pays && successor != NOBODY && awaited == null;
     }
 
+    /** Estimates how long the shard would stand still if it moved now. */
+    long moveStallNs(long replayNs, long logBytes) {
+        long bytes = imageBytes + logBytes;
+        return bytes > mostBytes() ? replayNs : Math.min(replayNs, REPLAYS_PER_COST_FOR_A_MOVE * costNs(bytes));
+    }
+
     /** Returns what the next one may build on. */
     ImageChain foundation(int epoch) {
         return held == null || held.chain == null ? checkpoints.foundation(epoch) : held.chain;
@@ -197,7 +203,7 @@ final class Interims {
     }
 
     private boolean pays(long sparedNs, long bytes, boolean busy) {
-        long costNs = SENDING_NS + snapshotNs + SENDING_NS_PER_BYTE * bytes;
+        long costNs = costNs(bytes);
         if (bytes > mostBytes()) {
             return false;
         }
@@ -207,6 +213,10 @@ final class Interims {
                 : !commitsAreQuick
                         && sparedNs / (busy ? 2 : 1)
                                 > Math.max(LEAST_WORTH_SPARING_NS, REPLAYS_PER_COST_FOR_A_LOSS * costNs);
+    }
+
+    private long costNs(long bytes) {
+        return SENDING_NS + snapshotNs + SENDING_NS_PER_BYTE * bytes;
     }
 
     private boolean isDearToFetch() {

@@ -92,6 +92,7 @@ public final class Shard {
     private final LoadGauge gauge;
 
     private volatile Occupation.Stage stage = Occupation.Stage.MESSAGES;
+    private volatile long moveStallNs;
     private Direction.Standing standing;
     private boolean inTasks;
     private long enteredNs;
@@ -370,6 +371,7 @@ public final class Shard {
         gauge.update(
                 leftNs,
                 new LoadGauge.Totals(meter.spent(leftNs - enteredNs), receivingNs, server.steps(), lendableTaskNs));
+        moveStallNs = interims.moveStallNs(replayNs(), links.logBytes());
         tracer.begin(nextWait(), leftNs);
     }
 
@@ -432,7 +434,8 @@ public final class Shard {
 
     /** Returns what the shard has done since the last call, or null if that is too recent. The host may call it at any time. */
     public @Nullable ShardLoad takeLoad(long nowNs, long deniedNs) {
-        return gauge.take(nowNs, deniedNs);
+        ShardLoad load = gauge.take(nowNs, deniedNs);
+        return load == null ? null : load.withMoveStall(moveStallNs);
     }
 
     public Progress progress() {

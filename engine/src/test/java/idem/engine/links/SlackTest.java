@@ -9,23 +9,24 @@ class SlackTest {
     private static final long SECOND = 1_000_000_000;
 
     private final Slack slack = new Slack();
+    private long nowNs;
 
     @Test
     void batchesThatKeepJoiningALongQueueLingerForAQuarterOfItAtMost() {
-        assertThat(IntStream.range(0, 10).filter(_ -> slack.observe(SECOND))).hasSize(1);
+        assertThat(IntStream.range(0, 10).filter(_ -> observe(SECOND))).hasSize(2);
         assertThat((long) slack.lingerNs()).isBetween(SECOND / 8, SECOND / 4);
     }
 
     @Test
     void theSlackThatLingeringUsesUpDoesNotEndIt() {
-        IntStream.range(0, 10).forEach(_ -> slack.observe(SECOND));
+        IntStream.range(0, 10).forEach(_ -> observe(SECOND));
 
-        assertThat(slack.observe(SECOND - 2L * slack.lingerNs())).isFalse();
+        assertThat(observe(SECOND - 2L * slack.lingerNs())).isFalse();
     }
 
     @Test
     void oneStallDoesNotMakeAnUrgentLinkLinger() {
-        IntStream.range(0, 100).forEach(batch -> slack.observe(batch % 10 < 2 ? 5 * SECOND : 0));
+        IntStream.range(0, 100).forEach(batch -> observe(batch % 10 < 2 ? 5 * SECOND : 0));
 
         assertThat(slack.lingerNs()).isZero();
     }
@@ -36,9 +37,22 @@ class SlackTest {
         for (int batch = 1; batch <= 100_000; batch++) {
             boolean urgent = batch % 100 == 0;
             heldUp += urgent && slack.lingerNs() > 0 ? 1 : 0;
-            slack.observe(urgent ? 0 : SECOND);
+            observe(urgent ? 0 : SECOND);
         }
 
         assertThat(heldUp).isBetween(1, 6);
+    }
+
+    @Test
+    void aStallOfSecondsLeavesAnUrgentLinkLingeringForLittle() {
+        IntStream.range(0, 40).forEach(batch -> slack.observe(4 * SECOND, batch * SECOND / 10));
+
+        assertThat((long) slack.lingerNs()).isLessThan(SECOND / 10);
+    }
+
+    /** A batch comes every second. */
+    private boolean observe(long slackNs) {
+        nowNs += SECOND;
+        return slack.observe(slackNs, nowNs);
     }
 }

@@ -21,6 +21,7 @@ final class ModelRun {
     /** By shard: the seconds of a usual core that it needs for one round of the program. */
     final double[] work;
 
+    final long[] stallNs;
     final int[] owners;
     List<Member> members;
     IntToDoubleFunction slowness = _ -> 1;
@@ -50,6 +51,7 @@ final class ModelRun {
         rebalancer = new Rebalancer(line, shards, members, 0);
         work = new double[shards];
         Arrays.fill(work, workEach);
+        stallNs = new long[shards];
         owners = new int[shards];
         rebalancer.deal(members).forEach((shard, node) -> owners[shard] = node);
         weigh(0);
@@ -134,13 +136,14 @@ final class ModelRun {
                             ? new Traffic(new int[0], new long[0], crosses ? batches : 0, crosses ? 0 : batches)
                             : new Traffic(next, new long[] {batches}, 0, 0);
                     loads.add(new ShardLoad(
-                            shard,
-                            SECOND,
-                            busyNs + receivingNs,
-                            receivingNs,
-                            (long) (done / STEP_SECONDS),
-                            0,
-                            traffic));
+                                    shard,
+                                    SECOND,
+                                    busyNs + receivingNs,
+                                    receivingNs,
+                                    (long) (done / STEP_SECONDS),
+                                    0,
+                                    traffic)
+                            .withMoveStall(stallNs[shard]));
                 }
             }
             rebalancer.hear(member.node(), roomBytes, loads, nowNs);

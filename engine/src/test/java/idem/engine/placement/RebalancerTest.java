@@ -15,6 +15,8 @@ import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Runs that keep their nodes busy. */
 class RebalancerTest {
@@ -57,6 +59,18 @@ class RebalancerTest {
         run.slowness = _ -> 1;
         run.run(20);
         assertThat(run.shardsOn(7)).isGreaterThanOrEqualTo(5);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"0, true", "4, false"})
+    void theBusiestShardLeavesASlowNodeOnlyIfItWouldNotReplayForSeconds(long stallSeconds, boolean leaves) {
+        run.work[0] = 0.6;
+        run.stallNs[0] = stallSeconds * 1_000_000_000;
+        run.run(20);
+        int home = run.owners[0];
+        run.slowness = other -> other == home ? 2 : 1;
+        run.run(10);
+        assertThat(run.owners[0] != home).isEqualTo(leaves);
     }
 
     @Test

@@ -7,6 +7,8 @@ import idem.engine.shard.Tuning;
 import idem.engine.tasks.TaskLoan;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** One object starts all its tasks at once, and then reads them in order. */
 class LendingTest {
@@ -51,6 +53,20 @@ class LendingTest {
         script.cluster.crash(script.machineOf("worker"));
         assertThat(script.finish().violations()).isEmpty();
         assertThat(script.state().phase()).isEqualTo(Phase.FINISHED);
+    }
+
+    @ParameterizedTest
+    @ValueSource(longs = {250, 500, 1000})
+    void otherNodesSoonHelpWithTheTasksOfAShardThatWasLost(long crashMs) {
+        Script script = calm(Workload.sized(TasksTest.Paced.class, "steps=600", "lag=600", "work=400"), 20);
+        Timeline timeline = script.cluster.timeline;
+        script.runUntil(() -> timeline.nowNs() > crashMs * Timeline.MS);
+        script.cluster.crash(script.machineOf("worker"));
+        script.runUntil(() -> script.state().recoveries() == 1);
+        long recoveredNs = timeline.nowNs();
+        long borrowed = script.count("tasks_borrowed");
+        script.runUntil(() -> script.count("tasks_borrowed") > borrowed);
+        assertThat(timeline.nowNs() - recoveredNs).isLessThan(600 * Timeline.MS);
     }
 
     @Test
