@@ -167,13 +167,12 @@ public final class Grid {
     Path usual(Address from, Address to) {
         RandomGenerator ofPair = new SplittableRandom(from.key() + to.key());
         List<Path> shortest = shortest(from, to);
-        List<Path> warm = shortest.stream()
-                .filter(path -> !returning.contains(path.firstHop()))
-                .toList();
+        List<Path> warm = shortest.stream().filter(this::isWarm).toList();
         List<Path> sparing =
                 warm.stream().filter(path -> !voters.contains(path.firstHop())).toList();
         return oneOf(sparing, ofPair)
                 .or(() -> oneOf(warm, ofPair))
+                .or(() -> detours(from, to, 1, ofPair).filter(this::isWarm).findFirst())
                 .or(() -> oneOf(shortest, ofPair))
                 .or(() -> detour(from, to, 1, ofPair))
                 .orElseGet(() -> Path.of(List.of(from, to)));
@@ -194,11 +193,22 @@ public final class Grid {
 
     /** Draws a path that strays through {@code strays} live neighbours, and then makes straight for its end. */
     Optional<Path> detour(Address from, Address to, int strays, RandomGenerator random) {
+        return detours(from, to, strays, random).findFirst();
+    }
+
+    /** Says whether no node between a path's ends has only just returned. */
+    private boolean isWarm(Path path) {
+        return returning.isEmpty()
+                || IntStream.range(1, path.hops())
+                        .mapToObj(stop -> addressOf(path.stops()[stop]))
+                        .noneMatch(returning::contains);
+    }
+
+    private Stream<Path> detours(Address from, Address to, int strays, RandomGenerator random) {
         return Stream.generate(() -> wander(from, to, strays, random))
                 .limit(DRAWS_PER_DETOUR)
                 .filter(stops -> stops.size() >= strays + 2 && stops.getLast().equals(to))
                 .filter(stops -> Set.copyOf(stops).size() == stops.size())
-                .findFirst()
                 .map(Path::of);
     }
 

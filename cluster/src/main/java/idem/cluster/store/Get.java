@@ -28,6 +28,9 @@ import org.jspecify.annotations.Nullable;
 final class Get {
     private static final int ROUNDS_PER_QUESTION = 4;
 
+    /** The first rank of the holders that are unlikely to answer. */
+    private static final int SHUNNED = 2;
+
     private final Operation<byte[]> operation;
     private final Disks disks;
     private final Loop loop;
@@ -105,10 +108,10 @@ final class Get {
     private int rank(int id) {
         Disk disk = disks.find(id);
         if (disk == null || !disks.isLive(id)) {
-            return 3;
+            return SHUNNED + 1;
         }
         if (disks.isShunned(disk)) {
-            return 2;
+            return SHUNNED;
         }
         return disks.isOwn(disk) ? 0 : 1;
     }
@@ -177,7 +180,10 @@ final class Get {
 
         void beginRound() {
             if (!found) {
-                untried.addAll(holders);
+                // A fetch may have queued since before some holders failed, and must not wait for each of those.
+                holders.stream()
+                        .sorted(Comparator.comparing(id -> rank(id) >= SHUNNED))
+                        .forEach(untried::add);
                 tryNextHolder();
             }
         }

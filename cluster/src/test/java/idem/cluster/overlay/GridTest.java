@@ -9,6 +9,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.Set;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
@@ -30,6 +31,17 @@ class GridTest {
                             .startsWith(from)
                             .endsWith(to));
         }
+    }
+
+    @Test
+    void aPairWhoseCornersHaveBothJustReturnedGoesRoundThem() {
+        List<Address> nodes = nodes(64);
+        Set<Address> corners = Set.of(nodes.get(2), nodes.get(7));
+        Grid grid = new Grid(nodes, nodes, List.of(), true).sparing(corners);
+        assertThat(stopsAlongGrid(grid, grid.usual(nodes.get(3), nodes.get(6))))
+                .hasSize(4)
+                .doesNotContainAnyElementsOf(corners);
+        assertThat(grid.usual(nodes.get(3), nodes.get(2)).hops()).isEqualTo(1);
     }
 
     @Test

@@ -18,6 +18,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -71,6 +72,26 @@ class BlobStoreTest {
         assertThat(blobs.get(new BlobRef(blob.sha256(), 100, List.of(1, 2, 3, 4, 5)))
                         .get(20, TimeUnit.SECONDS))
                 .isEqualTo(bytes(100));
+    }
+
+    @Test
+    void fetchesThatQueuedBeforeTheirHoldersWereSuspectedDoNotEachWaitForThem() throws Exception {
+        Blobs blobs = start(Shelves.machines(4));
+        List<BlobRef> stored = new ArrayList<>();
+        for (int i = 0; i < 24; i++) {
+            BlobRef blob =
+                    blobs.putCheckpoint(1, bytes(BlobRequest.PIECE_BYTES - i)).get();
+            eventually(() -> shelves.disksWith(blob).size() == 3);
+            stored.add(blob);
+        }
+        var asked = new AtomicInteger();
+        shelves.pause(1, asked);
+        shelves.pause(2, asked);
+        List<CompletableFuture<byte[]>> gets = stored.stream().map(blobs::get).toList();
+        eventually(() -> asked.get() > 0);
+        shelves.suspected.addAll(List.of(1, 2));
+        gets.forEach(CompletableFuture::join);
+        assertThat(asked.get()).isLessThan(12);
     }
 
     @Test

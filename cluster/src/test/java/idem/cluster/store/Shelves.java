@@ -23,6 +23,7 @@ import java.util.Random;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -100,7 +101,14 @@ final class Shelves implements DiskDirectory, Catalogue, AutoCloseable {
 
     /** Makes a node take requests and never answer them. */
     void pause(int id) {
-        transports.get(id).onRequest(Service.BLOBS, (_, _) -> new CompletableFuture<>());
+        pause(id, new AtomicInteger());
+    }
+
+    void pause(int id, AtomicInteger requests) {
+        transports.get(id).onRequest(Service.BLOBS, (_, _) -> {
+            requests.incrementAndGet();
+            return new CompletableFuture<>();
+        });
     }
 
     /** Makes a disk give this piece whatever it is asked, as one does that is corrupt and can delete nothing. */

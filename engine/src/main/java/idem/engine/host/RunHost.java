@@ -457,6 +457,9 @@ public final class RunHost implements AutoCloseable {
         } else {
             shardsRestored++;
         }
+        if (interim) {
+            LOG.log(Level.DEBUG, () -> "shard " + start.shard() + " begins with an interim checkpoint");
+        }
         movesFromInterims += interim && moving ? 1 : 0;
         recoveriesFromInterims += interim && !moving ? 1 : 0;
     }
