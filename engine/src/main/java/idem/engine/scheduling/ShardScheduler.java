@@ -32,6 +32,9 @@ public final class ShardScheduler {
     /** About what checkpoints leave to replay. */
     private static final long REPLAY_NS = 1_000_000_000;
 
+    /** A shard that has nothing to replay would otherwise keep the favour, and its idle turns could starve the others. */
+    private static final long FAVOUR_LAPSES_NS = 5_000_000_000L;
+
     private final Threads workers;
     private final LongSupplier nanoClock;
     private final Queue<Turn> waiting = new PriorityQueue<>();
@@ -106,7 +109,7 @@ public final class ShardScheduler {
         long startNs = nanoClock.getAsLong();
         job.action.run();
         if (job.purpose != Purpose.BACKGROUND_TASKS) {
-            account.charge(job.seat.priceOf(nanoClock.getAsLong() - startNs));
+            account.charge(job.seat.priceOf(startNs, nanoClock.getAsLong() - startNs));
         }
     }
 
@@ -153,6 +156,7 @@ public final class ShardScheduler {
         private FairShares.Account objectAccount = shares.new Account();
         private FairShares.Account taskAccount = shares.new Account();
         private final AtomicLong favouredNs = new AtomicLong();
+        private volatile long favouredSinceNs;
         private int turnsGiven;
         private Purpose purpose = Purpose.OBJECTS;
         private volatile boolean queuedForTasks;
@@ -234,8 +238,15 @@ public final class ShardScheduler {
                     };
         }
 
-        private long priceOf(long tookNs) {
-            return favouredNs.get() > 0 && favouredNs.getAndAdd(-tookNs) > 0 ? tookNs / REPLAY_WEIGHT : tookNs;
+        private long priceOf(long startNs, long tookNs) {
+            if (favouredNs.get() == REPLAY_NS) {
+                favouredSinceNs = startNs;
+            }
+            return favouredNs.get() > 0
+                            && startNs - favouredSinceNs < FAVOUR_LAPSES_NS
+                            && favouredNs.getAndAdd(-tookNs) > 0
+                    ? tookNs / REPLAY_WEIGHT
+                    : tookNs;
         }
 
         private void enqueue(Runnable action, Demand demand) {

@@ -85,6 +85,17 @@ class ShardSchedulerTest {
     }
 
     @Test
+    void aFavourThatIsNotUsedUpLapses() {
+        var restored = new BusyShard(null);
+        restored.seat.favour();
+        work(1);
+        nowNs += 10_000_000_000L;
+        var other = new BusyShard(null);
+        work(200);
+        assertThat(other.slices).isBetween(90, 110);
+    }
+
+    @Test
     void backgroundTasksGetOnlyWhatIsLeftOldestFirst() {
         var young = new ShardWithTasks(8, false);
         var old = new ShardWithTasks(7, false);
