@@ -26,6 +26,7 @@ the file is now written from the calls: a leader's term before Ratis sees its ca
 `ModuleRulesTest` allows no class to reach into a library's fields.
 
 What is left to lean on is pinned by `VoteFileTest`: the format of `raft-meta`, and that a seat which elects itself without any call is told so before it logs.
-The price is a third sync in each election, and that Ratis needs a free block for its own file. So when a call fails, `Voter` compares
-the term that Ratis holds with the one that it has written, and closes the seat, which then gets room from the reserve. At first we compared them all the time, under
-Ratis's monitor, and closed healthy seats: a candidate raises its term under another lock.
+The price is a third sync in each election, and that Ratis needs a free block for its own file. So `Voter` compares
+the term that Ratis holds with the one that it has written, and if they differ for 2 s closes the seat, which then gets room from the reserve. That took three tries. Comparing them under
+Ratis's monitor closed healthy seats, since a candidate raises its term under another lock. Comparing them only when a call had failed missed a candidate whose own election
+had died of it, and 18 of the sweep's 245 trials on these files failed. Four of those were a lone founder that began its log with no vote file, so a seat now has one from the start.

@@ -32,6 +32,10 @@ final class VoteFile {
             throw new IOException("both copies of " + file + " are missing or damaged");
         }
         this.current = found.orElse(new Vote(0, NOBODY));
+        if (found.isEmpty()) {
+            // A seat that elects itself begins its log even if it could not record that term, and must then open again.
+            MirroredFile.write(file, VOTES.encode(current));
+        }
     }
 
     synchronized Vote current() {

@@ -55,7 +55,6 @@ import org.apache.ratis.server.storage.RaftStorage;
 import org.apache.ratis.statemachine.SnapshotInfo;
 import org.apache.ratis.thirdparty.com.google.protobuf.ByteString;
 import org.apache.ratis.util.LifeCycle;
-import org.apache.ratis.util.function.CheckedSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** One seat's running Ratis server. A node that never makes one never loads Ratis. It is thread-safe. */
@@ -79,6 +78,8 @@ final class Voter implements Replica {
 
     /** The seats that a change under way is to end with. */
     private volatile List<Seat> wanted = List.of();
+
+    private @Nullable Long unwrittenSinceNs;
 
     /**
      * @param founders the first configuration, if the seat is in it and has all of its log; otherwise empty
@@ -199,6 +200,7 @@ final class Voter implements Replica {
     /** Ratis limps on after a write has failed, and without a thread that has died. */
     @Override
     public boolean isAlive() {
+        noticeUnwrittenTerm();
         return division.getInfo().isAlive()
                 && !threads.lostOne()
                 && !rpc.isLogInDoubt()
@@ -224,7 +226,7 @@ final class Voter implements Replica {
     @Override
     public byte[] deliver(Request.Raft call) throws IOException {
         requireSoundDisk();
-        byte[] reply = mindingTheTerm(() -> rpc.deliver(call, server));
+        byte[] reply = rpc.deliver(call, server);
         if (call.kind() == Request.Raft.Kind.SNAPSHOT) {
             syncSnapshots();
         }
@@ -259,13 +261,13 @@ final class Voter implements Replica {
         RaftPeerId leader = division.getInfo().getLeaderId();
         TermIndex last = lastEntry();
         if (leader != null && last != null && followed().equals(Optional.of(dead))) {
-            var _ = mindingTheTerm(() -> server.startLeaderElection(StartLeaderElectionRequestProto.newBuilder()
+            server.startLeaderElection(StartLeaderElectionRequestProto.newBuilder()
                     .setServerRequest(RaftRpcRequestProto.newBuilder()
                             .setRequestorId(leader.toByteString())
                             .setReplyId(server.getId().toByteString())
                             .setRaftGroupId(RaftGroupIdProto.newBuilder().setId(GROUP.toByteString())))
                     .setLeaderLastEntry(last.toProto())
-                    .build()));
+                    .build());
         }
     }
 
@@ -291,26 +293,22 @@ final class Voter implements Replica {
     }
 
     /**
-     * Ratis closes itself if it can't write {@code raft-meta} for an election that it began. For any other cause it only fails
-     * the call, and would go on unable to vote.
+     * Ratis tells nobody that it could not write {@code raft-meta}, and can then neither vote nor stand. Nor is there a lock
+     * by which to tell that from a write that is under way, so it is given as long as a voter would wait for it.
      */
-    private <T> T mindingTheTerm(CheckedSupplier<T, IOException> call) throws IOException {
+    private synchronized void noticeUnwrittenTerm() {
         try {
-            return call.get();
-        } catch (IOException | IllegalStateException e) {
-            // Only a candidate writes its term without this monitor, and one whose election has failed to start never
-            // will.
-            synchronized (division) {
-                long writtenTerm = division.getRaftStorage()
-                        .getMetadataFile()
-                        .getMetadata()
-                        .getTerm();
-                DivisionInfo info = division.getInfo();
-                if (writtenTerm < info.getCurrentTerm() && (info.isFollower() || e instanceof IllegalStateException)) {
-                    files.failed(e);
-                }
+            long term = division.getInfo().getCurrentTerm();
+            if (term
+                    <= division.getRaftStorage().getMetadataFile().getMetadata().getTerm()) {
+                unwrittenSinceNs = null;
+            } else if (unwrittenSinceNs == null) {
+                unwrittenSinceNs = System.nanoTime();
+            } else if (System.nanoTime() - unwrittenSinceNs > Timeouts.ANSWER.toNanos()) {
+                throw new IOException("Ratis could not write term " + term);
             }
-            throw e;
+        } catch (IOException e) {
+            files.failed(e);
         }
     }
 

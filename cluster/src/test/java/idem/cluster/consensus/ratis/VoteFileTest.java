@@ -82,19 +82,18 @@ class VoteFileTest {
 
     /** Only a seat that has stopped is given room from its node's reserve. */
     @Test
-    void aSeatStopsIfRatisCannotWriteItsOwnFile() throws IOException {
+    void aSeatStopsIfRatisCannotWriteItsOwnFile() throws IOException, InterruptedException {
         try (var follower = new LoneFollower(folder)) {
             Files.createDirectories(ratisFile("raft-meta.tmp").resolve("in the way"));
 
             assertThat(follower.append(1).join()).isFalse();
 
-            assertThat(follower.voter.isAlive()).isFalse();
-            assertThat(follower.voter.diskFailure()).isPresent();
+            awaitStop(follower.voter);
         }
     }
 
     @Test
-    void soDoesOneThatIsToldToStand() throws IOException {
+    void soDoesOneThatIsToldToStand() throws IOException, InterruptedException {
         try (var follower = new LoneFollower(folder)) {
             assertThat(follower.append(1).join()).isTrue();
             Files.createDirectories(ratisFile("raft-meta.tmp").resolve("in the way"));
@@ -102,7 +101,37 @@ class VoteFileTest {
             assertThatThrownBy(
                     () -> follower.voter.succeed(follower.voter.followed().orElseThrow()));
 
-            assertThat(follower.voter.isAlive()).isFalse();
+            awaitStop(follower.voter);
+        }
+    }
+
+    @Test
+    void soDoesOneThatStandsByItself() throws IOException, InterruptedException {
+        ClusterConfig config = ClusterConfig.onLoopback(FreePorts.onLoopback(1));
+        List<Seat> seats = Seat.founding(config);
+        try (Transport transport = Transport.client(config);
+                var voter = new Voter(
+                        seats.getFirst(),
+                        folder,
+                        seats,
+                        1,
+                        Fence.open(System::nanoTime),
+                        new Calls(transport),
+                        () -> {})) {
+            while (voter.leadingTerm() < 0) {
+                Thread.sleep(10);
+            }
+            Files.createDirectories(ratisFile("raft-meta.tmp").resolve("in the way"));
+
+            var _ = voter.handOver(null);
+
+            awaitStop(voter);
+        }
+    }
+
+    private static void awaitStop(Voter voter) throws InterruptedException {
+        while (voter.isAlive()) {
+            Thread.sleep(20);
         }
     }
 
