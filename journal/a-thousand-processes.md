@@ -94,3 +94,16 @@ What would be needed is placement that knows when nodes share a machine's cores,
 **Left to finish,** it does. A link now waits twice as long before each repeat of an unanswered probe, up to 1.6 s: by reading, 40,000 links that each asked five times a second were
 feeding the overload that delayed their answers. With that, one run gave all the right bytes in 238 s, with 27 suspicions and 9 recoveries. Builds ran beside it, at a higher priority, so
 we can't say what the change is worth. Its first epoch took 93 s, since each of five false suspicions abandoned it, and the later ones 8 to 24 s.
+
+## After the redesign
+
+Two runs, each alone on a quiet machine of 32 cores, with `bench/run medium --nodes 1000 --cores 1 --heap 112m --seed 4711` and the engine's log on.
+
+| commit | outcome | what the leader's log shows |
+| --- | --- | --- |
+| `c302852` | cut off about 280 s after the submission | Four suspicions. After the second recovery all 7,007 shards began again from the start, and then up to 2,000 moved in a round. |
+| `62459cce` | all 42, right, in **176 s**; 103 MiB a node on average, 183 at most | Two suspicions, one leader, and at most 91 shards in a round. The first result came at 74 s, after epochs of 41 and 24 s. |
+
+So the 125 s is still missed. The machine is simply full: the nodes used 5,590 core-seconds, which is 175 s of its cores. In 50 s shortly before the first result, about 450 went to the network's threads, 400 to the
+workers, 300 to the compiler and 170 to the hosts' ticks. It would take a node that needs 4.0 core-seconds for this run, and not 5.6. By reasoning, most of that is the price of a cold JVM with 60 neighbours, so
+what would be needed is still to use no more nodes of one machine than it has cores for. We have not built that, since a user who starts a thousand there wants to see a thousand at work.
