@@ -7,6 +7,7 @@ import idem.bench.jobs.Variant;
 import idem.bench.jobs.Workload;
 import idem.examples.catloss.CatLoss;
 import idem.examples.catloss.EagerCatLoss;
+import idem.examples.catloss.LanesCatLoss;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.LinkedHashMap;
@@ -28,14 +29,18 @@ final class JobOptions {
     @Option(names = "--eager", description = "Run the main job as it is written without tasks.")
     private boolean eager;
 
+    @Option(names = "--lanes", description = "Run the main job with its sampling in vectors; overrides --eager.")
+    private boolean lanes;
+
     long seed() {
         return seed;
     }
 
     Job prepare(Workload workload, Path folder) throws IOException {
         Job job = workload.prepare(new Variant(seed, changes, everyNth), folder.resolve("input"));
-        return eager && job.program() == CatLoss.class
-                ? new Job(EagerCatLoss.class, job.input(), job.busyObject(), job.publisher())
+        return (eager || lanes) && job.program() == CatLoss.class
+                ? new Job(
+                        lanes ? LanesCatLoss.class : EagerCatLoss.class, job.input(), job.busyObject(), job.publisher())
                 : job;
     }
 

@@ -5,6 +5,7 @@ import idem.examples.auction.Auction;
 import idem.examples.braid.Braid;
 import idem.examples.catloss.CatLoss;
 import idem.examples.catloss.EagerCatLoss;
+import idem.examples.catloss.LanesCatLoss;
 import idem.examples.fanout.Fanout;
 import idem.examples.firehose.Firehose;
 import idem.examples.hello.Hello;
@@ -31,6 +32,7 @@ final class Examples implements Iterable<String> {
             Hello.class,
             CatLoss.class,
             EagerCatLoss.class,
+            LanesCatLoss.class,
             Oasis.class,
             Fanout.class,
             Tally.class,

@@ -83,7 +83,7 @@ final class ProgramOptions {
             if (input != null) {
                 throw CommandException.badUsage("--set can't be used with --input; edit the folder's settings.csv");
             }
-            if (program.equals("catloss")) {
+            if (program.endsWith("catloss")) {
                 throw CommandException.badUsage(
                         "--set can't be used with catloss; write an input with `idem generate`, and edit its settings.csv");
             }
@@ -94,6 +94,6 @@ final class ProgramOptions {
         if (input != null) {
             return new FolderInput(input);
         }
-        return program.equals("catloss") ? new MemoryInput(Generator.inMemory(Size.SMALL, 1)) : MemoryInput.EMPTY;
+        return program.endsWith("catloss") ? new MemoryInput(Generator.inMemory(Size.SMALL, 1)) : MemoryInput.EMPTY;
     }
 }

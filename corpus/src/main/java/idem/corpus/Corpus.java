@@ -13,7 +13,13 @@ public final class Corpus {
     /** {@return everyday Java, which must publish what it computes as plain Java} */
     public static List<Class<? extends Scenario>> ordinary() {
         return within(
-                Scenario.class, Language.class, Libraries.class, LookupTables.class, Reports.class, Waiting.class);
+                Scenario.class,
+                Language.class,
+                Libraries.class,
+                LookupTables.class,
+                Reports.class,
+                Waiting.class,
+                Kernels.class);
     }
 
     /** {@return code that varies as plain Java, but is accepted because a rewrite makes it stable} */
@@ -34,7 +40,8 @@ public final class Corpus {
                 MutableStatics.class,
                 BadWaits.class,
                 Disguises.class,
-                Detours.class);
+                Detours.class,
+                BadKernels.class);
     }
 
     /** {@return programs that try to give two answers, and must be refused or give one; each has an {@link Ends}} */

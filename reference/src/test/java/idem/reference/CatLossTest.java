@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import idem.api.Program;
 import idem.examples.catloss.CatLoss;
 import idem.examples.catloss.EagerCatLoss;
+import idem.examples.catloss.LanesCatLoss;
 import idem.verifier.FolderInput;
 import idem.verifier.outcome.Outcome;
 import idem.workloads.Expected;
@@ -65,9 +66,11 @@ class CatLossTest {
             throws IOException {
         writeInput(periods, regions, books, policies, events, FEW_SAMPLES);
         assertAgreesWithThePlainLoop(CatLoss.class);
+        assertAgreesWithThePlainLoop(LanesCatLoss.class);
         writeInput(periods, regions, books, policies, events, SAMPLES_FOR_BURSTS);
         assertAgreesWithThePlainLoop(CatLoss.class);
         assertAgreesWithThePlainLoop(EagerCatLoss.class);
+        assertAgreesWithThePlainLoop(LanesCatLoss.class);
     }
 
     private void assertAgreesWithThePlainLoop(Class<? extends Program> program) throws IOException {

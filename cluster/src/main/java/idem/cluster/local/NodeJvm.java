@@ -43,6 +43,8 @@ public final class NodeJvm {
             "-XX:CompileCommand=CompileThresholdScaling,sun.security.provider.DigestBase::implCompressMultiBlock0,0.01",
             // This one hashes every snapshot, and is ten times as slow until it is optimized.
             "-XX:CompileCommand=CompileThresholdScaling,com.dynatrace.hash4j.*::*,0.02",
+            // A program's kernel allocates every one of its vectors until it is optimized.
+            "-XX:CompileCommand=CompileThresholdScaling,jdk.incubator.vector.Kernel*::run,0.01",
             // Compiled together with all that they call, these would hold up hotter methods for seconds.
             "-XX:CompileCommand=dontinline,idem.engine.links.Links::*",
             "-XX:CompileCommand=dontinline,idem.engine.shard.Shard::*",

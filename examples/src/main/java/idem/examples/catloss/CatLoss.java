@@ -6,16 +6,25 @@ import idem.api.Sender;
 import idem.api.Wiring;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.BiFunction;
 
 /** Reads the portfolio and the catalogue, and wires one object for each peril, region, policy and book. */
 public final class CatLoss implements Program {
     @Override
     public void wire(Wiring wiring) {
         Settings settings = Settings.read(wiring.input());
-        wire(wiring, settings, Lookahead.suitedTo(settings));
+        Lookahead lookahead = Lookahead.suitedTo(settings);
+        wire(
+                wiring,
+                settings,
+                lookahead,
+                (sampler, claimant) -> lookahead.lag() == 0
+                        ? new SampledPolicy(sampler, claimant)
+                        : new LaggingPolicy(sampler, claimant, lookahead, false));
     }
 
-    static void wire(Wiring wiring, Settings settings, Lookahead lookahead) {
+    static void wire(
+            Wiring wiring, Settings settings, Lookahead lookahead, BiFunction<Sampler, Claimant, Policy> newPolicy) {
         List<Treaty> treaties = Treaty.read(wiring.input());
         List<Cover> covers = Cover.read(wiring.input(), settings, treaties.size());
         Events events = Events.read(wiring.input(), settings);
@@ -45,11 +54,7 @@ public final class CatLoss implements Program {
             Cover cover = covers.get(id);
             var sampler = new Sampler(settings.seed(), id, cover.fragility(), settings.samples());
             var claimant = new Claimant(sampler, cover, books[cover.book()]);
-            wiring.define(
-                    policies[id],
-                    lookahead.lag() == 0
-                            ? new SampledPolicy(sampler, claimant)
-                            : new LaggingPolicy(sampler, claimant, lookahead));
+            wiring.define(policies[id], newPolicy.apply(sampler, claimant));
         }
         for (Peril peril : perils) {
             wiring.define(peril, new CoastalPeril(regions));

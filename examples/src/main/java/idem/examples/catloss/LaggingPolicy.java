@@ -13,6 +13,7 @@ final class LaggingPolicy implements Policy {
     private final Sampler sampler;
     private final Claimant claimant;
     private final Lookahead lookahead;
+    private final boolean inLanes;
     private final Queue<Unclaimed> unclaimed = new ArrayDeque<>();
     private Impacts.Builder intensities = new Impacts.Builder();
     private Future<Double> periodIndex = Future.of(1.0);
@@ -29,12 +30,17 @@ final class LaggingPolicy implements Policy {
             }
             return new Impacts(intensities.steps(), shares);
         }
+
+        Impacts damagesInLanes() {
+            return new Impacts(intensities.steps(), sampler.damagesInLanes(intensities));
+        }
     }
 
-    LaggingPolicy(Sampler sampler, Claimant claimant, Lookahead lookahead) {
+    LaggingPolicy(Sampler sampler, Claimant claimant, Lookahead lookahead, boolean inLanes) {
         this.sampler = sampler;
         this.claimant = claimant;
         this.lookahead = lookahead;
+        this.inLanes = inLanes;
     }
 
     @Override
@@ -45,7 +51,9 @@ final class LaggingPolicy implements Policy {
 
     @Override
     public void endPeriod(int nextEvent) {
-        Future<Impacts> damages = Idem.task(Sampling::damages, new Sampling(sampler, intensities.build()));
+        var sampling = new Sampling(sampler, intensities.build());
+        Future<Impacts> damages =
+                inLanes ? Idem.task(Sampling::damagesInLanes, sampling) : Idem.task(Sampling::damages, sampling);
         intensities = new Impacts.Builder();
         unclaimed.add(new Unclaimed(damages, periodIndex, nextEvent));
         periodsEnded++;

@@ -8,6 +8,7 @@ import idem.verifier.flow.FlowCheck;
 import idem.verifier.heap.FieldNote;
 import idem.verifier.refusal.Refusal;
 import idem.verifier.refusal.RefusalCode;
+import idem.verifier.rewrite.KernelCall;
 import idem.verifier.rewrite.Rewriter;
 import idem.verifier.rewrite.SharedReads;
 import idem.verifier.rewrite.StaticAccess;
@@ -74,12 +75,17 @@ public final class CodeCheck {
                 reachability.methods(),
                 reachability.instantiated().keySet(),
                 findings);
+        List<KernelCall> kernelCalls = KernelCall.in(reachability.methods(), hierarchy, findings);
 
         outline.prune(findings.offenders());
         List<MethodInsnNode> sharedReads = SharedReads.in(outline.classes(), hierarchy);
         rewritten.put(FieldNote.CLASS, StaticAccess.redirect(outline.classes(), hierarchy));
         WaitGuards.addTo(outline.classes(), hierarchy);
         sharedReads.forEach(SharedReads::share);
+        // The analyses above must see what the kernels do to their arrays.
+        kernelCalls.stream()
+                .filter(call -> !findings.offenders().contains(call.caller()))
+                .forEach(KernelCall::link);
         for (ClassNode type : outline.classes()) {
             rewritten.put(type.name.replace('/', '.'), Rewriter.rewrite(type, hierarchy));
         }

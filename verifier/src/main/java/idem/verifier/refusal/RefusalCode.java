@@ -42,6 +42,8 @@ public enum RefusalCode {
     STATIC_STATE,
     /** The code waits in a frame that can't be suspended. */
     CANNOT_WAIT,
+    /** A kernel does what vectors can't do exactly, or the code uses the Vector API itself. */
+    NOT_LANE_WISE,
     /** A class or member that the code needs is not in the jar. */
     MISSING_CODE,
     /** A class file is corrupt, or is not what a Java compiler would produce. */

@@ -22,6 +22,12 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.objectweb.asm.ClassReader;
+import org.objectweb.asm.ClassWriter;
+import org.objectweb.asm.Opcodes;
+import org.objectweb.asm.Type;
+import org.objectweb.asm.commons.ClassRemapper;
+import org.objectweb.asm.commons.SimpleRemapper;
 
 class CodeCheckTest {
     @ParameterizedTest
@@ -108,6 +114,36 @@ class CodeCheckTest {
     @ValueSource(classes = {CountingConsumer.class, DrainedStream.class, DrainedIterator.class})
     void refusesAConstantThatTheJdkChangesByUsingIt(Class<? extends Scenario> scenario) {
         assertThat(refusalsOf(scenario)).map(Refusal::code).containsExactly(RefusalCode.STATIC_STATE);
+    }
+
+    public static final class Widest extends Scenario {
+        @Override
+        public Object compute() {
+            return Species.SPECIES_PREFERRED;
+        }
+
+        /** Takes the place of a class that can't be named without an option for the compiler. */
+        static final class Species {
+            static final Object SPECIES_PREFERRED = new Object();
+        }
+    }
+
+    @Test
+    void refusesTheVectorApiAndPointsToLanes() {
+        ProgramSource source = ProgramSource.ofClass(Widest.class);
+        String name = Widest.class.getName();
+        ClassWriter vectorised = new ClassWriter(0);
+        var toVectors = new SimpleRemapper(
+                Opcodes.ASM9, Type.getInternalName(Widest.Species.class), "jdk/incubator/vector/LongVector");
+        new ClassReader(source.classFile(name)).accept(new ClassRemapper(vectorised, toVectors), 0);
+
+        CheckedCode code =
+                CodeCheck.check(name, type -> type.equals(name) ? vectorised.toByteArray() : source.classFile(type));
+
+        assertThat(code.refusals()).singleElement().satisfies(refusal -> {
+            assertThat(refusal.code()).isEqualTo(RefusalCode.NOT_LANE_WISE);
+            assertThat(refusal.advice()).contains("Lanes.forEach");
+        });
     }
 
     @Test

@@ -1,0 +1,262 @@
+package idem.verifier.rewrite;
+
+import idem.verifier.classes.Hierarchy;
+import idem.verifier.classes.MalformedClassException;
+import idem.verifier.classes.Method;
+import idem.verifier.classes.Site;
+import idem.verifier.runtime.kernel.Operation;
+import idem.verifier.runtime.kernel.Step;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.objectweb.asm.Opcodes;
+import org.objectweb.asm.Type;
+import org.objectweb.asm.tree.AbstractInsnNode;
+import org.objectweb.asm.tree.FieldInsnNode;
+import org.objectweb.asm.tree.FieldNode;
+import org.objectweb.asm.tree.InsnNode;
+import org.objectweb.asm.tree.IntInsnNode;
+import org.objectweb.asm.tree.JumpInsnNode;
+import org.objectweb.asm.tree.LdcInsnNode;
+import org.objectweb.asm.tree.MethodInsnNode;
+import org.objectweb.asm.tree.analysis.AnalyzerException;
+import org.objectweb.asm.tree.analysis.Frame;
+import org.objectweb.asm.tree.analysis.Interpreter;
+import org.objectweb.asm.tree.analysis.Value;
+
+/** Runs a kernel and the static methods that it calls on symbols, and so finds the one list of steps that every lane takes. */
+final class KernelTracer extends Interpreter<KernelTracer.Symbol> {
+    /** The JIT must inline dozens of methods for each step, and leaves vectors as objects if it runs out of room. */
+    private static final int MOST_STEPS = 200;
+
+    private static final int MOST_CALLS = 1000;
+    private static final Set<String> CAPTURED_TYPES = Set.of("I", "J", "D", "[J", "[D");
+    private static final Symbol LANE = new Symbol(-1, Type.INT_TYPE);
+    private static final Symbol LAMBDA = new Symbol(-2, Type.getType(Object.class));
+    private static final Symbol UNSET = new Symbol(-3, Type.getType(Object.class));
+
+    private final Site forEach;
+    private final Hierarchy hierarchy;
+    private final List<FieldNode> captures;
+    private final List<Step> steps = new ArrayList<>();
+    private final Deque<Method> running = new ArrayDeque<>();
+    private int calls;
+
+    /** A value of the kernel, numbered as in {@link Step}. */
+    record Symbol(int number, Type type) implements Value {
+        @Override
+        public int getSize() {
+            return Math.max(1, type.getSize());
+        }
+    }
+
+    /** Says why a kernel is refused. */
+    static final class Unfit extends RuntimeException {
+        final Site site;
+        final String problem;
+        final String advice;
+
+        Unfit(Site site, String problem, String advice) {
+            this.site = site;
+            this.problem = problem;
+            this.advice = advice;
+        }
+    }
+
+    private KernelTracer(Site forEach, List<FieldNode> captures, Hierarchy hierarchy) {
+        super(Opcodes.ASM9);
+        this.forEach = forEach;
+        this.captures = captures;
+        this.hierarchy = hierarchy;
+    }
+
+    /** Traces the method of a lambda's class, or throws {@link Unfit}. */
+    static List<Step> trace(Site forEach, Method kernel, Hierarchy hierarchy) {
+        for (FieldNode capture : kernel.owner().fields) {
+            if (!CAPTURED_TYPES.contains(capture.desc)) {
+                throw new Unfit(
+                        forEach,
+                        "the kernel captures a " + Type.getType(capture.desc).getClassName(),
+                        "copy what it needs into local variables of the types long[], double[], int, long and double.");
+            }
+        }
+        var tracer = new KernelTracer(forEach, kernel.owner().fields, hierarchy);
+        tracer.run(kernel, List.of(LAMBDA, LANE));
+        return tracer.steps;
+    }
+
+    private Symbol run(Method method, List<? extends Symbol> arguments) {
+        if (running.contains(method) || ++calls > MOST_CALLS) {
+            throw tooLong();
+        }
+        running.push(method);
+        var frame = new Frame<Symbol>(method.node().maxLocals, method.node().maxStack);
+        for (int slot = 0; slot < frame.getLocals(); slot++) {
+            frame.setLocal(slot, UNSET);
+        }
+        int slot = 0;
+        for (Symbol argument : arguments) {
+            frame.setLocal(slot, argument);
+            slot += argument.getSize();
+        }
+        try {
+            for (AbstractInsnNode instruction : method.node().instructions) {
+                int opcode = instruction.getOpcode();
+                if (instruction instanceof JumpInsnNode
+                        || !method.node().tryCatchBlocks.isEmpty()) {
+                    throw branches(instruction);
+                } else if (opcode >= Opcodes.IRETURN && opcode <= Opcodes.RETURN) {
+                    running.pop();
+                    return opcode == Opcodes.RETURN ? UNSET : frame.pop();
+                } else if (opcode >= 0) {
+                    frame.execute(instruction, this);
+                }
+            }
+        } catch (AnalyzerException e) {
+            throw new MalformedClassException(method.owner().name, "the code of " + method + " does not verify");
+        }
+        throw new Unfit(forEach, method + " has no code", "do the computation in Java.");
+    }
+
+    @Override
+    public Symbol newOperation(AbstractInsnNode instruction) {
+        int opcode = instruction.getOpcode();
+        Object constant = switch (instruction) {
+            case LdcInsnNode load -> load.cst;
+            case IntInsnNode push -> push.operand;
+            default -> {
+                if (opcode >= Opcodes.ICONST_M1 && opcode <= Opcodes.ICONST_5) {
+                    yield opcode - Opcodes.ICONST_0;
+                } else if (opcode == Opcodes.LCONST_0 || opcode == Opcodes.LCONST_1) {
+                    yield (long) opcode - Opcodes.LCONST_0;
+                } else if (opcode == Opcodes.DCONST_0 || opcode == Opcodes.DCONST_1) {
+                    yield (double) opcode - Opcodes.DCONST_0;
+                }
+                throw unknown(instruction);
+            }
+        };
+        return switch (constant) {
+            case Integer value -> add(Operation.INT_CONSTANT, value, 0);
+            case Long value -> add(Operation.LONG_CONSTANT, value, 0);
+            case Double value -> add(Operation.DOUBLE_CONSTANT, Double.doubleToLongBits(value), 0);
+            default -> throw unknown(instruction);
+        };
+    }
+
+    @Override
+    public Symbol unaryOperation(AbstractInsnNode instruction, Symbol value) {
+        if (value.equals(LAMBDA) && instruction instanceof FieldInsnNode capture) {
+            int number = captures.stream().map(field -> field.name).toList().indexOf(capture.name);
+            return new Symbol(number, Type.getType(capture.desc));
+        } else if (instruction.getOpcode() == Opcodes.I2D) {
+            return add(Operation.LONG_TO_DOUBLE, unaryOperation(new InsnNode(Opcodes.I2L), value).number, 0);
+        } else if (instruction.getOpcode() == Opcodes.I2L && value.equals(LANE)) {
+            return add(Operation.LANE, 0, 0);
+        }
+        return apply(instruction, List.of(value));
+    }
+
+    @Override
+    public Symbol binaryOperation(AbstractInsnNode instruction, Symbol first, Symbol second) {
+        if (instruction.getOpcode() >= Opcodes.LCMP && instruction.getOpcode() <= Opcodes.DCMPG) {
+            throw branches(instruction);
+        } else if (first.type.getSort() == Type.ARRAY) {
+            requireLane(instruction, second);
+            return apply(instruction, List.of(first));
+        }
+        return apply(instruction, List.of(first, second));
+    }
+
+    @Override
+    public Symbol ternaryOperation(AbstractInsnNode instruction, Symbol array, Symbol index, Symbol value) {
+        requireLane(instruction, index);
+        return apply(instruction, List.of(array, value));
+    }
+
+    @Override
+    public Symbol naryOperation(AbstractInsnNode instruction, List<? extends Symbol> values) {
+        Method called = instruction instanceof MethodInsnNode call ? hierarchy.resolve(call) : null;
+        return called != null && called.isProgram() && called.is(Opcodes.ACC_STATIC)
+                ? run(called, values)
+                : apply(instruction, values);
+    }
+
+    @Override
+    public Symbol newValue(@Nullable Type type) {
+        return UNSET;
+    }
+
+    @Override
+    public Symbol copyOperation(AbstractInsnNode instruction, Symbol value) {
+        return value;
+    }
+
+    @Override
+    public void returnOperation(AbstractInsnNode instruction, Symbol value, Symbol expected) {}
+
+    @Override
+    public Symbol merge(Symbol first, Symbol second) {
+        throw new IllegalStateException("a kernel has only one path");
+    }
+
+    /** The types are checked here, since the JVM does not verify the vector loop. */
+    private Symbol apply(AbstractInsnNode instruction, List<? extends Symbol> operands) {
+        List<Type> types = operands.stream().map(Symbol::type).toList();
+        Operation operation = Stream.of(Operation.values())
+                .filter(known ->
+                        known.matches(instruction) && List.of(known.operands()).equals(types))
+                .filter(_ -> !operands.contains(LANE))
+                .findFirst()
+                .orElseThrow(() -> unknown(instruction));
+        return add(operation, operands.getFirst().number(), operands.getLast().number());
+    }
+
+    private Symbol add(Operation operation, long first, int second) {
+        if (steps.size() == MOST_STEPS) {
+            throw tooLong();
+        }
+        steps.add(new Step(operation, first, second));
+        return new Symbol(captures.size() + steps.size() - 1, operation.result());
+    }
+
+    private void requireLane(AbstractInsnNode instruction, Symbol index) {
+        if (!index.equals(LANE)) {
+            throw unfit(
+                    instruction,
+                    "a kernel indexes an array by something other than its lane",
+                    "give each lane an element of its own, and combine lanes in an ordinary loop afterwards.");
+        }
+    }
+
+    private Unfit branches(AbstractInsnNode instruction) {
+        return unfit(
+                instruction,
+                "a kernel has a branch, a loop or a handler",
+                "use Math.min and Math.max, and put loops around the call of Lanes.forEach.");
+    }
+
+    private Unfit unknown(AbstractInsnNode instruction) {
+        String what = instruction instanceof MethodInsnNode call
+                ? Method.shortName(call.owner) + "." + call.name
+                : "an operation";
+        return unfit(
+                instruction,
+                "a kernel uses " + what + ", which has no exact and fast form in vectors",
+                "keep to the arithmetic on longs and doubles that Lanes.forEach lists, and do the rest outside it.");
+    }
+
+    private Unfit tooLong() {
+        return new Unfit(
+                forEach,
+                "the kernel is recursive, or has more than " + MOST_STEPS + " operations and constants",
+                "split it into several, which pass their values in arrays.");
+    }
+
+    private Unfit unfit(AbstractInsnNode instruction, String problem, String advice) {
+        return new Unfit(new Site(running.getFirst(), instruction), problem, advice);
+    }
+}
