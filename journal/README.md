@@ -38,6 +38,8 @@ describes the code as it was then. For how it is now, read [ARCHITECTURE.md](../
 - [what-checkpoints-cost](what-checkpoints-cost.md): their disk and time, and the remedies.
 - [bounding-the-replay](bounding-the-replay.md): timing checkpoints so that a loss at any moment is soon made good.
 - [interim-checkpoints](interim-checkpoints.md): moves that copy first, hubs that checkpoint by themselves, and the other waits after a fault.
+- [successors](successors.md): sending changes to another node's memory, and starting it before the verdict; five designs, all built and measured.
+- [what-a-fault-waits-for](what-a-fault-waits-for.md): each fault on 600 VMs, traced twice, and the waits that went.
 - [blob-store](blob-store.md): three copies of everything, despite slow, dead and rotting disks.
 
 ## Placement

@@ -5,7 +5,8 @@ shards moved or nodes returned. A commit needs every shard, so it was seldom rec
 stood still while it was fetched and replayed.
 
 ## Options
-Only the last was built. The rest is reasoning.
+Only the last was built, and the rest was reasoning. The first and the third have [since been tried](successors.md), and interims now go to a
+successor's memory, not to disks.
 
 | option | why not |
 | --- | --- |
