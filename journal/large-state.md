@@ -71,8 +71,10 @@ to rebuild, and 1 s to replay. The heap holds 870 MB for a map that we reckon at
 - **The loss.** A successor that had rebuilt the state beforehand, and applied each checkpoint's blocks to it, would only have to
   replay. We did not find out why two layouts took longer; the machine's host was overloaded at the time.
 - **The JVM's own collections** of such a heap took up to 1.3 s of one checkpoint. Three of the seven runs
-  without a fault had a recovery all the same, and two runs with one rolled back 180 and 216 shards where 36 is usual. We did not find
-  the cause; such a pause may have had a node taken for dead.
+  without a fault had a recovery all the same, and two runs with one rolled back 180 and 216 shards where 36 is usual. In a later run
+  with the collector's log, four healthy nodes were suspected, and the nodes' own collections (`node/Tidying`) took 1.0 to 2.2 s. A node now stops those once one has
+  taken 0.4 s. The same input then had one such verdict, and took 58 s in place of 84 (one run each, on a shared machine). That one followed a restore, which made a
+  collection eight times as long as the last.
 
 ## The main job
 Its objects are small, and are written whole as before. With 200 policies on a one-core node, a checkpoint took about 65 ms of CPU

@@ -1,6 +1,7 @@
 package idem.cluster.node;
 
 import com.sun.management.HotSpotDiagnosticMXBean;
+import java.lang.management.GarbageCollectorMXBean;
 import java.lang.management.ManagementFactory;
 import java.lang.management.MemoryPoolMXBean;
 import java.lang.management.MemoryType;
@@ -22,10 +23,6 @@ final class Heap {
     private static final double NEARLY_FULL = 0.75;
 
     private static final double OLD_NEARLY_FULL = 0.9;
-    /** Twice a crowded node's young generation. */
-    private static final long CROWDED_GARBAGE_BYTES = 12 << 20;
-
-    private static final long ROOMY_GARBAGE_BYTES = 384 << 20;
 
     private static final int RESERVE_CHUNK_BYTES = 256 << 10;
     private static final long MOST_RESERVE_BYTES = 32 << 20;
@@ -36,14 +33,16 @@ final class Heap {
             .filter(pool -> pool.getType() == MemoryType.HEAP && pool.isUsageThresholdSupported())
             .toList();
 
-    /** What the JVM touched of them as it started. Garbage costs nothing there. */
-    private final long touchedOldBytes = isPreTouched()
-            ? oldPools.stream().mapToLong(pool -> pool.getUsage().getInit()).sum()
-            : 0;
+    private final Tidying tidying = new Tidying(
+            Crowding.isCrowded(),
+            isPreTouched()
+                    ? oldPools.stream()
+                            .mapToLong(pool -> pool.getUsage().getInit())
+                            .sum()
+                    : 0);
 
     private final ReferenceQueue<byte[][]> spent = new ReferenceQueue<>();
     private @Nullable SoftReference<byte[][]> reserve;
-    private long tidiedBytes;
 
     long maxBytes() {
         return maxBytes;
@@ -64,16 +63,11 @@ final class Heap {
         var _ = new SoftReference<>(new byte[0][], spent).enqueue();
     }
 
-    /**
-     * The JVM would let old garbage grow until it filled the heap. A crowded machine has no room for that, and on any
-     * other, memory that is touched for the first time makes the pauses many times as long.
-     */
     void tidy() {
-        boolean due = Crowding.isCrowded()
-                ? usedBytes() > tidiedBytes + Math.max(tidiedBytes / 2, CROWDED_GARBAGE_BYTES)
-                : oldBytes() > Math.max(touchedOldBytes, tidiedBytes + Math.max(tidiedBytes, ROOMY_GARBAGE_BYTES));
-        if (due) {
-            tidiedBytes = liveBytes();
+        if (tidying.isDue(usedBytes(), oldBytes())) {
+            long beforeMs = pausedMs();
+            long liveBytes = liveBytes();
+            tidying.done(liveBytes, pausedMs() - beforeMs);
         }
     }
 
@@ -101,6 +95,12 @@ final class Heap {
         return Boolean.parseBoolean(ManagementFactory.getPlatformMXBean(HotSpotDiagnosticMXBean.class)
                 .getVMOption("AlwaysPreTouch")
                 .getValue());
+    }
+
+    private static long pausedMs() {
+        return ManagementFactory.getGarbageCollectorMXBeans().stream()
+                .mapToLong(GarbageCollectorMXBean::getCollectionTime)
+                .sum();
     }
 
     private static long usedBytes() {
