@@ -52,16 +52,25 @@ a test's seed: `fanout` at the simulator's slowest pace got stuck for 3 of 8 see
 to stand for signs of life, judges probed more, so two that judge each other no longer take turns.
 
 ## On VMs
-Under the standard faults, one run each. Lending tasks and other changes came between the rows of a pair, so the times are not this work's alone.
+Under the standard faults. Lending tasks and other changes came between the rows of a pair, so the times are not this work's alone.
 
 | VMs | | seconds | packets | KB | `network` on the critical path, s |
 | --- | --- | --- | --- | --- | --- |
 | 64 | before | 80.4 | 68 | 737 | 13.7 |
-| 64 | after | 68.4 | 56 | 791 | 6.0 |
+| 64 | after, three runs | 68.4 to 73.6 | 50 to 56 | 685 to 791 | 6.0 in the first |
 | 200 | before | 100.4 | 93 | 724 | 30.2 |
 | 200 | after | 80.4 and 76.9 | 67 and 79 | 631 and 711 | 17.9 and 15.0 |
+| 600 | before | 204.2 | 226 | 1,201 | 49.6 |
+| 600 | after, three runs | 75.9 to 85.7 | 83 to 101 | 650 to 736 | 22.5 to 28.7 |
 
-The target of 60 packets is met on 64, and that of 450 KB is missed. The loop alone was not timed again.
+The target of 60 packets is met on 64, and that of 450 KB is missed. So is that of 20 s for the loop alone, which took 36.7 s in one run without faults, where it had
+taken 54. It sent 77 packets and 431 KB a period. Of 33.9 s on its critical path, 18.3 were hops, most of them of 20 to 100 ms where the wire takes 2, and 5.6 were waits for a
+core. Only 2.7 s of the hops ended at the group's node. We did not find out what a hop waits for. The cores were 41% idle, and tunnels and the kernel took 23%.
+
+**A stall that we could not explain.** On 600, some 20 to 35 hops of a run took 0.2 to 0.4 s, which is 7 to 11 s of the path. Most carried claims, and the same few connections
+recur. They were there before this work, and they look like one of TCP's timers: a lost segment, or a window smaller than the VMs' segments of 60 KB. Some 700,000 messages through a local
+tunnel with that MTU never stalled so unless it dropped packets. Then a least timeout of 50 ms (`TCP_RTO_MIN_US`) halved the worst delay, for 15% more retransmissions. It has not been tried on VMs, so
+it is not built in. The harness now records the kernel's counters, which will tell the two causes apart.
 
 **What 450 KB would need.** In the simulated ninth, requests alone are 280 KB over their two hops: 110 of assessments, 55 of claims, and the rest the books' totals
 and the strikes, which a ninth does not shrink. That leaves 57 KB for each of three copies, which is one period's assessments, packed. Checkpoints hold each of them up to three times:
