@@ -13,11 +13,16 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.LongSupplier;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 
 /**
  * Watches a few neighbours, and accuses those that are silent. Any byte from a node counts as a sign of life, so one that
  * sends or passes on data is never probed.
+ *
+ * <p>From outside, a long collection looks like a failure. So a node gives its own judges notice of one that is near, and they
+ * wait that much longer. Evicting it would cost more than the wait, since all of that heap would be rebuilt elsewhere.
  */
 final class FailureDetector {
     private static final long TICK_MS = 100;
@@ -33,11 +38,18 @@ final class FailureDetector {
     /** A complaint that the leader ignores for this long has probably gone to one that has fallen. */
     private static final long UNHEEDED_MS = 10_000;
 
+    /** A notice lapses after so many ticks in which its node was heard. Silence does not age it. */
+    private static final int NOTICE_TICKS = 8;
+    /** The leader gives up on a node that nobody accuses after as long. */
+    private static final long LONGEST_PAUSE_MS = 8_000;
+
     private static final class Watch {
         final NodeRecord node;
         long bytes;
         long quietMs;
         long excusedUntilMs;
+        long noticedPauseMs;
+        int noticeTicksLeft;
         boolean refused;
         boolean accused;
         /** Whether the last probe between the two was that node's. */
@@ -46,11 +58,17 @@ final class FailureDetector {
         Watch(NodeRecord node) {
             this.node = node;
         }
+
+        /** Returns the silence that neither the wait for a probe nor a notice explains. */
+        long lateMs() {
+            return quietMs - REPEAT_MS - (noticeTicksLeft > 0 ? noticedPauseMs : 0);
+        }
     }
 
     private final Transport transport;
     private final Loop loop;
     private final Health.Listener listener;
+    private final LongSupplier comingPauseMs;
     private final AdaptiveTimeout timeout;
     /** When each other voter last said that it misses the leader. */
     private final Map<Address, Long> secondedMs = new HashMap<>();
@@ -63,8 +81,9 @@ final class FailureDetector {
     private long heardAnyoneMs;
     private long contentMs;
 
-    FailureDetector(Transport transport, Duties first, Health.Listener listener) {
+    FailureDetector(Transport transport, Duties first, LongSupplier comingPauseMs, Health.Listener listener) {
         this.transport = transport;
+        this.comingPauseMs = comingPauseMs;
         this.listener = listener;
         duties = first;
         loop = transport.loop();
@@ -109,6 +128,14 @@ final class FailureDetector {
         }
     }
 
+    void noticeFrom(Address peer, long pauseMs) {
+        Watch watch = watches.get(peer);
+        if (watch != null) {
+            watch.noticedPauseMs = Math.min(pauseMs, LONGEST_PAUSE_MS);
+            watch.noticeTicksLeft = NOTICE_TICKS;
+        }
+    }
+
     void refused(Address peer) {
         Watch watch = watches.get(peer);
         if (watch != null && !watch.refused) {
@@ -141,6 +168,9 @@ final class FailureDetector {
         timeout.observe(Duration.ofNanos(nowNs - tickedNs).minus(tickLength()).toMillis());
         tickedNs = nowNs;
         nowMs += TICK_MS;
+        if (nowMs % REPEAT_MS == 0) {
+            giveNotice();
+        }
         boolean news = false;
         for (Watch watch : watches.values()) {
             news |= review(watch);
@@ -158,11 +188,25 @@ final class FailureDetector {
         }
     }
 
+    private void giveNotice() {
+        long pauseMs = comingPauseMs.getAsLong();
+        if (pauseMs > 0) {
+            Address self = duties.self().address();
+            byte[] notice = new Signal.Notice(pauseMs).encode();
+            List<Address> fellowVoters = duties.voters().contains(self) ? duties.voters() : List.of();
+            Stream.concat(transport.grid().judgesOf(self).stream(), fellowVoters.stream())
+                    .filter(judge -> !judge.equals(self))
+                    .distinct()
+                    .forEach(judge -> transport.send(judge, Service.HEALTH, Label.NONE, notice));
+        }
+    }
+
     /** Says whether the node has just become overdue. */
     private boolean review(Watch watch) {
         long bytes = bytesFrom(watch.node);
         if (bytes != watch.bytes) {
-            timeout.observe(nowMs < watch.excusedUntilMs ? 0 : watch.quietMs - REPEAT_MS);
+            timeout.observe(nowMs < watch.excusedUntilMs ? 0 : watch.lateMs());
+            watch.noticeTicksLeft = Math.max(0, watch.noticeTicksLeft - 1);
             watch.bytes = bytes;
             watch.quietMs = 0;
             watch.refused = false;
@@ -175,7 +219,7 @@ final class FailureDetector {
             watch.probesFirst = false;
             probe(watch.node.address());
         }
-        boolean due = !watch.accused && nowMs >= watch.excusedUntilMs && watch.quietMs - REPEAT_MS >= timeout.millis();
+        boolean due = !watch.accused && nowMs >= watch.excusedUntilMs && watch.lateMs() >= timeout.millis();
         watch.accused |= due;
         return due;
     }

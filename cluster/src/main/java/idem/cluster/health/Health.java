@@ -13,6 +13,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** One node's part in finding failures. Any thread may call it. */
@@ -40,12 +41,15 @@ public final class Health implements LinkListener {
     private final Transport transport;
     private final Loop loop;
     private final Listener listener;
+    private final LongSupplier comingPauseMs;
     private @Nullable FailureDetector detector;
     private @Nullable CutDetector verdicts;
     private int self = -1;
 
-    public Health(Transport transport, Listener listener) {
+    /** @param comingPauseMs see {@link idem.cluster.node.Machine#comingPauseMs} */
+    public Health(Transport transport, LongSupplier comingPauseMs, Listener listener) {
         this.transport = transport;
+        this.comingPauseMs = comingPauseMs;
         this.listener = listener;
         loop = transport.loop();
         transport.addListener(this);
@@ -59,7 +63,7 @@ public final class Health implements LinkListener {
         loop.execute(() -> {
             self = duties.self().node();
             if (detector == null) {
-                detector = new FailureDetector(transport, duties, listener);
+                detector = new FailureDetector(transport, duties, comingPauseMs, listener);
             } else {
                 detector.follow(duties);
             }
@@ -95,6 +99,7 @@ public final class Health implements LinkListener {
                 asJudge(judge -> judge.probedBy(from));
             }
             case Signal.Echo _ -> {}
+            case Signal.Notice(long pauseMs) -> asJudge(judge -> judge.noticeFrom(from, pauseMs));
             case Signal.LeaderSilent(long term) -> asJudge(judge -> judge.seconded(from, term));
             case Signal.Challenge(int node, long sinceNs) -> {
                 if (node == self) {

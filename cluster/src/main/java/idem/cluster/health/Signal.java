@@ -12,6 +12,9 @@ sealed interface Signal {
 
     record Echo() implements Signal {}
 
+    /** To its judges, from a node that may soon stand still for so long, as in a full collection of a large heap. */
+    record Notice(long pauseMs) implements Signal {}
+
     /**
      * From a judge to the leader. A judge that hears nobody at all names only itself.
      *

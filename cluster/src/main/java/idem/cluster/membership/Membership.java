@@ -19,6 +19,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -73,6 +74,7 @@ public final class Membership {
     /**
      * @param history see {@link idem.cluster.ledger.Roster#history}; 0 if the disk has never joined
      * @param crowded whether hundreds of nodes share this machine, and must spare its sockets and cores
+     * @param comingPauseMs see {@link idem.cluster.node.Machine#comingPauseMs}
      */
     public Membership(
             ClusterConfig config,
@@ -82,6 +84,7 @@ public final class Membership {
             Seats seats,
             Loop loop,
             boolean crowded,
+            LongSupplier comingPauseMs,
             Listener listener) {
         this.config = config;
         this.who = who;
@@ -96,7 +99,7 @@ public final class Membership {
         search = new LeaderSearch(config, calls, directory, loop);
         joiner = new Joiner(calls, search, loop, events);
         gossip = new Gossip(transport, directory, events, loop, crowded);
-        health = new Health(transport, events);
+        health = new Health(transport, comingPauseMs, events);
     }
 
     public void start() {

@@ -57,7 +57,15 @@ public final class ClusterMember implements AutoCloseable {
         storing = machine.newLoop("store");
         control = new ControlLoop(config, transport, machine, events, this::membership);
         membership = new Membership(
-                config, who, machine.history(), transport, control.seats(), loop, machine.isCrowded(), events);
+                config,
+                who,
+                machine.history(),
+                transport,
+                control.seats(),
+                loop,
+                machine.isCrowded(),
+                machine::comingPauseMs,
+                events);
         indexFollower = new IndexFollower(machine.index(), calls, loop);
     }
 

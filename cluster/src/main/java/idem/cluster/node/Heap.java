@@ -1,7 +1,6 @@
 package idem.cluster.node;
 
 import com.sun.management.HotSpotDiagnosticMXBean;
-import java.lang.management.GarbageCollectorMXBean;
 import java.lang.management.ManagementFactory;
 import java.lang.management.MemoryPoolMXBean;
 import java.lang.management.MemoryType;
@@ -9,6 +8,8 @@ import java.lang.management.MemoryUsage;
 import java.lang.ref.ReferenceQueue;
 import java.lang.ref.SoftReference;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -23,6 +24,14 @@ final class Heap {
     private static final double NEARLY_FULL = 0.75;
 
     private static final double OLD_NEARLY_FULL = 0.9;
+
+    /** A node's judges wait over twice as long as this in any case. */
+    private static final long NOTEWORTHY_PAUSE_MS = 400;
+    /** The time that it takes to tell them of a longer one. */
+    private static final long NOTICE_NS = TimeUnit.MILLISECONDS.toNanos(350);
+
+    /** On a busy machine, the same collection may take this many times as long. */
+    private static final int PAUSE_MARGIN = 2;
 
     private static final int RESERVE_CHUNK_BYTES = 256 << 10;
     private static final long MOST_RESERVE_BYTES = 32 << 20;
@@ -41,8 +50,16 @@ final class Heap {
                             .sum()
                     : 0);
 
+    private final LongSupplier nanoClock;
+    private final PauseForecast forecast = new PauseForecast();
     private final ReferenceQueue<byte[][]> spent = new ReferenceQueue<>();
     private @Nullable SoftReference<byte[][]> reserve;
+    private volatile long comingPauseMs;
+    private long noticeGivenNs;
+
+    Heap(LongSupplier nanoClock) {
+        this.nanoClock = nanoClock;
+    }
 
     long maxBytes() {
         return maxBytes;
@@ -63,11 +80,30 @@ final class Heap {
         var _ = new SoftReference<>(new byte[0][], spent).enqueue();
     }
 
+    /** Returns what {@link #lookAhead} last found. Any thread may call it. */
+    long comingPauseMs() {
+        return comingPauseMs;
+    }
+
+    /** Finds out whether two more young collections could bring on a long full one, be it the JVM's or {@link #tidy}'s. */
+    void lookAhead() {
+        long oldBytes = oldBytes();
+        long roomBytes = oldPools.stream()
+                .mapToLong(pool -> pool.getUsage().getCommitted())
+                .sum();
+        long soonBytes = oldBytes + 2 * (Runtime.getRuntime().totalMemory() - roomBytes);
+        boolean near = soonBytes > roomBytes || tidying.isDue(soonBytes, soonBytes);
+        long pauseMs = forecast.pauseMs(oldBytes);
+        if (comingPauseMs == 0) {
+            noticeGivenNs = nanoClock.getAsLong();
+        }
+        comingPauseMs = near && pauseMs >= NOTEWORTHY_PAUSE_MS ? PAUSE_MARGIN * pauseMs : 0;
+    }
+
     void tidy() {
-        if (tidying.isDue(usedBytes(), oldBytes())) {
-            long beforeMs = pausedMs();
-            long liveBytes = liveBytes();
-            tidying.done(liveBytes, pausedMs() - beforeMs);
+        boolean judgesKnow = comingPauseMs == 0 || nanoClock.getAsLong() - noticeGivenNs > NOTICE_NS;
+        if (judgesKnow && tidying.isDue(usedBytes(), oldBytes())) {
+            tidying.done(liveBytes(), forecast.lastMs());
         }
     }
 
@@ -87,20 +123,17 @@ final class Heap {
 
     /** Collects everything, and returns what is left. */
     long liveBytes() {
+        long startNs = nanoClock.getAsLong();
         System.gc();
-        return usedBytes();
+        long liveBytes = usedBytes();
+        forecast.collected(liveBytes, TimeUnit.NANOSECONDS.toMillis(nanoClock.getAsLong() - startNs));
+        return liveBytes;
     }
 
     private static boolean isPreTouched() {
         return Boolean.parseBoolean(ManagementFactory.getPlatformMXBean(HotSpotDiagnosticMXBean.class)
                 .getVMOption("AlwaysPreTouch")
                 .getValue());
-    }
-
-    private static long pausedMs() {
-        return ManagementFactory.getGarbageCollectorMXBeans().stream()
-                .mapToLong(GarbageCollectorMXBean::getCollectionTime)
-                .sum();
     }
 
     private static long usedBytes() {

@@ -28,6 +28,9 @@ public interface Machine {
     /** Says whether hundreds of nodes share this machine, and must spare its sockets and cores. */
     boolean isCrowded();
 
+    /** Returns how long the process may soon stand still, or 0 if no pause is near that its judges would mind. */
+    long comingPauseMs();
+
     SeatDisk seats();
 
     ResultIndex index();

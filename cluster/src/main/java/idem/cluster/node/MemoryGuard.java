@@ -62,6 +62,11 @@ final class MemoryGuard implements AutoCloseable {
         }
     }
 
+    long comingPauseMs() {
+        Heap heap = watched;
+        return heap == null ? 0 : heap.comingPauseMs();
+    }
+
     void forget(RunWorkers run) {
         runs.remove(run);
         run.releaseForGood();
@@ -81,7 +86,7 @@ final class MemoryGuard implements AutoCloseable {
     }
 
     private void run() {
-        Heap heap = new Heap();
+        Heap heap = new Heap(nanoClock);
         watched = heap;
         while (isNeeded()) {
             try {
@@ -98,6 +103,7 @@ final class MemoryGuard implements AutoCloseable {
     private void guard(Heap heap) throws InterruptedException {
         List<RunWorkers> all = List.copyOf(runs.keySet());
         all.stream().filter(RunWorkers::isStarved).forEach(run -> fail(run, heap));
+        heap.lookAhead();
         heap.tidy();
         if (heap.seemsFull()) {
             rest(all);

@@ -185,6 +185,11 @@ public final class Node implements AutoCloseable {
         }
 
         @Override
+        public long comingPauseMs() {
+            return workers.comingPauseMs();
+        }
+
+        @Override
         public SeatDisk seats() {
             return seats;
         }

@@ -11,7 +11,7 @@ final class Tidying {
 
     private static final long ROOMY_GARBAGE_BYTES = 384 << 20;
 
-    /** The next may take twice as long, and a node that is silent for a second is taken for lost. */
+    /** The next may take twice as long, which holds up the run, and can cost a leader its office. */
     private static final long LONGEST_PAUSE_MS = 400;
 
     private final boolean crowded;

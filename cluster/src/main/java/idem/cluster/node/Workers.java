@@ -67,6 +67,10 @@ final class Workers implements AutoCloseable {
         return suspects;
     }
 
+    long comingPauseMs() {
+        return guard.comingPauseMs();
+    }
+
     RunWorkers share() {
         return new RunWorkers(pool);
     }

@@ -23,6 +23,9 @@ final class Server {
     /** Added to the time that its seats take to sync. */
     long logDelayNs;
 
+    /** How long its node expects soon to stand still. */
+    long comingPauseMs;
+
     @Nullable
     SimulatedNode node;
 

@@ -54,6 +54,11 @@ final class SimulatedNode implements Machine {
     }
 
     @Override
+    public long comingPauseMs() {
+        return links.server.comingPauseMs;
+    }
+
+    @Override
     public SeatDisk seats() {
         return new ModelSeats(
                 world, disk, task -> core.after(links.server.logDelayNs, () -> afterSync(task)), transport);

@@ -15,6 +15,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** How soon whole simulated nodes find a failure, and what they don't take for one. */
@@ -70,6 +71,47 @@ class HealthTest {
 
         assertThat(scene.verdicts.entries()).isEqualTo(1);
         assertThat(live(scene)).isEqualTo(8);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"spare", "voter", "leader"})
+    void aNodeThatGaveNoticeOfALongCollectionIsNotSuspectedDuringIt(String role) {
+        var scene = new Scene(LIGHT, 9, SEED);
+        Server collector = switch (role) {
+            case "spare" -> scene.spares().getFirst();
+            case "voter" -> scene.followers().getFirst();
+            default -> scene.world.leader();
+        };
+        collector.comingPauseMs = 3000;
+        scene.pass(0.35);
+
+        scene.world.pause(collector, seconds(3));
+        scene.pass(3);
+        collector.comingPauseMs = 0;
+        scene.pass(5);
+
+        assertThat(scene.verdicts.entries()).isZero();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"killed, 0.1", "paused, 4.5", "paused after the notice has lapsed, 1.5"})
+    void aNoticeExcusesNoMoreThanItSays(String how, double mostSeconds) {
+        var scene = new Scene(LIGHT, 9, SEED);
+        Server victim = scene.spares().getFirst();
+        victim.comingPauseMs = 3000;
+        scene.pass(1);
+        if (how.endsWith("lapsed")) {
+            victim.comingPauseMs = 0;
+            scene.pass(3);
+        }
+
+        if (how.equals("killed")) {
+            scene.world.kill(victim, true);
+        } else {
+            scene.world.pause(victim, seconds(60));
+        }
+
+        scene.await("the verdict", mostSeconds, () -> scene.verdicts.cover(List.of(victim)));
     }
 
     @Test
