@@ -7,6 +7,7 @@ import java.util.Arrays;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
@@ -45,12 +46,22 @@ public final class SharedValues {
 
     record Wrapper(double[] row) {}
 
+    /** Counts how often it is asked. */
+    record Excuse(double[] counts) implements Supplier<String> {
+        @Override
+        public String get() {
+            return Double.toString(counts[0]++);
+        }
+    }
+
     interface Source {
         Future<Table> table();
 
         Future<Index> index();
 
         Future<Double> first(Wrapper wrapper);
+
+        Future<Excuse> excuse();
     }
 
     static final class Library implements Source {
@@ -69,6 +80,11 @@ public final class SharedValues {
         @Override
         public Future<Double> first(Wrapper wrapper) {
             return Future.of(wrapper.row()[0]);
+        }
+
+        @Override
+        public Future<Excuse> excuse() {
+            return Future.of(new Excuse(new double[LENGTH]));
         }
     }
 
@@ -150,11 +166,14 @@ public final class SharedValues {
 
         @Override
         public Object compute() {
-            Future<Table> table = Idem.spawn(Source.class, Library::new, 0).table();
+            Source source = Idem.spawn(Source.class, Library::new, 0);
+            Future<Table> table = source.table();
+            Future<Excuse> excuse = source.excuse();
             double total = 0;
             for (int time = 0; time < 2; time++) {
                 total += directly(table) + inTheJdk(table) + indirectly(table, row -> row[0]++);
                 total += throughHolders(table, new double[1][]) + byIdentity(table);
+                total += asAKeyToSearchFor(table) + asAMessage(excuse);
             }
             return "total " + total;
         }
@@ -191,6 +210,19 @@ public final class SharedValues {
                     + rows[0][0]++
                     + table.get().rows().clone()[0][0]++
                     + table.get().list().stream().mapToDouble(row -> row[0]++).sum();
+        }
+
+        private static double asAKeyToSearchFor(Future<Table> table) {
+            return Arrays.binarySearch(new double[1][], table.get().row(), (_, key) -> (int) key[0]++);
+        }
+
+        private static double asAMessage(Future<Excuse> excuse) {
+            try {
+                return Objects.requireNonNull(Map.of().get("missing"), excuse.get())
+                        .hashCode();
+            } catch (NullPointerException e) {
+                return Double.parseDouble(String.valueOf(e.getMessage()));
+            }
         }
 
         private double indirectly(Future<Table> table, Step step) {

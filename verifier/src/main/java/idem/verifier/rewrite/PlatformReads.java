@@ -21,7 +21,7 @@ final class PlatformReads {
 
     /** Only on an array of primitives, which leads to nothing else. */
     private static final Set<String> OF_ARRAYS =
-            words("binarySearch compare copyOf copyOfRange equals hashCode mismatch stream toString");
+            words("compare copyOf copyOfRange equals hashCode mismatch stream toString");
 
     private static final Set<String> LIST_CHANGES = words("<init> add clear set");
 
@@ -41,7 +41,10 @@ final class PlatformReads {
         boolean primitives = type.length() == 2 && type.startsWith("[");
         if (call.getOpcode() == Opcodes.INVOKESTATIC) {
             return switch (call.owner + "." + call.name) {
-                case "idem/api/Future.of", "java/util/Objects.requireNonNull" -> Effect.RETURNS_PART;
+                case "idem/api/Future.of", "java/util/Objects.requireNonNull" ->
+                    operand == 0 ? Effect.RETURNS_PART : Effect.UNKNOWN;
+                // A key is shown to a comparator, or to the elements.
+                case "java/util/Arrays.binarySearch" -> readsIf(primitives && operand == 0);
                 case "idem/api/Idem.task", "idem/api/Idem.spawn" -> Effect.READS;
                 case "java/lang/System.arraycopy" -> readsIf(primitives && operand == 0);
                 default ->
