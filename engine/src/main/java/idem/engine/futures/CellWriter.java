@@ -39,7 +39,7 @@ public final class CellWriter {
     private @Nullable IdentityHashMap<Cell, Integer> indexes;
 
     private final Set<FutureName> largeInUse = new LinkedHashSet<>(0);
-    private final List<Cell.Producer> producers = new ArrayList<>(0);
+    private final Set<Cell.Producer> producers = new LinkedHashSet<>(0);
 
     private CellWriter(ToIntFunction<Cell> kindIfLarge, boolean wholeHeap) {
         this.kindIfLarge = kindIfLarge;
@@ -70,8 +70,8 @@ public final class CellWriter {
         }
     }
 
-    /** Lists the producers that {@link #addHeld} has left cells to. */
-    public List<Cell.Producer> producers() {
+    /** Returns the producers that {@link #addHeld} has left cells to, each once, though an image may name a cell twice. */
+    public Set<Cell.Producer> producers() {
         return producers;
     }
 

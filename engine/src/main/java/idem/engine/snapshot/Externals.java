@@ -5,7 +5,7 @@ public interface Externals {
     /** Says whether instances of exactly {@code type} are external. An image asks once for each class. */
     boolean isExternal(Class<?> type);
 
-    /** Writes an external, once for each graph that holds it. It may write anything but another graph. */
+    /** Writes an external, perhaps more than once for a graph that holds it. It may write anything but another graph. */
     void write(Object external, ImageWriter out);
 
     /** Reads what {@link #write} wrote. */

@@ -2,10 +2,12 @@ package idem.testkit.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import idem.engine.shard.Tuning;
 import idem.engine.snapshot.Paging;
 import idem.examples.turnover.Turnover;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
@@ -39,6 +41,18 @@ class LargeStateTest {
                 .withFailMessage(
                         () -> campaign.describeFailure(seed -> "-Didem.schedules=1 -Didem.skip=" + seed % 100_000))
                 .isEmpty();
+    }
+
+    /** That checkpoint begins to write the state whole, gives up, and so meets some of the futures twice. */
+    @Test
+    void tasksComeBackOnceFromTheCheckpointInWhichTheirFuturesBecameMany() {
+        Tuning tuning = Script.TUNING.with(new Paging(MOST_SMALL_REFERENCES, 1));
+        var script = new Script(Workload.sized(Stockpile.class), Conditions.calm(4, 2, tuning));
+        script.runUntil(() -> script.state().committedEpoch() > 0);
+        script.cluster.crash(script.machineOf("keeper"));
+
+        assertThat(script.finish().violations()).isEmpty();
+        assertThat(script.count("shards_restored")).isPositive();
     }
 
     private static Verdict run(Subject subject, long seed) {
