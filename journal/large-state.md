@@ -69,12 +69,29 @@ to rebuild, and 1 s to replay. The heap holds 870 MB for a map that we reckon at
   fifths of the pause. It needs an image that is finished later than it is taken, which a shard can't do yet. Twins that held
   numbers as well would spare marking its misses, for 4 bytes a reference.
 - **The loss.** A successor that had rebuilt the state beforehand, and applied each checkpoint's blocks to it, would only have to
-  replay. We did not find out why two layouts took longer; the machine's host was overloaded at the time.
-- **The JVM's own collections** of such a heap took up to 1.3 s of one checkpoint. Three of the seven runs
-  without a fault had a recovery all the same, and two runs with one rolled back 180 and 216 shards where 36 is usual. In a later run
-  with the collector's log, four healthy nodes were suspected, and the nodes' own collections (`node/Tidying`) took 1.0 to 2.2 s. A node now stops those once one has
-  taken 0.4 s. The same input then had one such verdict, and took 58 s in place of 84 (one run each, on a shared machine). That one followed a restore, which made a
-  collection eight times as long as the last.
+  replay. That replay is the larger part when a loss takes long. Two runs on a busy machine, of the nested layout and of the first, waited 8.4 and 6.5 s. In each,
+  the state was back within 1.2 s of the verdict. But the last commit held a snapshot that was about 5 s old: checkpoints that take a second are
+  spaced out, so that they don't take most of the time. The replay then stopped for checkpoints of its own, 0.5 to 0.9 s each, since they are put off
+  for only 2.5 s. So this target and the share pull against each other, and both need the shorter pause. The `TreeMap`, lost just after a commit, took 1.8 s.
+
+## Healthy nodes were evicted
+Three of the first seven runs without a fault had a recovery. The collector's log showed why: the node's own full collections
+(`node/Tidying`) take about 1 ms for each MiB of small objects, or 1.0 to 2.2 s late in the run, and a node that is silent for
+just over a second is suspected. With `--node-jvm=-XX:ParallelGCThreads=1`, a collection of 4.5 s had the office evicted, though nothing had failed.
+
+| option | verdict |
+| --- | --- |
+| Longer timeouts for all | Not built. Every real pause and cut would cost more, also on nodes that never collect in full. |
+| A concurrent collector | Not tried here. Its barriers would tax every program, and [G1 did badly](large-values.md#the-collector) with large arrays. |
+| *Stop tidying once it has taken 0.4 s* | Kept, since it spares the run those pauses. But it is not enough: one run went from four false verdicts to one, which followed a restore. And the JVM will collect in full when it must. |
+| *Give notice* | Chosen. A node that is within two young collections of a long full one tells its judges how long that may take (`node/PauseForecast`). |
+
+With notices alone and one thread to collect, two runs stood still for up to 3.5 and 2.6 s, and had no recovery. **The price** is that a real
+pause or cut of such a node is found later, by up to 8 s. A collection that takes longer than about that still gets its node evicted.
+
+Two runs that lost one node had rolled back 180 and 216 shards, where 36 is a node's share. We suspected a lost checkpoint. But 171 of the 180 shards
+are empty, and the placer may gather them all on the office's node: a later run ended with 180 there, and none elsewhere. So we take 180 for the loss of that node, and 216 for that and
+one false verdict. The logs of those two runs were not kept.
 
 ## The main job
 Its objects are small, and are written whole as before. With 200 policies on a one-core node, a checkpoint took about 65 ms of CPU
