@@ -11,6 +11,7 @@ describes the code as it was then. For how it is now, read [ARCHITECTURE.md](../
 ## The check
 - [the-graph-from-a-copy](the-graph-from-a-copy.md): finding who can call whom by copying each object.
 - [static-state](static-state.md): why each object has its own static state, and how frozen tables stay shared.
+- [libraries](libraries.md): why a library's forbidden call fails when it is reached, and what else real libraries needed.
 - [stable-identity](stable-identity.md): hiding addresses from hashes and iteration orders.
 - [hazards-in-the-jdk](hazards-in-the-jdk.md): searching the JDK's bytecode for ways in which the machine shows.
 - [hostile-programs](hostile-programs.md): jars that lie, and wiring that never ends.

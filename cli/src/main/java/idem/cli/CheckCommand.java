@@ -1,6 +1,7 @@
 package idem.cli;
 
 import idem.cli.report.Json;
+import idem.cli.report.RefusalReport;
 import idem.verifier.program.CheckedProgram;
 import java.util.List;
 import java.util.Locale;
@@ -39,6 +40,7 @@ final class CheckCommand implements Runnable {
                         .put("objects", checked.objects().size())
                         .put("edges", edges)
                         .put("classes", checked.classes().size())
-                        .put("seconds", seconds));
+                        .put("seconds", seconds)
+                        .put("warnings", RefusalReport.each(checked.warnings())));
     }
 }

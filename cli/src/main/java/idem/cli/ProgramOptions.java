@@ -2,6 +2,7 @@ package idem.cli;
 
 import idem.api.Input;
 import idem.cli.manifest.Hashes;
+import idem.cli.report.RefusalReport;
 import idem.verifier.FolderInput;
 import idem.verifier.MemoryInput;
 import idem.verifier.ProgramSource;
@@ -14,18 +15,33 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
+import picocli.CommandLine.Spec;
 
 /** {@code PROGRAM [--input DIR]}. The only way from these to something that can run is through the check. */
 final class ProgramOptions {
+    /** Some commands check a program many times. */
+    private final AtomicBoolean hasWarned = new AtomicBoolean();
+
+    @Spec(Spec.Target.MIXEE)
+    private CommandSpec command = CommandSpec.create();
+
     @Parameters(
             index = "0",
             paramLabel = "PROGRAM",
             completionCandidates = Examples.class,
             description = "A jar, or a bundled example: ${COMPLETION-CANDIDATES}.")
     private String program = "";
+
+    @Option(
+            names = "--program",
+            paramLabel = "CLASS",
+            description = "Which of a jar's programs to take, by its class's simple or full name.")
+    private @Nullable String entry;
 
     @Option(
             names = "--input",
@@ -41,7 +57,9 @@ final class ProgramOptions {
 
     /** Returns these options as they could be typed again. */
     String asTyped() {
-        StringBuilder typed = new StringBuilder(program).append(input == null ? "" : " --input " + input);
+        StringBuilder typed = new StringBuilder(program)
+                .append(entry == null ? "" : " --program " + entry.replace('$', '.'))
+                .append(input == null ? "" : " --input " + input);
         settings.forEach((key, value) -> typed.append(" --set " + key + "=" + value));
         return typed.toString();
     }
@@ -53,7 +71,12 @@ final class ProgramOptions {
 
     /** Checks and wires the program. {@link Errors} reports whatever this throws. */
     CheckedProgram check() {
-        return Verifier.check(source(), input());
+        CheckedProgram checked = Verifier.check(source(), input());
+        if (!checked.warnings().isEmpty() && !hasWarned.getAndSet(true)) {
+            RefusalReport.printWarnings(
+                    checked.warnings(), command.commandLine().getErr());
+        }
+        return checked;
     }
 
     /** Returns the jar's bytes, or none for an example. */
@@ -67,6 +90,10 @@ final class ProgramOptions {
     }
 
     private ProgramSource source() {
+        if (entry != null && Examples.named(program).isPresent()) {
+            throw CommandException.badUsage(
+                    "--program chooses among a jar's programs, and " + program + " is an example");
+        }
         return Examples.named(program).map(ProgramSource::ofClass).orElseGet(this::jar);
     }
 
@@ -75,7 +102,7 @@ final class ProgramOptions {
             throw CommandException.badUsage(
                     program + " is neither a jar file nor an example (" + String.join(", ", new Examples()) + ")");
         }
-        return ProgramSource.ofJar(Path.of(program));
+        return entry == null ? ProgramSource.ofJar(Path.of(program)) : ProgramSource.ofJar(Path.of(program), entry);
     }
 
     private Input input() {

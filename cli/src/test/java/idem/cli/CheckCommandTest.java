@@ -3,13 +3,20 @@ package idem.cli;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import idem.cli.report.Json;
+import idem.cli.report.RefusalReport;
+import idem.verifier.refusal.Refusal;
+import idem.verifier.refusal.RefusalCode;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.StringWriter;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
+import java.util.List;
 import java.util.Map;
+import javax.tools.ToolProvider;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -60,6 +67,57 @@ class CheckCommandTest {
         assertThat(idem(commandLine.split(" "))).isEqualTo(2);
         assertThat(err.toString()).startsWith("idem: ").hasLineCount(1).doesNotContain("Exception", "Unmatched");
         assertThat(out.toString()).isEmpty();
+    }
+
+    @Test
+    void aJarsProgramIsChosenAndOnlyItsOwnForbiddenCallIsRefused(@TempDir Path folder) throws IOException {
+        String program = "package com.acme; public class %s implements idem.api.Program {"
+                + " public void wire(idem.api.Wiring wiring) { long seed = %s; } }";
+        Map<String, String> sources = Map.of(
+                "Seeds",
+                "package com.vendor; public class Seeds {"
+                        + " public static long of(Long given) { return given == null ? System.nanoTime() : given; } }",
+                "Seeded",
+                program.formatted("Seeded", "com.vendor.Seeds.of(1L)"),
+                "Timed",
+                program.formatted("Timed", "System.nanoTime()"));
+        List<String> javac = new ArrayList<>(List.of("-proc:none", "-d", folder.toString()));
+        for (Map.Entry<String, String> source : sources.entrySet()) {
+            javac.add(Files.writeString(folder.resolve(source.getKey() + ".java"), source.getValue())
+                    .toString());
+        }
+        assertThat(ToolProvider.getSystemJavaCompiler().run(null, null, null, javac.toArray(String[]::new)))
+                .isZero();
+        Path jar = folder.resolve("model.jar");
+        Jars.pack(folder, "com/", jar);
+
+        assertThat(Invocation.of("check", jar).err()).contains("com.acme.Seeded, com.acme.Timed", "--program");
+        assertThat(Invocation.of("check", jar, "--program", "eeded").exitCode()).isEqualTo(2);
+        assertThat(Invocation.of("check", jar, "--program", "com.acme.Timed").exitCode())
+                .isEqualTo(3);
+        Invocation seeded = Invocation.of("check", jar, "--program", "Seeded", "--json");
+        assertThat(seeded.exitCode()).isZero();
+        assertThat(seeded.err())
+                .contains("warning", "Seeds.java:1: java.lang.System.nanoTime")
+                .hasLineCount(2);
+        assertThat(seeded.out()).contains("\"warnings\":[{\"code\":\"clock\"");
+    }
+
+    @Test
+    void thousandsOfRefusalsFitOnAScreenThatShowsEachCause() {
+        List<Refusal> refusals = new ArrayList<>();
+        for (int line = 0; line < 3000; line++) {
+            RefusalCode code = RefusalCode.values()[line % 12];
+            refusals.add(new Refusal(code, "A.java:" + line, "wrong", Collections.nCopies(50, "a call"), "mend it"));
+        }
+
+        RefusalReport.print(refusals, new PrintWriter(err));
+
+        assertThat(err.toString().lines()).hasSizeLessThanOrEqualTo(40);
+        assertThat(err.toString())
+                .contains("And 247 more like these", "3000 reasons with 12 causes")
+                .contains(
+                        refusals.subList(0, 12).stream().map(Refusal::headline).toList());
     }
 
     @Test

@@ -8,12 +8,15 @@ import java.lang.reflect.Array;
 import java.lang.reflect.Field;
 import java.math.BigDecimal;
 import java.math.BigInteger;
+import java.time.Instant;
+import java.time.LocalDate;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 
 /** Makes new values from {@link Words}. A failure comes out as a {@link RequestFailedException}. */
@@ -51,6 +54,9 @@ final class Decoder {
                 int scale = word();
                 yield new BigDecimal(new BigInteger(bytes()), scale);
             }
+            case Tags.LOCAL_DATE -> LocalDate.ofEpochDay(twoWords());
+            case Tags.INSTANT -> Instant.ofEpochSecond(twoWords(), word());
+            case Tags.UNIQUE_ID -> new UUID(twoWords(), twoWords());
             case Tags.ENUM -> type().getEnumConstants()[word()];
             case Tags.RECORD -> record(RecordShape.of(type()));
             case Tags.ARRAY -> array(type());

@@ -8,6 +8,8 @@ import java.lang.reflect.Array;
 import java.lang.reflect.Field;
 import java.math.BigDecimal;
 import java.math.BigInteger;
+import java.time.Instant;
+import java.time.LocalDate;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
@@ -16,6 +18,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.UUID;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -92,6 +95,11 @@ final class Encoder {
                 word(Tags.BIG_DECIMAL)
                         .word(decimal.scale())
                         .primitiveArray(decimal.unscaledValue().toByteArray());
+            case LocalDate date -> word(Tags.LOCAL_DATE).twoWords(date.toEpochDay());
+            case Instant instant ->
+                word(Tags.INSTANT).twoWords(instant.getEpochSecond()).word(instant.getNano());
+            case UUID id ->
+                word(Tags.UNIQUE_ID).twoWords(id.getMostSignificantBits()).twoWords(id.getLeastSignificantBits());
             case Enum<?> constant ->
                 word(Tags.ENUM).type(constant.getDeclaringClass()).word(ordinalOf(constant));
             case Record record -> {

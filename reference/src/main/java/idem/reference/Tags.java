@@ -21,6 +21,9 @@ final class Tags {
     static final int NAMED_FUTURE = 20;
     static final int FAILURE = 21;
     static final int FIRST_PRIMITIVE_ARRAY = 22;
+    static final int LOCAL_DATE = 30;
+    static final int INSTANT = 31;
+    static final int UNIQUE_ID = 32;
 
     /** In the order of their boxes' tags, and of their arrays'. */
     static final List<Class<?>> PRIMITIVES = List.of(

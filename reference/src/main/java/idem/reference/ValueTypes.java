@@ -5,6 +5,8 @@ import idem.api.Sender;
 import idem.verifier.ProgramLoader;
 import java.math.BigDecimal;
 import java.math.BigInteger;
+import java.time.Instant;
+import java.time.LocalDate;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
@@ -15,6 +17,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.UUID;
 
 /** The limits on values that their declared types don't show, and so can only be checked when one is sent. */
 final class ValueTypes {
@@ -29,6 +32,9 @@ final class ValueTypes {
             String.class,
             BigInteger.class,
             BigDecimal.class,
+            LocalDate.class,
+            Instant.class,
+            UUID.class,
             Collection.class,
             List.class,
             ArrayList.class,

@@ -17,6 +17,7 @@ final class EntryPoint {
     private static final String ATTRIBUTE = "Idem-Program";
     private static final String PROGRAM = Type.getInternalName(Program.class);
     private static final String SUFFIX = ".class";
+    private static final int NAMES_SHOWN = 8;
 
     private EntryPoint() {}
 
@@ -29,6 +30,33 @@ final class EntryPoint {
             }
             return named.trim();
         }
+        List<String> found = programsIn(path, jar);
+        if (found.size() > 1) {
+            throw new BadProgramException(path + " has " + found.size() + " programs (" + some(found)
+                    + "); choose one with --program, or name it as " + ATTRIBUTE + " in the manifest");
+        }
+        return found.getFirst();
+    }
+
+    static String named(String name, Path path, ProgramJar jar) {
+        List<String> all = programsIn(path, jar);
+        if (all.contains(name)) {
+            return name;
+        }
+        String end = "." + name.replace('$', '.');
+        List<String> found = all.stream()
+                .filter(program -> ("." + program.replace('$', '.')).endsWith(end))
+                .toList();
+        if (found.isEmpty()) {
+            throw new BadProgramException(path + " has no program " + name + ", but it has " + some(all));
+        } else if (found.size() > 1) {
+            throw new BadProgramException(
+                    path + " has several programs " + name + " (" + some(found) + "); give the full name");
+        }
+        return found.getFirst();
+    }
+
+    private static List<String> programsIn(Path path, ProgramJar jar) {
         List<String> found = jar.ownClasses().stream()
                 .map(file -> file.substring(0, file.length() - SUFFIX.length()))
                 .filter(name -> isProgram(path, jar, name))
@@ -38,11 +66,13 @@ final class EntryPoint {
         if (found.isEmpty()) {
             throw new BadProgramException(path + " has no public class that implements " + Program.class.getName());
         }
-        if (found.size() > 1) {
-            throw new BadProgramException(path + " has " + found.size() + " programs, among them " + found.get(0)
-                    + " and " + found.get(1) + "; name one as " + ATTRIBUTE + " in its manifest");
-        }
-        return found.getFirst();
+        return found;
+    }
+
+    private static String some(List<String> names) {
+        return names.size() <= NAMES_SHOWN
+                ? String.join(", ", names)
+                : String.join(", ", names.subList(0, NAMES_SHOWN)) + " and others";
     }
 
     private static boolean isProgram(Path path, ProgramJar jar, String candidate) {

@@ -27,6 +27,17 @@ public final class ProgramSource {
         return new ProgramSource(EntryPoint.find(jar, contents), contents::classFile);
     }
 
+    /**
+     * Reads a jar, and takes the program in it that {@code name} means, whatever its manifest says.
+     *
+     * @param name a class's full name, or as much of its end as tells it from the jar's other programs
+     * @throws BadProgramException if the jar is unreadable or too large, or not exactly one program has that name
+     */
+    public static ProgramSource ofJar(Path jar, String name) {
+        ProgramJar contents = ProgramJar.read(jar);
+        return new ProgramSource(EntryPoint.named(name, jar, contents), contents::classFile);
+    }
+
     /** Reads class files through the loader of {@code program}. The classes that it has loaded are not used. */
     public static ProgramSource ofClass(Class<? extends Program> program) {
         return new ProgramSource(program.getName(), path -> {

@@ -114,7 +114,13 @@ public final class Verifier {
         }
         confinement.enter("making the code suspendable");
         return new CheckedProgram(
-                code.classes(), Suspendable.transform(code.classes()), loader, statics, objects, run.requests());
+                code.classes(),
+                Suspendable.transform(code.classes()),
+                loader,
+                statics,
+                objects,
+                run.requests(),
+                code.warnings());
     }
 
     /** Has the JVM verify a class now, so that no code runs in a program of which any part is malformed. */

@@ -8,6 +8,8 @@ import java.lang.module.ModuleReader;
 import java.lang.module.ResolvedModule;
 import java.math.BigDecimal;
 import java.math.BigInteger;
+import java.time.Instant;
+import java.time.LocalDate;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
@@ -18,6 +20,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.UUID;
 import java.util.stream.Stream;
 
 /**
@@ -38,6 +41,9 @@ final class ClassNames {
             String.class,
             BigInteger.class,
             BigDecimal.class,
+            LocalDate.class,
+            Instant.class,
+            UUID.class,
             Collection.class,
             List.class,
             ArrayList.class,

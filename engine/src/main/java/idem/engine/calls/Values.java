@@ -11,6 +11,8 @@ import idem.verifier.runtime.StableSet;
 import java.lang.reflect.Array;
 import java.math.BigDecimal;
 import java.math.BigInteger;
+import java.time.Instant;
+import java.time.LocalDate;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
@@ -18,6 +20,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.UUID;
 import java.util.WeakHashMap;
 import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
@@ -52,6 +55,9 @@ public final class Values {
     public static final int READY_FUTURE = 19;
     public static final int NAMED_FUTURE = 20;
     public static final int FAILURE = 21;
+    public static final int LOCAL_DATE = 30;
+    public static final int INSTANT = 31;
+    public static final int UNIQUE_ID = 32;
 
     /** The length of a named future, with its tag. */
     static final int NAMED_FUTURE_WORDS = 5;
@@ -169,6 +175,9 @@ public final class Values {
                 int scale = in.getInt();
                 yield new BigDecimal(readBigInteger(in), scale);
             }
+            case LOCAL_DATE -> LocalDate.ofEpochDay(in.getLong());
+            case INSTANT -> Instant.ofEpochSecond(in.getLong(), in.getInt());
+            case UNIQUE_ID -> new UUID(in.getLong(), in.getLong());
             case ENUM -> readClass(in).constant(in.getInt());
             case RECORD -> readClass(in).readRecord(this, in);
             case ARRAY -> readArray(in);
@@ -267,6 +276,20 @@ public final class Values {
                 out.putInt(BIG_DECIMAL);
                 out.putInt(decimal.scale());
                 Primitives.writeArray(BYTE, decimal.unscaledValue().toByteArray(), out);
+            }
+            case LocalDate date -> {
+                out.putInt(LOCAL_DATE);
+                out.putLong(date.toEpochDay());
+            }
+            case Instant instant -> {
+                out.putInt(INSTANT);
+                out.putLong(instant.getEpochSecond());
+                out.putInt(instant.getNano());
+            }
+            case UUID id -> {
+                out.putInt(UNIQUE_ID);
+                out.putLong(id.getMostSignificantBits());
+                out.putLong(id.getLeastSignificantBits());
             }
             default -> throw Misuse.notAValue();
         }

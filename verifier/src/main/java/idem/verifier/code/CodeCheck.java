@@ -2,12 +2,14 @@ package idem.verifier.code;
 
 import idem.verifier.classes.Findings;
 import idem.verifier.classes.Hierarchy;
+import idem.verifier.classes.Libraries;
 import idem.verifier.classes.MalformedClassException;
 import idem.verifier.classes.Method;
 import idem.verifier.flow.FlowCheck;
 import idem.verifier.heap.FieldNote;
 import idem.verifier.refusal.Refusal;
 import idem.verifier.refusal.RefusalCode;
+import idem.verifier.rewrite.FailedInitializers;
 import idem.verifier.rewrite.KernelCall;
 import idem.verifier.rewrite.Rewriter;
 import idem.verifier.rewrite.SharedReads;
@@ -53,7 +55,7 @@ public final class CodeCheck {
             // ASM does not validate what it parses, so a corrupt descriptor or attribute fails wherever it is used.
             check.refuseMalformed(entryClass, "it, or a class that it uses, is corrupt (" + e + ")");
         }
-        return new CheckedCode(check.findings.refusals(), check.rewritten);
+        return new CheckedCode(check.findings.refusals(), check.findings.warnings(), check.rewritten);
     }
 
     private void run(String entry) {
@@ -61,16 +63,19 @@ public final class CodeCheck {
         if (constructor == null || !constructor.owner().name.equals(entry) || !constructor.isProgram()) {
             throw new MalformedClassException(entry, "it is missing, or has no constructor without arguments");
         }
-        Reachability reachability = new Reachability(hierarchy, findings);
+        Libraries libraries = new Libraries(entry);
+        Traps traps = new Traps(hierarchy, libraries, findings);
+        Reachability reachability = new Reachability(hierarchy, traps, findings);
         reachability.construct(constructor);
         Outline outline = new Outline(hierarchy, reachability);
 
-        PlatformUse platformUse = new PlatformUse(hierarchy, findings);
+        PlatformUse platformUse = new PlatformUse(hierarchy, findings::refuse);
         reachability.methods().forEach(platformUse::checkCode);
         reachability.instantiated().forEach(platformUse::checkInstantiated);
         outline.classes().forEach(platformUse::checkDeclaration);
         FlowCheck.run(
                 hierarchy,
+                libraries,
                 constructor,
                 reachability.methods(),
                 reachability.instantiated().keySet(),
@@ -78,6 +83,7 @@ public final class CodeCheck {
         List<KernelCall> kernelCalls = KernelCall.in(reachability.methods(), hierarchy, findings);
 
         outline.prune(findings.offenders());
+        FailedInitializers.defer(outline.classes(), traps.leftOut(), libraries, hierarchy);
         List<MethodInsnNode> sharedReads = SharedReads.in(outline.classes(), hierarchy);
         rewritten.put(FieldNote.CLASS, StaticAccess.redirect(outline.classes(), hierarchy));
         WaitGuards.addTo(outline.classes(), hierarchy);

@@ -1,12 +1,12 @@
 package idem.verifier.code;
 
-import idem.verifier.classes.Findings;
 import idem.verifier.classes.Hierarchy;
 import idem.verifier.classes.MalformedClassException;
 import idem.verifier.classes.Method;
 import idem.verifier.classes.Site;
 import idem.verifier.refusal.RefusalCode;
 import idem.verifier.rewrite.StableIdentity;
+import idem.verifier.rewrite.Substitutes;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
@@ -33,13 +33,18 @@ final class PlatformUse {
             Set.of("java/lang/Enum$EnumDesc.of", "java/lang/constant/ClassDesc.of");
     private static final Set<String> REWRITTEN_ONLY_WHEN_NAMED = Set.of("parallelStream", "getClass");
 
+    /** Is told of each instruction that may not run. */
+    interface Judge {
+        void refuse(RefusalCode code, Site site, String problem, String advice);
+    }
+
     private final Hierarchy hierarchy;
-    private final Findings findings;
+    private final Judge judge;
     private final AllowList allowList;
 
-    PlatformUse(Hierarchy hierarchy, Findings findings) {
+    PlatformUse(Hierarchy hierarchy, Judge judge) {
         this.hierarchy = hierarchy;
-        this.findings = findings;
+        this.judge = judge;
         this.allowList = new AllowList(hierarchy);
     }
 
@@ -103,6 +108,7 @@ final class PlatformUse {
             if (inherited != null
                     && !inherited.isProgram()
                     && (REWRITTEN_ONLY_WHEN_NAMED.contains(node.name)
+                            || Substitutes.covers(inherited)
                             || !allowList.allows(inherited.owner().name, node.name, node.desc))) {
                 refuse(creation, inherited.owner().name, node.name, member + " would call " + inherited);
             }
@@ -208,7 +214,7 @@ final class PlatformUse {
         if (Hierarchy.isPlatform(owner) || owner.startsWith("javax/") || owner.startsWith("com/sun/")) {
             refuseMember(site, owner, name, member);
         } else {
-            findings.refuse(
+            judge.refuse(
                     RefusalCode.MISSING_CODE,
                     site,
                     member + " is not in the jar",
@@ -217,7 +223,7 @@ final class PlatformUse {
     }
 
     private void refuseNative(Site site, Method method) {
-        findings.refuse(RefusalCode.NATIVE_CODE, site, method + " is native", "do the computation in Java.");
+        judge.refuse(RefusalCode.NATIVE_CODE, site, method + " is native", "do the computation in Java.");
     }
 
     private void refuseMember(Site site, String owner, String name, String shown) {
@@ -226,7 +232,7 @@ final class PlatformUse {
 
     private void refuse(Site site, String owner, String name, String problem) {
         Advice advice = Advice.about(owner, name);
-        findings.refuse(advice.code(), site, problem, advice.instead());
+        judge.refuse(advice.code(), site, problem, advice.instead());
     }
 
     private static List<String> parents(ClassNode type) {

@@ -30,6 +30,7 @@ final class Reachability {
     private final Hierarchy hierarchy;
     private final Findings findings;
     private final Lambdas lambdas;
+    private final Traps traps;
     private final Set<Method> methods = new LinkedHashSet<>();
     private final Deque<Method> pending = new ArrayDeque<>();
     private final Map<ClassNode, Site> instantiated = new LinkedHashMap<>();
@@ -37,10 +38,11 @@ final class Reachability {
     private final Set<ClassNode> initialized = new HashSet<>();
     private final Set<Object> linked = new HashSet<>();
 
-    Reachability(Hierarchy hierarchy, Findings findings) {
+    Reachability(Hierarchy hierarchy, Traps traps, Findings findings) {
         this.hierarchy = hierarchy;
         this.findings = findings;
         this.lambdas = new Lambdas(hierarchy);
+        this.traps = traps;
     }
 
     Set<Method> methods() {
@@ -78,6 +80,7 @@ final class Reachability {
         while (!pending.isEmpty()) {
             Method method = pending.remove();
             lambdas.desugar(method);
+            traps.setIn(method);
             for (AbstractInsnNode instruction : method.node().instructions) {
                 follow(new Site(method, instruction));
             }

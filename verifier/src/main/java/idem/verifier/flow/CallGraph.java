@@ -65,6 +65,10 @@ final class CallGraph {
         flow.solve();
     }
 
+    Body body(Method method) {
+        return flow.body(method);
+    }
+
     /** {@return the reachable virtual methods that instances of the class run} */
     Set<Method> methodsOf(String type) {
         Set<Method> methods = new LinkedHashSet<>();

@@ -2,6 +2,7 @@ package idem.verifier.flow;
 
 import idem.verifier.classes.Findings;
 import idem.verifier.classes.Hierarchy;
+import idem.verifier.classes.Libraries;
 import idem.verifier.classes.Method;
 import java.util.Collection;
 import org.objectweb.asm.tree.ClassNode;
@@ -13,12 +14,13 @@ public final class FlowCheck {
     /** Checks the reachable {@code methods} of the program whose constructor is {@code entry}. */
     public static void run(
             Hierarchy hierarchy,
+            Libraries libraries,
             Method entry,
             Collection<Method> methods,
             Collection<ClassNode> instantiated,
             Findings findings) {
         CallGraph graph = new CallGraph(hierarchy, methods, instantiated);
-        new StaticState(graph, new Phases(graph, entry), findings).check();
+        new StaticState(graph, new Phases(graph, entry), libraries, findings).check();
         new Waits(graph, findings).check();
     }
 }

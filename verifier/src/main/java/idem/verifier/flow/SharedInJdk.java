@@ -149,7 +149,11 @@ final class SharedInJdk {
         }
         Type result = Type.getReturnType(callee.node().desc);
         boolean isCopied = name.equals("clone");
-        if (isCopied && !shared.type().startsWith("[") && types.mayBeOfTheProgram(shared, callee.owner().name)) {
+        if (isCopied && shared.type().startsWith("[")) {
+            // The copy is the caller's to change, but its rows are still the constant's.
+            flow.add(site.instruction(), shared.frozenAs(shared.type()));
+            return;
+        } else if (isCopied && types.mayBeOfTheProgram(shared, callee.owner().name)) {
             flow.add(site.instruction(), shared);
         }
         Type held = result.getSort() == Type.ARRAY ? result.getElementType() : result;

@@ -2,6 +2,7 @@ package idem.verifier.flow;
 
 import idem.verifier.classes.Findings;
 import idem.verifier.classes.Hierarchy;
+import idem.verifier.classes.Libraries;
 import idem.verifier.classes.Method;
 import idem.verifier.classes.Site;
 import idem.verifier.refusal.RefusalCode;
@@ -34,18 +35,22 @@ final class StaticState {
     private final Hierarchy hierarchy;
     private final Findings findings;
     private final Phases phases;
+    private final Libraries libraries;
     private final Set<String> constantClasses = new LinkedHashSet<>();
     private final Set<FieldNode> mayHoldModifiable = new HashSet<>();
     private final Set<FieldNode> mayHoldContents = new HashSet<>();
     private final SharedTypes types;
+    private final OwnArrays arrays;
     private final Flow<Shared> flow;
 
-    StaticState(CallGraph graph, Phases phases, Findings findings) {
+    StaticState(CallGraph graph, Phases phases, Libraries libraries, Findings findings) {
         this.graph = graph;
         this.hierarchy = graph.hierarchy;
         this.findings = findings;
         this.phases = phases;
+        this.libraries = libraries;
         this.types = new SharedTypes(hierarchy, constantClasses);
+        this.arrays = new OwnArrays(graph);
         this.flow = new Flow<>(hierarchy, graph.bodies, types::mayBe);
     }
 
@@ -62,6 +67,7 @@ final class StaticState {
                         flow.watchOperand(site, 0, this::activate);
                     } else {
                         jdk.call(site, callee);
+                        fillArrays(site, callee);
                     }
                 }
             }
@@ -82,19 +88,18 @@ final class StaticState {
     private void noteInitialization(Site site) {
         if (site.instruction() instanceof TypeInsnNode creation
                 && creation.getOpcode() == Opcodes.NEW
-                && !Hierarchy.isPlatform(creation.desc)) {
+                && !Hierarchy.isPlatform(creation.desc)
+                && !libraries.onlyCaches(creation.desc)) {
             constantClasses.add(creation.desc);
         } else if (site.instruction() instanceof MethodInsnNode call
                 && call.owner.equals("java/util/LinkedHashMap")
                 && call.desc.equals("(IFZ)V")) {
-            findings.refuse(
-                    RefusalCode.STATIC_STATE, site, "a static map in access order changes when it is read", ADVICE);
+            refuse(site, "a static map in access order changes when it is read");
         } else if (site.instruction() instanceof MethodInsnNode call
                 && call.owner.equals("java/util/stream/Collectors")
                 && call.desc.startsWith("(Ljava/lang/Object;")
                 && !literals(site).isFrozen(call, Type.getArgumentCount(call.desc) - 1)) {
-            findings.refuse(
-                    RefusalCode.STATIC_STATE, site, "a static collector shares its identity among its uses", ADVICE);
+            refuse(site, "a static collector shares its identity among its uses");
         }
     }
 
@@ -121,7 +126,14 @@ final class StaticState {
 
     private void follow(Site site) {
         int opcode = site.instruction().getOpcode();
-        flow.move(site);
+        if (opcode == Opcodes.AALOAD) {
+            arrays.elementsOf(site, 1).forEach(place -> flow.link(place, site.instruction()));
+        } else {
+            flow.move(site);
+        }
+        if (opcode == Opcodes.AASTORE) {
+            arrays.elementsOf(site, 2).forEach(place -> flow.watchOperand(site, 0, value -> flow.add(place, value)));
+        }
         if (site.instruction() instanceof FieldInsnNode access) {
             Hierarchy.Field field = hierarchy.resolve(access);
             if (field != null && (opcode == Opcodes.PUTFIELD || !Hierarchy.isPlatform(field.owner().name))) {
@@ -143,6 +155,16 @@ final class StaticState {
         }
     }
 
+    /** The JDK may put anything that it holds into an array that it is given to change. */
+    private void fillArrays(Site site, Method callee) {
+        int count = Type.getArgumentCount(callee.node().desc);
+        for (int i = 0; i < count; i++) {
+            if (JdkEffects.changesArgument(callee, i)) {
+                arrays.elementsOf(site, count - 1 - i).forEach(place -> flow.link(Body.HEAP, place));
+            }
+        }
+    }
+
     private void followField(Site site, Hierarchy.Field field) {
         int opcode = site.instruction().getOpcode();
         boolean isRead = opcode == Opcodes.GETSTATIC || opcode == Opcodes.GETFIELD;
@@ -151,7 +173,7 @@ final class StaticState {
             if (isRead) {
                 read(site, field, field.toString());
             } else {
-                findings.refuse(RefusalCode.STATIC_STATE, site, field + " is assigned after initialization", ADVICE);
+                refuse(site, field + " is assigned after initialization");
             }
             return;
         }
@@ -167,6 +189,9 @@ final class StaticState {
     }
 
     private void read(Site site, Hierarchy.Field field, String origin) {
+        if (libraries.onlyCaches(field.owner().name)) {
+            return;
+        }
         for (Shared held : types.of(origin, field.node())) {
             if (mayHoldModifiable.contains(field.node())) {
                 flow.add(site.instruction(), held);
@@ -195,11 +220,13 @@ final class StaticState {
             String how = site.instruction() instanceof MethodInsnNode call
                     ? Method.shortName(call.owner) + "." + call.name
                     : "this assignment";
-            findings.refuse(
-                    RefusalCode.STATIC_STATE,
-                    site,
-                    how + " may change an object reached from " + changed.origin(),
-                    ADVICE);
+            refuse(site, how + " may change an object reached from " + changed.origin());
+        }
+    }
+
+    private void refuse(Site site, String problem) {
+        if (!libraries.onlyCaches(site.method().owner().name)) {
+            findings.refuse(RefusalCode.STATIC_STATE, site, problem, ADVICE);
         }
     }
 }

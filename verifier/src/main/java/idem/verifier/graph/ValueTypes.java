@@ -8,18 +8,22 @@ import java.lang.reflect.RecordComponent;
 import java.lang.reflect.Type;
 import java.lang.reflect.TypeVariable;
 import java.lang.reflect.WildcardType;
+import java.time.Instant;
+import java.time.LocalDate;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.UUID;
 
 /**
  * Decides whether every instance of a type is a value. A generic class is judged once, supposing that its type variables
  * stand for values, and each use of it must then supply values. So recursive types need no special care.
  */
 public final class ValueTypes {
+    private static final Set<Class<?>> DATES_AND_IDS = Set.of(LocalDate.class, Instant.class, UUID.class);
     private static final Set<Class<?>> CONTAINERS =
             Set.of(List.class, Set.class, Map.class, Optional.class, Future.class);
 
@@ -48,6 +52,7 @@ public final class ValueTypes {
         return type.isPrimitive()
                 || type == Void.class
                 || Nature.SCALARS.contains(type)
+                || DATES_AND_IDS.contains(type)
                 || (Enum.class.isAssignableFrom(type) && type != Enum.class);
     }
 

@@ -1,6 +1,7 @@
 package idem.verifier.program;
 
 import idem.verifier.heap.StaticObjects;
+import idem.verifier.refusal.Refusal;
 import java.util.List;
 import java.util.SortedMap;
 
@@ -14,6 +15,7 @@ import java.util.SortedMap;
  * @param statics what the static fields of those classes lead to, indexed before the wiring ran
  * @param objects in wiring order, so an object's id is its index
  * @param requests what the wiring sent, in the order sent
+ * @param warnings the forbidden instructions in its libraries, each of which fails if it is reached
  */
 public record CheckedProgram(
         SortedMap<String, byte[]> classes,
@@ -21,4 +23,5 @@ public record CheckedProgram(
         ClassLoader loader,
         StaticObjects statics,
         List<WiredObject> objects,
-        List<WiringRequest> requests) {}
+        List<WiringRequest> requests,
+        List<Refusal> warnings) {}

@@ -15,9 +15,14 @@ public record Refusal(RefusalCode code, String location, String problem, List<St
         chain = List.copyOf(chain);
     }
 
+    /** Says in one line where it is, and what. */
+    public String headline() {
+        return location + ": " + problem + " [" + code.label() + "]";
+    }
+
     /** Explains the refusal over several lines, without a final line break. */
     public String describe() {
-        StringBuilder text = new StringBuilder(location + ": " + problem + " [" + code.label() + "]");
+        StringBuilder text = new StringBuilder(headline());
         chain.forEach(step -> text.append("\n    ").append(step));
         return text.append("\n  Instead: ").append(advice).toString();
     }

@@ -13,7 +13,7 @@ import org.objectweb.asm.tree.MethodInsnNode;
 import org.objectweb.asm.tree.MethodNode;
 
 /** Redirects calls of the JDK to static methods that do the same job deterministically. */
-final class Substitutes {
+public final class Substitutes {
     static final String RUNTIME = "idem/verifier/runtime/";
 
     private record Target(String owner, String name) {}
@@ -21,6 +21,11 @@ final class Substitutes {
     private static final Map<String, List<Target>> TARGETS = read();
 
     private Substitutes() {}
+
+    /** {@return whether calls of some overload of the method are redirected} */
+    public static boolean covers(Method method) {
+        return TARGETS.containsKey(method.owner().name + "." + method.node().name);
+    }
 
     /** Redirects the call if the table says so. */
     static void apply(Hierarchy hierarchy, Method called, MethodInsnNode call) {

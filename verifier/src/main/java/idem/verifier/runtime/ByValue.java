@@ -54,11 +54,10 @@ public final class ByValue {
         return Arrays.mismatch(left, leftFrom, leftTo, right, rightFrom, rightTo, new UnlessSame<>(order));
     }
 
-    /** Like the JDK's, these try again if the function itself has set another value. */
     public static <T> @Nullable T getAndUpdate(AtomicReference<T> reference, UnaryOperator<T> function) {
         while (true) {
             T before = reference.get();
-            if (setIfStill(reference, before, function.apply(before))) {
+            if (compareAndSet(reference, before, function.apply(before))) {
                 return before;
             }
         }
@@ -92,7 +91,7 @@ public final class ByValue {
         return ofInstant(time.toLocalDateTime(), time.getOffset(), zone);
     }
 
-    private static <T> boolean setIfStill(AtomicReference<T> reference, @Nullable T expected, T value) {
+    public static <T> boolean compareAndSet(AtomicReference<T> reference, @Nullable T expected, T value) {
         boolean unchanged = Identities.same(reference.get(), expected);
         if (unchanged) {
             reference.set(value);

@@ -43,4 +43,19 @@ public final class Constants {
     public static int identityAtBirth() {
         return initializer == Thread.currentThread() ? --created : 0;
     }
+
+    /** {@return what to tell those who use a class whose initializer threw {@code failure}} */
+    public static String describe(Throwable failure) {
+        String message = Exceptions.message(failure);
+        return failure.getClass() == Error.class
+                ? message
+                : "a library's static initializer threw " + failure.getClass().getName() + ": " + message;
+    }
+
+    /** Runs before each read of a library's static field. */
+    public static void requireNoFailure(@Nullable String failure) {
+        if (failure != null) {
+            throw new Error(failure);
+        }
+    }
 }

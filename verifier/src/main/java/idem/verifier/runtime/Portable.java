@@ -3,6 +3,8 @@ package idem.verifier.runtime;
 import java.io.BufferedWriter;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.nio.charset.Charset;
+import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 import java.util.Locale;
 import java.util.MissingResourceException;
@@ -17,6 +19,10 @@ public final class Portable {
 
     public static String lineSeparator() {
         return "\n";
+    }
+
+    public static Charset defaultCharset() {
+        return StandardCharsets.UTF_8;
     }
 
     public static void newLine(BufferedWriter writer) throws IOException {

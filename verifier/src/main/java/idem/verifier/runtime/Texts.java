@@ -20,6 +20,7 @@ public final class Texts {
             "java.io.StringWriter",
             "java.lang.Class",
             "java.util.BitSet",
+            "java.util.Currency",
             "java.util.DoubleSummaryStatistics",
             "java.util.IntSummaryStatistics",
             "java.util.LongSummaryStatistics",

@@ -1,0 +1,100 @@
+package idem.testkit.libraries;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import idem.api.Program;
+import idem.corpus.Scenario;
+import idem.reference.Reference;
+import idem.testkit.simulation.Simulation;
+import idem.testkit.simulation.Subject;
+import idem.verifier.MemoryInput;
+import idem.verifier.ProgramSource;
+import idem.verifier.Verifier;
+import idem.verifier.program.CheckedProgram;
+import idem.verifier.refusal.Refusal;
+import idem.verifier.refusal.RefusalCode;
+import java.util.stream.Stream;
+import org.apache.commons.math3.distribution.NormalDistribution;
+import org.apache.commons.rng.simple.RandomSource;
+import org.ejml.simple.SimpleMatrix;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+
+class LibrariesTest {
+    static Stream<Class<? extends Scenario>> uses() {
+        return Stream.of(Uses.class.getClasses()).map(use -> use.asSubclass(Scenario.class));
+    }
+
+    @ParameterizedTest
+    @MethodSource("uses")
+    void givesPlainJavasValuesAndSurvivesSnapshots(Class<? extends Scenario> use) throws Exception {
+        String plainJava = String.valueOf(use.getConstructor().newInstance().compute());
+
+        assertThat(endOf(check(use))).as(use.getSimpleName()).isEqualTo(plainJava);
+        assertThat(Simulation.runWithRoundTrips(new Subject(() -> check(use))).violations())
+                .as(use.getSimpleName())
+                .isEmpty();
+    }
+
+    /** Too large to be restored at every poll, as the other uses are. */
+    public static final class LargeProduct extends Scenario {
+        @Override
+        public Object compute() {
+            return SimpleMatrix.identity(120)
+                    .scale(2)
+                    .mult(SimpleMatrix.ones(120, 120))
+                    .elementSum();
+        }
+    }
+
+    @Test
+    void aProductThatEjmlWouldGiveToThreadsIsComputedOnOne() {
+        assertThat(endOf(check(LargeProduct.class))).isEqualTo("28800.0");
+    }
+
+    public static final class UnseededDistribution extends Scenario {
+        @Override
+        public Object compute() {
+            return new NormalDistribution(0, 1).sample();
+        }
+    }
+
+    @Test
+    void drawingFromAnUnseededDistributionFails() {
+        assertThat(endOf(check(UnseededDistribution.class))).contains("halted", "Well19937c has no seed");
+    }
+
+    /** The seed would come from a class whose initializer has failed, which harms no seeded use. */
+    public static final class UnseededSource extends Scenario {
+        @Override
+        public Object compute() {
+            return RandomSource.MT.create().nextInt();
+        }
+    }
+
+    @Test
+    void aForbiddenBranchIsAWarningAndFailsAlikeOnBothExecutors() {
+        CheckedProgram checked = check(UnseededSource.class);
+
+        assertThat(checked.warnings()).map(Refusal::code).contains(RefusalCode.THREADS);
+        assertThat(endOf(checked)).contains("halted", "can't run in Idem", "SeedFactory");
+        assertThat(Simulation.runWithRoundTrips(new Subject(() -> check(UnseededSource.class)))
+                        .violations())
+                .isEmpty();
+    }
+
+    static CheckedProgram check(Class<? extends Program> program) {
+        return Verifier.check(ProgramSource.ofClass(program), MemoryInput.EMPTY);
+    }
+
+    /** {@return what the program publishes on the reference, and then the report of whatever went wrong} */
+    static String endOf(CheckedProgram program) {
+        StringBuilder text = new StringBuilder();
+        Reference.run(program, (_, content) -> text.append(new String(content, UTF_8)))
+                .report()
+                .forEach(text::append);
+        return text.toString();
+    }
+}
