@@ -41,4 +41,8 @@ doubled and halved from run to run, so each figure is the best of a few medians.
   most other operations, and one six times as long, which is near the limit of 200 steps. We did not look for the real cliff.
 - **The lanes left over** are scalar. A masked last vector would save about 2% at 75 lanes, by calculation, and double the code to compile.
 
+In a whole run, `small` with 10,000 samples on three one-core nodes took 14.4 s and 43 core-seconds with lanes, and 22.1 s and
+61 without: one run each, on the same busy machine. The Flink and Pekko peers use the Vector API directly, with a lane for each
+assessment too.
+
 Only x86 was measured. Another processor with four lanes will get the right bits, but may lack an instruction and be slow.
