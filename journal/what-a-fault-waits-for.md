@@ -31,6 +31,14 @@ None of these remedies had been timed on VMs when this was written.
 | A fetch | 3.9 | We infer that it had ranked its holders before the verdict, and each of its blobs then waited for the dead ones. Starting early had caused this. | Holders are ranked when a piece's turn comes. In a test, dead ones had been asked 19 times for 24 blobs. |
 | A restored shard did its tasks again | 0.9 to 3.3, five times | Other nodes heard of that work a report and a round later. | It is reported at once, and rounds come eight times as often for 2 s. On 20 simulated nodes help came within 0.41 s, not 1.12, and the run ended 0.39 s sooner (eight trials). |
 
+With all of these, `Pipeline` on 600 simulated nodes lost 2.01 s to a fault, in one run, measured against its best ten seconds. It had lost 2.44 s to the first five; now those are 2.40.
+
+| wiped | paused | leader | cut off | publisher | reset |
+| --- | --- | --- | --- | --- | --- |
+| 3.26 | 2.39 | 0.58 | 4.78 | 1.01 | 0.00 |
+
+So the simulator shows next to no gain: it has no cold nodes, and its first faults strike before the placer has found that pace. The cut got two verdicts, and no healthy node was suspected.
+
 A search of schedules then found a run stuck. Seven moved shards had nothing to replay, so they kept a replay's favour with the scheduler, and
 on very slow workers their idle turns starved an eighth. The favour now lapses after 5 s.
 
