@@ -52,6 +52,9 @@ public final class Cell extends NamedFuture<Object> {
     /** Whether it has been through a checkpoint of this shard's since its value came. */
     boolean checkpointed;
 
+    /** Whether its home first put it in a message after it was filled. */
+    boolean passedFilled;
+
     long settledNs;
 
     /** Null unless it is the future of a task of this shard's. */

@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
  * <pre>
  * count | count x (name, kind) | count x content
  *   VALUE     words, number of nested futures, the index of each
- *   ATTACHED  number of nested futures, the index of each; the words are the parcel's large value
+ *   ATTACHED  number of nested futures, the index of each; the words are a large value, which comes apart from these
  *   FORWARD   callee, method, the index of the future that it waits on
  *   UNSETTLED callee, method
  *   AT_HOME   callee, method; it is filled, with a value that is too large to copy
@@ -58,7 +58,7 @@ public final class CellWriter {
 
     /** Makes a writer for a checkpoint, which holds a large value only at its home. */
     public static CellWriter forCheckpointOf(FutureTable table) {
-        return new CellWriter(cell -> table.isHomeOf(cell) && cell.isSettled() ? VALUE : AT_HOME, true);
+        return new CellWriter(cell -> table.isHomeOf(cell) && cell.isSettled() ? ATTACHED : AT_HOME, true);
     }
 
     /** Includes a cell that an object's state refers to, unless it is left to its producer. */
@@ -123,6 +123,14 @@ public final class CellWriter {
         }
         cells.forEach(cell -> writeContent(cell, out));
         return lacking;
+    }
+
+    /** Lists the words of the attached values, in the order in which a reader needs them. */
+    List<int[]> attached() {
+        return cells.stream()
+                .filter(cell -> kindOf(cell) == ATTACHED)
+                .map(Cell::reply)
+                .toList();
     }
 
     /** Names the large values that something refers to. It is complete once all referents have been added. */

@@ -12,6 +12,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.LongPredicate;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -82,6 +83,7 @@ public final class FutureTable {
         }
         cell.escaped = true;
         if (isHome.test(cell.caller()) && cell.isSettled()) {
+            cell.passedFilled = true;
             Cell earlier = cells.putIfAbsent(cell.name(), cell);
             if (earlier != null) {
                 earlier.escaped = true;
@@ -118,6 +120,10 @@ public final class FutureTable {
     }
 
     Cell[] absorb(WordCursor in, int[] largeValue) {
+        return absorb(in, () -> largeValue);
+    }
+
+    private Cell[] absorb(WordCursor in, Supplier<int[]> attached) {
         Cell[] read = new Cell[in.getInt()];
         int[] kinds = new int[read.length];
         for (int i = 0; i < read.length; i++) {
@@ -132,7 +138,7 @@ public final class FutureTable {
         }
         for (int i = 0; i < read.length; i++) {
             if (kinds[i] == CellWriter.VALUE || kinds[i] == CellWriter.ATTACHED) {
-                int[] words = kinds[i] == CellWriter.VALUE ? in.getWords() : largeValue;
+                int[] words = kinds[i] == CellWriter.VALUE ? in.getWords() : attached.get();
                 Cell[] nested = new Cell[in.getInt()];
                 for (int n = 0; n < nested.length; n++) {
                     nested[n] = read[in.getInt()];
@@ -198,6 +204,8 @@ public final class FutureTable {
         var contents = new WordBuffer();
         held.writeTo(contents);
         out.writeInts(contents.array(), 0, contents.size());
+        // Each is an array by itself, so that its chunks stay the same whatever comes before it.
+        held.attached().forEach(words -> out.writeInts(words, 0, words.length));
         out.writeInts(flags.array(), 0, flags.size());
         releaseAllBut(held.largeInUse());
         return held.largeInUse();
@@ -205,7 +213,7 @@ public final class FutureTable {
 
     /** Reads what {@link #save} wrote, once the rest of the image has got its cells from {@link #named}. */
     public void restore(ImageReader in) {
-        Cell[] read = absorb(new WordCursor(in.readInts()));
+        Cell[] read = absorb(new WordCursor(in.readInts()), in::readInts);
         for (Cell cell : read) {
             cell.escaped = !isHomeOf(cell);
             if (cell.large && isWanted(cell.name())) {
@@ -275,10 +283,14 @@ public final class FutureTable {
         suspension.accept(cell);
     }
 
-    /** A value that has outlived a checkpoint may last, and later images can build on one that holds it. */
+    /**
+     * Later images can build on one that holds a value, so one that may last is not deferred: it has outlived a checkpoint, or
+     * it left by name alone, and its readers have yet to fetch it.
+     */
     private boolean mayDefer(Cell cell) {
         return cell.large
                 && !cell.checkpointed
+                && !cell.passedFilled
                 && isHomeOf(cell)
                 && cell.words != null
                 && cell.nested.length == 0

@@ -40,6 +40,14 @@ class LargeValuesTest {
     }
 
     @Test
+    void aFilledValueIsStoredOnceHoweverManyEpochsItLastsFor() {
+        var script = new Script(Workload.sized(Keepsake.class), 4, 8);
+        assertThat(script.finish().violations()).isEmpty();
+        assertThat(script.state().committedEpoch()).isGreaterThan(5);
+        assertThat(script.count("checkpoint_image_bytes")).isBetween((long) VALUE_BYTES, 3L * VALUE_BYTES / 2);
+    }
+
+    @Test
     void aFilledValueOutlivesTheNodeOfItsCaller() {
         var script = new Script(filledFanout(120), 12, 24);
         script.runUntil(() -> script.count("future_values_received") > 0);
@@ -111,6 +119,74 @@ class LargeValuesTest {
                 "value_bytes=" + VALUE_BYTES,
                 "filled=1",
                 "readers=" + readers);
+    }
+
+    /** One object holds a filled future unread, while its caller waits for one small future after another. */
+    public static final class Keepsake implements Program {
+        private static final int ERRANDS = 2000;
+
+        public interface Maker {
+            Future<long[]> make(int longs);
+        }
+
+        public interface Giver {
+            void start();
+        }
+
+        public interface Holder {
+            void hold(Future<long[]> value);
+
+            void open();
+        }
+
+        @Override
+        public void wire(Wiring wiring) {
+            Maker maker = wiring.create("maker", Maker.class, new Mint());
+            Holder holder =
+                    wiring.create("holder", Holder.class, new Drawer(wiring.publisher("last"), new ArrayList<>()));
+            wiring.create("giver", Giver.class, new Errands(maker, holder)).start();
+        }
+
+        private record Mint() implements Maker {
+            @Override
+            public Future<long[]> make(int longs) {
+                long[] value = new long[longs];
+                for (int i = 0; i < longs; i++) {
+                    value[i] = Scramble.mix(i);
+                }
+                return Future.of(value);
+            }
+        }
+
+        private record Errands(Maker maker, Holder holder) implements Giver {
+            @Override
+            public void start() {
+                Future<long[]> value = maker.make(VALUE_BYTES / Long.BYTES);
+                value.get();
+                holder.hold(value);
+                List<Future<long[]>> receipts = new ArrayList<>();
+                for (int errand = 0; errand < ERRANDS; errand++) {
+                    Future<long[]> receipt = maker.make(1);
+                    receipt.get();
+                    if (errand % 100 == 0) {
+                        receipts.add(receipt);
+                    }
+                }
+                holder.open();
+            }
+        }
+
+        private record Drawer(Publisher results, List<Future<long[]>> held) implements Holder {
+            @Override
+            public void hold(Future<long[]> value) {
+                held.add(value);
+            }
+
+            @Override
+            public void open() {
+                results.publish("last", Long.toString(held.removeFirst().get()[1]));
+            }
+        }
     }
 
     /**
