@@ -35,5 +35,9 @@ write is checked like any other code.
 authors meant. A cache and a counter look alike in bytecode, so a table names the libraries that only cache, and all others
 are still refused. `RefusedAsLibraryTest` calls each refused program of the corpus from another package.
 
+**Measured.** Checking `medium` in a cold JVM took 1.23 s before and 1.26 s after, the means of 24 pairs on a busy machine, where
+single runs took from 1.0 to 1.6 s. So a cost of 2% is not ruled out. Twelve of the uses also ran once from a jar on two node processes
+with another locale, compiler and identity hashes, and gave the reference's bytes and receipts.
+
 **Weaknesses.** A library that catches `Throwable` can turn a trap into a fallback, and so give one answer that is not plain
 Java's. And a library with a cache that is not in the table is refused, with no way for its user to vouch for it.
