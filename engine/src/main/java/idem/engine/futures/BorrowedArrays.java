@@ -6,25 +6,30 @@ import idem.engine.calls.Values;
 import idem.engine.snapshot.ImageReader;
 import idem.engine.snapshot.ImageWriter;
 import java.lang.reflect.Array;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.IdentityHashMap;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The shared arrays that a shard's image names instead of storing, since they can be decoded again from a value that its
  * home stores once for all. The shard pins that value, as if its objects still held the future. After a restore the arrays
- * are blank, and no object runs until the values have come.
+ * are blank, and their holders don't run until the values have come. The other objects must, since a home that has been
+ * restored too may need them to make a value again.
  *
  * <p>An array is borrowed only until its value has been through one checkpoint here. One that is kept longer is stored,
  * so that it does not keep the whole value in memory too.
  */
 public final class BorrowedArrays {
     private final FutureTable table;
-    private final Map<Values.Source, Blank> blanks = new LinkedHashMap<>();
+    private final Map<FutureName, Blanks> blanks = new LinkedHashMap<>();
     private final IdentityHashMap<Object, Values.Source> sourcesOfBlanks = new IdentityHashMap<>();
 
-    private record Blank(Object array, Cell cell) {}
+    /** The blank arrays that are parts of one value, and the ids of the objects that hold any of them. */
+    private record Blanks(Cell cell, Map<Values.Source, Object> arrays, Set<Long> holders) {}
 
     BorrowedArrays(FutureTable table) {
         this.table = table;
@@ -45,34 +50,41 @@ public final class BorrowedArrays {
     }
 
     /** Reads where a borrowed array is from, and returns a blank one, which the shard's objects share. */
-    public Object read(Class<?> elementType, int length, ImageReader in) {
+    public Object read(long holder, Class<?> elementType, int length, ImageReader in) {
         var source = new Values.Source(in.readLong(), in.readLong(), in.readInt());
-        Blank blank = blanks.computeIfAbsent(
-                source, _ -> new Blank(Array.newInstance(elementType, length), table.named(nameOf(source))));
-        sourcesOfBlanks.put(blank.array, source);
-        return blank.array;
+        Blanks parts = blanks.computeIfAbsent(
+                nameOf(source), name -> new Blanks(table.named(name), new HashMap<>(), new HashSet<>()));
+        parts.holders.add(holder);
+        Object array = parts.arrays.computeIfAbsent(source, _ -> Array.newInstance(elementType, length));
+        sourcesOfBlanks.put(array, source);
+        return array;
     }
 
-    /** Says whether objects may run. If not, it asks for the values, and runs {@code waiter} when one has come. */
-    public boolean areFilled(Runnable waiter) {
-        return blanks.isEmpty() || fill(waiter);
+    /** Says whether an object may run. If not, it asks for the values, and runs {@code waiter} when one has come. */
+    public boolean areFilled(long holder, Runnable waiter) {
+        return blanks.isEmpty() || fill(holder, waiter);
     }
 
-    private boolean fill(Runnable waiter) {
-        blanks.entrySet().removeIf(blank -> tryToFill(blank.getValue(), blank.getKey()));
-        if (!blanks.isEmpty()) {
-            blanks.values().iterator().next().cell.whenChanged(waiter);
+    private boolean fill(long holder, Runnable waiter) {
+        blanks.values().removeIf(this::tryToFill);
+        for (Blanks parts : blanks.values()) {
+            if (parts.holders.contains(holder)) {
+                parts.cell.whenChanged(waiter);
+                return false;
+            }
         }
-        return blanks.isEmpty();
+        return true;
     }
 
-    private boolean tryToFill(Blank blank, Values.Source source) {
-        if (!blank.cell.hasValue()) {
-            table.fetch(blank.cell);
+    private boolean tryToFill(Blanks parts) {
+        if (!parts.cell.hasValue()) {
+            table.fetch(parts.cell);
             return false;
         }
-        table.values().refill(blank.array, blank.cell.reply(), source);
-        sourcesOfBlanks.remove(blank.array);
+        parts.arrays.forEach((source, array) -> {
+            table.values().refill(array, parts.cell.reply(), source);
+            sourcesOfBlanks.remove(array);
+        });
         return true;
     }
 
@@ -82,9 +94,9 @@ public final class BorrowedArrays {
     }
 
     private @Nullable Cell lender(Values.Source source) {
-        Blank blank = blanks.get(source);
-        if (blank != null) {
-            return blank.cell;
+        Blanks parts = blanks.get(nameOf(source));
+        if (parts != null) {
+            return parts.cell;
         }
         Cell cell = table.settled(nameOf(source));
         return cell != null && cell.words != null && cell.escaped && !cell.checkpointed ? cell : null;

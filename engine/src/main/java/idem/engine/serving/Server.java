@@ -115,7 +115,7 @@ public final class Server {
     }
 
     private void turn(ActiveObject object) {
-        if (!population.futures().borrowed().areFilled(object)) {
+        if (!population.futures().borrowed().areFilled(object.id, object)) {
             return;
         }
         if (object.protocol == null && object.failure == null) {

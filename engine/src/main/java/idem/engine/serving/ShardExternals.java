@@ -64,6 +64,6 @@ record ShardExternals(Population population, Services services, CellWriter held)
 
     @Override
     public Object readBorrowed(Class<?> elementType, int length, ImageReader in) {
-        return population.futures().borrowed().read(elementType, length, in);
+        return population.futures().borrowed().read(services.running().id, elementType, length, in);
     }
 }

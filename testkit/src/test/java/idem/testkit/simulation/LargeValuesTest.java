@@ -6,6 +6,7 @@ import idem.api.Future;
 import idem.api.Program;
 import idem.api.Publisher;
 import idem.api.Wiring;
+import idem.engine.wire.PacketKind;
 import idem.examples.common.Scramble;
 import idem.examples.fanout.Fanout;
 import idem.examples.scenarios.Scenarios;
@@ -100,6 +101,31 @@ class LargeValuesTest {
         assertThat(Campaign.run(Workload.sized(Almanacs.class).subject(), 0, schedules, THREADS)
                         .failures())
                 .isEmpty();
+    }
+
+    /** In the end each trader's checkpoint names an array that the other's workshop has yet to make again. */
+    @Test
+    void twoRestoredShardsMakeTheArraysThatEachOtherLacks() {
+        var script = new Script(Workload.sized(Barter.class), 7, 2);
+        script.runUntilSaved(1);
+        assertThat(script.machineOf("east")).isSameAs(script.machineOf("east-workshop"));
+        assertThat(script.machineOf("west")).isSameAs(script.machineOf("west-workshop"));
+        // Without acks no checkpoint is sealed, so the first loss leaves a long replay.
+        script.cluster.lost = packet -> PacketKind.of(packet) == PacketKind.ACK;
+        script.runUntilSaved(Barter.ROUNDS);
+        assertThat(script.state().committedEpoch()).isZero();
+        script.restart(script.machineOf("west"));
+        script.runUntil(() -> script.state().recoveries() == 1);
+        script.cluster.lost = _ -> false;
+
+        script.runUntil(() -> script.state().committedEpoch() > 0);
+        long committed = script.state().committedEpoch();
+        script.runUntilSaved(script.state().results().size() + 2);
+        script.restart(script.machineOf("east"));
+        script.runUntil(() -> script.state().committedEpoch() > committed);
+        script.restart(script.machineOf("west"));
+
+        assertThat(script.finish().violations()).isEmpty();
     }
 
     @Test
