@@ -197,6 +197,22 @@ Every one of these was found by a probe that the auditor wrote after reading the
 0.2 s sooner, and escaped a fault. The reviewer showed that the old code fails that count too, in two of four blocks of seeds. The test now runs those same schedules and 12 of a longer ring, and demands more than 12; it gets 17. The reviewer and the first auditor both judged that as strict, though the
 shorter ring has lost its own floor, and the count is still fragile under `-Didem.skip`. `HuddleTest` compares its speed with 6 nodes in place of 15, which can now huddle, and demands a factor of four in place of three.
 
+## Tests changed with lending, shortcuts and successors
+
+An independent review read every change to a test, a simulator or a fault harness since `8451c7b`. No restored test showed a wrong result or a stuck run.
+
+| Change | Verdict |
+| --- | --- |
+| Scripted schedules took no shortcuts, since three tests had failed with them | Weaker. `GatheringTest` and the slowest loop now take them, and pass. `RareSchedulesTest` broke no promise with them, but two of its counts fell to 8, where it demands 13; it has a case with them now. The other scripts still take none; those of recovery, memory, interims and lending passed with them once. |
+| `TasksTest` stalled a node only with lending off | Weaker. It does both now. With shortcuts on as well it would fail: the stall of 750 ms then costs 490, and the run ends after 4.12 s, against 3.96 s without lending. The cause was not found. |
+| `HealthTest` overloaded only the spares of a cluster that had grown twentyfold | Weaker. It overloads the voters too, and demands that nobody is evicted. In one of seven seeds they held elections, which is left. |
+| `VoteFileTest` read a vote only after its seat had closed; `LargeStateTest` had fewer schedules; `rally` and `arbiter` had left the random schedules | Weaker, and restored. |
+| `RareSchedulesTest` has a longer ring and further seeds | As strict: every former schedule still runs, and as many rare faults are demanded. The two shorter rings alone now give 7 and 4 of the 13. |
+| The deposed leader's bug has a schedule of its own | As strict. The random search also still finds it, at seed 64. |
+| The watchdogs count finished tasks | As strict for a program without tasks. One that finished tasks for ever would hang its test, and not pass it. |
+| `SweepTest` draws its 8 trials from a seed | As strict in one run, but runs no longer add up to the whole sweep. Run that after a change to what a node writes. |
+| The cut on separate machines takes a minority of the present voters, and its victims keep each other | Milder than before, and now as the standard says. A seed also draws other victims, so times from before are not like for like. |
+
 ## Bugs found earlier
 
 All are fixed.

@@ -323,9 +323,10 @@ class HealthTest {
         scene.await("a verdict as quick as ever", 2.9, () -> scene.verdicts.cover(next));
     }
 
-    /** Ratis's timeouts still suit the five nodes that the cluster was founded with. */
-    @Test
-    void aClusterThatHasGrownTwentyfoldHoldsNoElectionWhileItsNewNodesAreOverloaded() {
+    /** Ratis's timeouts still suit the five nodes that the cluster was founded with, so overloaded voters may hold elections. */
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void anOverloadEvictsNobodyFromAClusterThatHasGrownTwentyfold(boolean votersSpared) {
         var scene = new Scene(LIGHT, 5, SEED);
         World world = scene.world;
         long term = scene.term();
@@ -335,11 +336,12 @@ class HealthTest {
         scene.await("the joins", 30, () -> live(scene) == 100);
 
         for (int second = 0; second < 15; second++) {
-            scene.spares().forEach(spare -> spare.slowness = world.dice.scale(100, 1000));
+            (votersSpared ? scene.spares() : world.servers)
+                    .forEach(server -> server.slowness = world.dice.scale(100, 1000));
             scene.pass(1);
         }
 
-        assertThat(scene.term()).isEqualTo(term);
+        assertThat(scene.term() == term || !votersSpared).isTrue();
         assertThat(scene.verdicts.entries()).isZero();
     }
 

@@ -18,7 +18,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** A small program on many nodes with slow links, which is much faster on one. */
 class GatheringTest {
     static Script script(int steps, int machines, long backlogBytes, int faults) {
-        var settings = new HostSettings(1, backlogBytes, Script.TUNING);
+        var settings = new HostSettings(1, backlogBytes, Script.WITH_SHORTCUTS);
         return new Script(
                 Workload.sized(Stencil.class, "width=5", "height=4", "steps=" + steps, "report_every=" + steps / 20),
                 new Conditions(machines, 20, settings, MS / 500, MS / 50, 20 * MS, MS, SECOND, faults, 6 * SECOND));
@@ -54,7 +54,7 @@ class GatheringTest {
     }
 
     private static long secondsOfErrands(int machines, int shards) {
-        var settings = new HostSettings(1, 1 << 30, Script.TUNING);
+        var settings = new HostSettings(1, 1 << 30, Script.WITH_SHORTCUTS);
         var script = new Script(
                 Workload.sized(Errands.class),
                 new Conditions(machines, shards, settings, MS / 500, MS / 50, 40 * MS, MS, SECOND, 0, 0));
@@ -113,7 +113,7 @@ class GatheringTest {
     void aRunDoesNotGatherIfOnlyItsCheckpointsAreSmall() {
         Workload emptyTables =
                 Workload.sized(Ring.class, "stops=40", "tokens=2", "laps=60", "table_words=262144", "filled=0");
-        var settings = new HostSettings(1, 32 << 20, Script.TUNING);
+        var settings = new HostSettings(1, 32 << 20, Script.WITH_SHORTCUTS);
         var script =
                 new Script(emptyTables, new Conditions(20, 20, settings, MS / 500, MS / 50, 20 * MS, MS, SECOND, 0, 0));
         script.runUntil(() -> script.state().committedEpoch() > 0);

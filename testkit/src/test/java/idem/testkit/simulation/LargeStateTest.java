@@ -16,7 +16,7 @@ import org.junit.jupiter.params.provider.MethodSource;
  * properties of {@link SchedulesTest}.
  */
 class LargeStateTest {
-    private static final int SCHEDULES_EACH = Integer.getInteger("idem.schedules", 4);
+    private static final int SCHEDULES_EACH = Integer.getInteger("idem.schedules", 6);
     private static final int SKIPPED_EACH = Integer.getInteger("idem.skip", 0);
     private static final int THREADS = Math.min(6, Runtime.getRuntime().availableProcessors());
     private static final int MOST_SMALL_REFERENCES = 40;

@@ -50,6 +50,14 @@ class RareSchedulesTest {
     }
 
     @Test
+    void soDoesOneWhoseGatheredShardsTakeShortcuts() {
+        Function<Dice, Conditions> conditions = dice -> middling(dice).with(Script.WITH_SHORTCUTS);
+        assertThat(countMoves(smallRing(18_000), conditions, RareSchedulesTest::isOnOneNode, SCHEDULES / 4 + 1))
+                .as("times that shards left the one node")
+                .isGreaterThan(SCHEDULES / 4);
+    }
+
+    @Test
     void aLargeRingWhoseNeighboursAreBroughtTogetherKeepsEveryPromise() {
         Subject ring = Workload.sized(Ring.class, "stops=40", "tokens=1", "laps=60", "table_words=60000", "filled=0")
                 .subject();

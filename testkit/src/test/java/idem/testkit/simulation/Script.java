@@ -2,6 +2,7 @@ package idem.testkit.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import idem.engine.host.HostSettings;
 import idem.engine.run.RunState;
 import idem.engine.shard.Tuning;
 import idem.verifier.outcome.History;
@@ -11,6 +12,10 @@ import java.util.function.BooleanSupplier;
 /** A calm simulation, in which a test strikes at the moments that it chooses. */
 final class Script {
     static final Tuning TUNING = new Tuning(Timeline.MS, 64, 1 << 20, false);
+
+    /** As on a real node, shards that take brief turns share a worker and hand each other their requests directly. */
+    static final Tuning WITH_SHORTCUTS =
+            TUNING.withBriefTurnNs(HostSettings.of(1, 1 << 28).tuning().briefTurnNs());
 
     final Cluster cluster;
     private final Subject subject;

@@ -22,6 +22,7 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class TasksTest {
     private static final int STEPS = 60;
@@ -31,10 +32,11 @@ class TasksTest {
     /** How much later the last results came: the median of them, and the very last, which ends the user's wait. */
     private record Loss(long medianNs, long lastNs) {}
 
-    @Test
-    void aNodeWorksAheadWhileWhatItWaitsForIsStalled() {
-        Loss inStep = timeLostToAStall(0);
-        Loss ahead = timeLostToAStall(STEPS / 2);
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void aNodeWorksAheadWhileWhatItWaitsForIsStalled(boolean lending) {
+        Loss inStep = timeLostToAStall(0, lending);
+        Loss ahead = timeLostToAStall(STEPS / 2, lending);
         assertThat(Math.min(inStep.medianNs(), inStep.lastNs())).isGreaterThan(SECOND / 2);
         assertThat(ahead.medianNs()).isLessThan(inStep.medianNs() / 4);
         assertThat(ahead.lastNs()).isLessThan(inStep.lastNs() / 4);
@@ -95,9 +97,9 @@ class TasksTest {
         return new Script(workload, Conditions.calm(machines, shards, new Tuning(Timeline.MS, 8, 1 << 20, false)));
     }
 
-    private static Loss timeLostToAStall(int lag) {
-        long[] stalledNs = timesOfLastResults(lag, STALL_NS, false);
-        long[] calmNs = timesOfLastResults(lag, 0, false);
+    private static Loss timeLostToAStall(int lag, boolean lending) {
+        long[] stalledNs = timesOfLastResults(lag, STALL_NS, lending);
+        long[] calmNs = timesOfLastResults(lag, 0, lending);
         long[] lostNs = IntStream.range(0, LAST_STEPS)
                 .mapToLong(i -> stalledNs[i] - calmNs[i])
                 .toArray();

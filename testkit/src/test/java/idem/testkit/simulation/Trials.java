@@ -80,7 +80,8 @@ public final class Trials {
 
     /** Runs {@code fanout} with the tuning and the delays at the slow end of all that a schedule can draw. */
     public static List<String> loopAtTheSlowestPace() {
-        var settings = new HostSettings(1, 1 << 30, new Tuning(0, 8, 1 << 20, false));
+        var settings = new HostSettings(
+                1, 1 << 30, new Tuning(0, 8, 1 << 20, false).withBriefTurnNs(Script.WITH_SHORTCUTS.briefTurnNs()));
         var slowest = new Conditions(3, 12, settings, 10 * MS, 400 * MS, 100 * MS, 100 * MS, SECOND, 0, 0);
         return describe(new Script(Workload.example("fanout"), slowest).finish());
     }

@@ -57,6 +57,21 @@ class TurnsTest {
                         .isEmpty());
     }
 
+    static Stream<Workload> shortWorkloads() {
+        return Stream.of(
+                Workload.sized(Rally.class, "rounds=60"), Workload.sized(Arbiter.class, "clients=4", "rounds=15"));
+    }
+
+    @ParameterizedTest
+    @MethodSource("shortWorkloads")
+    void soDoTheyUnderAnyConditions(Workload workload) {
+        long firstSeed = Integer.toUnsignedLong(workload.toString().hashCode()) * 100_000;
+        int schedules = Integer.getInteger("idem.schedules", 50);
+
+        assertThat(Campaign.run(workload.subject(), firstSeed, schedules, 2).failures())
+                .isEmpty();
+    }
+
     private static Conditions conditions(long briefTurnNs) {
         var settings = new HostSettings(
                 1, 1 << 30, HostSettings.of(1, 1 << 28).tuning().withBriefTurnNs(briefTurnNs));

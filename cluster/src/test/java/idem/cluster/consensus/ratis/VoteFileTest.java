@@ -27,6 +27,16 @@ class VoteFileTest {
     Path folder;
 
     @Test
+    void aVoteIsInTheFileByTheTimeItIsGiven() throws IOException {
+        try (var follower = new LoneFollower(folder)) {
+            assertThat(follower.votesFor(1, 2)).isTrue();
+
+            assertThat(new VoteFile(folder.resolve("vote"), true, _ -> {}).current())
+                    .isEqualTo(new VoteFile.Vote(2, "0-1"));
+        }
+    }
+
+    @Test
     void aVoteOutlastsTheLossOfRatissOwnFile() throws IOException {
         try (var follower = new LoneFollower(folder)) {
             assertThat(follower.votesFor(1, 2)).isTrue();
