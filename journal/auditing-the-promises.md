@@ -204,7 +204,7 @@ An independent review read every change to a test, a simulator or a fault harnes
 | Change | Verdict |
 | --- | --- |
 | Scripted schedules took no shortcuts, since three tests had failed with them | Weaker. `GatheringTest` and the slowest loop now take them, and pass. `RareSchedulesTest` broke no promise with them, but two of its counts fell to 8, where it demands 13; it has a case with them now. The other scripts still take none; those of recovery, memory, interims and lending passed with them once. |
-| `TasksTest` stalled a node only with lending off | Weaker. It does both now. With shortcuts on as well it would fail: the stall of 750 ms then costs 490, and the run ends after 4.12 s, against 3.96 s without lending. The cause was not found. |
+| `TasksTest` stalled a node only with lending off | Weaker. It does both now. With shortcuts on as well it would fail: the stall of 750 ms then costs 490, and the run ends after 4.12 s, against 3.96 s without lending. There the placer gathers the run on the stalled node as that resumes, which moves the shard with the tasks; without shortcuts it gathers where that shard is. That the move loses the work done ahead is only reasoning. |
 | `HealthTest` overloaded only the spares of a cluster that had grown twentyfold | Weaker. It overloads the voters too, and demands that nobody is evicted. In one of seven seeds they held elections, which is left. |
 | `VoteFileTest` read a vote only after its seat had closed; `LargeStateTest` had fewer schedules; `rally` and `arbiter` had left the random schedules | Weaker, and restored. |
 | `RareSchedulesTest` has a longer ring and further seeds | As strict: every former schedule still runs, and as many rare faults are demanded. The two shorter rings alone now give 7 and 4 of the 13. |
