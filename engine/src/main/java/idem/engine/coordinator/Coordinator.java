@@ -209,7 +209,11 @@ public final class Coordinator {
             quarantine.judge(statuses, now.epoch.owners(), nanoClock.getAsLong());
         }
         if (now.epoch.owners().contains(Owner.NOBODY.node())) {
-            move(course, movesOf(now.rebalancer.start(admitted()), RunCommand.Cause.PLACEMENT));
+            move(
+                    course,
+                    movesOf(
+                            now.rebalancer.start(admitted(), now.state.packs().hashCode()),
+                            RunCommand.Cause.PLACEMENT));
         } else if (lost) {
             long nowNs = nanoClock.getAsLong();
             scheduler.lost(nowNs);

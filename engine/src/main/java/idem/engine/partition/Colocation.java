@@ -16,6 +16,9 @@ public final class Colocation {
     /** It leaves some room for a wrong guess, as of a ring that is really a pipeline. */
     private static final int SHARDS_PER_BUSY_OBJECT = 3;
 
+    /** A wrong guess about a ring makes it at most so many times as slow, until the placer acts. */
+    private static final int MOST_BUSY_IN_RING = 4;
+
     private Colocation() {}
 
     /**
@@ -25,15 +28,28 @@ public final class Colocation {
      */
     public static boolean suits(List<int[]> sendersByObject, int[] started, int cores) {
         Graph graph = new Graph(sendersByObject);
-        return graph.edges() <= (long) SPARSE * graph.size() && breadth(graph, started) < 2L * cores;
+        return isSparse(graph) && breadth(graph, started) < 2L * cores;
     }
 
     /**
-     * Returns the most shards that a graph which {@link #suits} is worth cutting into. A token pays for each shard on its way,
+     * Says whether a graph is little else than a ring with a few tokens. Such a program waits for every hop, also to and from
+     * its children, so even one core serves it better than many nodes.
+     */
+    public static boolean isRing(List<int[]> sendersByObject, int[] started) {
+        Graph graph = new Graph(sendersByObject);
+        return isSparse(graph) && breadth(graph, started) <= Math.min(MOST_BUSY_IN_RING, graph.size() / 2);
+    }
+
+    /**
+     * Returns the most shards that a graph which starts on one node is worth cutting into. A token pays for each shard on its way,
      * so a ring must not be cut finer just because there are more cores.
      */
     public static int mostShards(List<int[]> sendersByObject, int[] started, int nodes) {
         return Math.max(SHARDS_PER_BUSY_OBJECT * breadth(new Graph(sendersByObject), started), 2 * nodes);
+    }
+
+    private static boolean isSparse(Graph graph) {
+        return graph.edges() <= (long) SPARSE * graph.size();
     }
 
     /** Guesses how many objects can be busy at once. In a ring that is one for each token, and one that lags. */

@@ -37,6 +37,9 @@ public final class Rebalancer {
     /** A run on one node can't show what crossing would cost it. So that fades, until it tries again. */
     private static final double WAIT_KEPT_PER_ROUND = 0.98;
 
+    /** One that starts there has never shown it. This is a hop between busy nodes, so turns that take longer are soon spread. */
+    private static final double FIRST_WAIT_SECONDS = 0.005;
+
     /** If all shards had successors, a busy run would send twice the bytes. So only those that are dearest to lose get one. */
     private static final int SHARDS_PER_GUARDED = 16;
 
@@ -74,6 +77,7 @@ public final class Rebalancer {
         stateBytes = new long[shards];
         stallSeconds = new double[shards];
         measuredNs = nowNs;
+        waitSeconds = line.colocated().length == shards ? FIRST_WAIT_SECONDS : 0;
     }
 
     /** Hears how much state a node may be given, and what its shards have done. */
@@ -106,10 +110,17 @@ public final class Rebalancer {
         return moves(nobody, Placer.deal(line, traffic.length, nodes), willing);
     }
 
-    /** Places a new run. Only here do its colocated shards share a node, so that {@link #deal} can part them again. */
-    public Map<Integer, Integer> start(List<Member> members) {
+    /**
+     * Places a new run. Only here do its colocated shards share a node, so that {@link #deal} can part them again.
+     *
+     * @param lot chooses among the largest nodes, so that different runs seldom take the same one
+     */
+    public Map<Integer, Integer> start(List<Member> members, int lot) {
         Map<Integer, Integer> nodes = deal(members);
-        Member largest = Collections.max(willing(members), Comparator.comparingInt(Member::cores));
+        List<Member> candidates = new ArrayList<>(willing(members));
+        Collections.rotate(candidates, lot);
+        Member largest = Collections.max(
+                candidates, Comparator.comparingInt(Member::cores).thenComparing(member -> !member.voter()));
         IntStream.of(line.colocated()).forEach(shard -> nodes.put(shard, largest.node()));
         return nodes;
     }
@@ -171,7 +182,9 @@ public final class Rebalancer {
         }
         // Shards are not brought together before their sizes are known, nor once that has misled.
         var now = new Assignment(forecast);
-        waitSeconds = sized && !outgrewNode && couldGather(new Assignment(forecast.withoutPackets()), willing)
+        waitSeconds = (sized || isGathered(owners))
+                        && !outgrewNode
+                        && couldGather(new Assignment(forecast.withoutPackets()), willing)
                 ? nextWait(now)
                 : 0;
         // Parting shards would only add to what they spend on taking in batches.

@@ -30,6 +30,17 @@ public record Submission(byte[] plan, List<byte[]> packs, int shards, Line line)
     /** A program with more state than this may need the memory of several nodes. */
     private static final long MOST_COLOCATED_BYTES = 1 << 20;
 
+    /** With more shards than this, a ring leaves the empty ones spread, since each costs its node a checkpoint an epoch. */
+    private static final int MOST_COLOCATED_SHARDS = 1_000;
+
+    /** The shards that start on one node. */
+    private enum Together {
+        NONE,
+        /** The empty shards are for children, and stay spread. */
+        FILLED,
+        ALL
+    }
+
     /** Prepares a program for a cluster of {@code nodes}, which have {@code cores} in all.
      *
      * @param onPack is given each of the packs as soon as it is made, on any thread, so that storing it can begin
@@ -40,11 +51,14 @@ public record Submission(byte[] plan, List<byte[]> packs, int shards, Line line)
         List<int[]> senders = sendersIn(program);
         int[] started =
                 program.requests().stream().mapToInt(WiringRequest::receiver).toArray();
-        boolean colocated = Colocation.suits(senders, started, cores / Math.max(nodes, 1));
         int wanted = Grain.choose(senders, few, many);
-        int filled = colocated ? Math.min(wanted, Colocation.mostShards(senders, started, nodes)) : wanted;
+        Together together = wanted <= MOST_COLOCATED_SHARDS && Colocation.isRing(senders, started)
+                ? Together.ALL
+                : Colocation.suits(senders, started, cores / Math.max(nodes, 1)) ? Together.FILLED : Together.NONE;
+        int filled =
+                together == Together.NONE ? wanted : Math.min(wanted, Colocation.mostShards(senders, started, nodes));
         return inShards(
-                program, wanted, () -> Partition.of(senders, filled, nodes).paddedTo(wanted), colocated, onPack);
+                program, wanted, () -> Partition.of(senders, filled, nodes).paddedTo(wanted), together, onPack);
     }
 
     /** Prepares a program with about {@code wantedShards}; busy objects may get a few more of their own. */
@@ -53,7 +67,7 @@ public record Submission(byte[] plan, List<byte[]> packs, int shards, Line line)
                 program,
                 wantedShards,
                 () -> Partition.of(sendersIn(program), wantedShards, wantedShards),
-                false,
+                Together.NONE,
                 _ -> {});
     }
 
@@ -61,7 +75,7 @@ public record Submission(byte[] plan, List<byte[]> packs, int shards, Line line)
             CheckedProgram program,
             int wantedShards,
             Supplier<Partition> cut,
-            boolean colocated,
+            Together together,
             Consumer<byte[]> onPack) {
         var runnable = CompletableFuture.supplyAsync(() -> runnableClasses(program));
         Partition partition = cut.get();
@@ -77,10 +91,12 @@ public record Submission(byte[] plan, List<byte[]> packs, int shards, Line line)
                 packing.firstPack(),
                 packing.lastPack());
         Line line = partition.line();
-        if (colocated && packing.packs().stream().mapToLong(pack -> pack.length).sum() <= MOST_COLOCATED_BYTES) {
-            // The empty shards are for children, and stay spread.
-            line = line.withColocated(
-                    IntStream.of(partition.shardOf()).distinct().toArray());
+        if (together != Together.NONE
+                && packing.packs().stream().mapToLong(pack -> pack.length).sum() <= MOST_COLOCATED_BYTES) {
+            IntStream shards = together == Together.ALL
+                    ? IntStream.range(0, partition.shards())
+                    : IntStream.of(partition.shardOf()).distinct();
+            line = line.withColocated(shards.toArray());
         }
         return new Submission(plan.encode(), packing.packs(), partition.shards(), line);
     }

@@ -39,6 +39,14 @@ class ColocationTest {
     }
 
     @Test
+    void onlyARingWithFewTokensIsWorthASingleCore() {
+        List<int[]> ring = graph(24, object -> IntStream.of((object + 1) % 24));
+        assertThat(Colocation.isRing(ring, new int[3])).isTrue();
+        assertThat(Colocation.isRing(ring, new int[4])).isFalse();
+        assertThat(Colocation.isRing(star(2), FIRST)).isFalse();
+    }
+
+    @Test
     void aPipelineDoesNot() {
         assertThat(Colocation.suits(graph(500, object -> IntStream.of(object - 1)), FIRST, 8))
                 .isFalse();

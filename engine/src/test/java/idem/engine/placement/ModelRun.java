@@ -53,7 +53,7 @@ final class ModelRun {
         Arrays.fill(work, workEach);
         stallNs = new long[shards];
         owners = new int[shards];
-        rebalancer.deal(members).forEach((shard, node) -> owners[shard] = node);
+        rebalancer.start(members, 0).forEach((shard, node) -> owners[shard] = node);
         weigh(0);
     }
 

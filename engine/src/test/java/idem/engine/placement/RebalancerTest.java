@@ -37,7 +37,7 @@ class RebalancerTest {
     @Test
     void shardsThatStartTogetherArePartedIfTheyFillTheirNode() {
         var small = new Rebalancer(Line.EMPTY.withColocated(new int[] {0, 1, 2}), 60, run.members, 0);
-        var nodes = small.start(run.members);
+        var nodes = small.start(run.members, 0);
         assertThat(nodes.get(0)).isEqualTo(nodes.get(1)).isEqualTo(nodes.get(2));
         assertThat(nodes.values().stream().distinct()).hasSize(NODES);
         assertThat(small.wouldPart(List.of(0, 1, 2), run.members)).isTrue();
