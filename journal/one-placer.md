@@ -93,3 +93,8 @@ with the engine's log on, showed what became of the rest. The new leader takes e
 just as dead, and so were dealt again: up to eight rounds, one with 64 of the 66 shards. The rings came out shuffled, and needed 10 s to gather again. Gathered and warm, one of them saved 140 results in about 10 s.
 
 A node that joins while its former self still owns shards now takes them back (`RestartTest`). A node that is lost alone is suspected long before it can restart, so its shards still replay side by side.
+
+## Why it is longer
+
+Placement has about 1,270 lines, against 739 at `bc2a405`, because it now also lends tasks (131 lines), chooses successors, tells a slow node from a heavy shard (153), and prices each move in a search (about 600) where
+three sets of thresholds used to do. It would be shorter if children started near their parents, since chance ties, the share of time spent on packets and the forecast of everything on one node could then go (reasoning only).

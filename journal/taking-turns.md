@@ -30,6 +30,18 @@ with one token is now cut into six shards however many cores there are. **The pr
 
 The profile of a fused turn of `rally` is flat: 36% is serving, which includes the future and the suspended frame, 24% the shortcut and its hash, and the rest the clock, the trace and changing shards.
 
+### Rings on one core
+
+That rule left every ring spread on nodes of one core, and its children's shards spread on any. [An audit](../docs/promises.md#audits) of 50 such nodes lost 43 of its 90 s before the placer had gathered a ring of 24 stations and 300 shards.
+A ring with up to three tokens now starts with all its shards on one node, if they are at most 1,000. Runs choose that node by the hash of their state, since several rings would otherwise share the first. The placer, which has
+never seen such a run cross, begins by taking a hop to cost 5 ms. With nothing, it would spread the ring as soon as it looked.
+
+**The price** is that a ring whose stations or children compute for long has one node for its first 10 s. A ring with more tokens, or on more than about 160 cores, starts as before.
+
+**Wrong guess.** We expected the 300 shards to be most of the gathered ring's cost. On one core of a loaded machine, once each, it took 18.6 s in 300 shards, 16.6 in 150, 16.7 in 100 and 13.4 in 50, so their number stayed.
+
+**Left.** A node that is still loading the program shows load and no ties. In the audit that took over 10 s, and the placer moved some of the ring's shards away for 8 s.
+
 ## Measured
 
 Seconds, with the check, on the shared VM at a load of 40 to 50. Each is the worst of three runs, or for `arbiter` the only one before the load rose, and every byte was right. Pekko ran in one JVM with the settings
