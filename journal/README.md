@@ -82,6 +82,7 @@ describes the code as it was then. For how it is now, read [ARCHITECTURE.md](../
 - [working-through-a-stall](working-through-a-stall.md): tasks, and how nodes work ahead while a fault holds up the rest.
 - [earlier-phases-first](earlier-phases-first.md): why equal shares left cores idle, and nodes that come back.
 - [a-thousand-processes](a-thousand-processes.md): a thousand nodes on one machine.
+- [lending-tasks](lending-tasks.md): balancing a run by lending its tasks, instead of moving its shards.
 - [six-hundred-machines](six-hundred-machines.md): each attempt at `night` on 600 VMs.
 - [slow-motion](slow-motion.md): 600 one-core machines, emulated on one by slowing their clocks.
 - [slow-is-not-dead](slow-is-not-dead.md): why healthy nodes lost their shards on 600 VMs, and what the leader was spared.

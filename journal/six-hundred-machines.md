@@ -119,3 +119,39 @@ In run 1 one cut left the group without a leader for 8 s. The harness draws vict
 taken a majority, which the standard does not.
 
 **Not measured:** 600 VMs without faults, on a fresh seed, or with the model as it was (`eagercatloss`); `flood` on 16.
+
+## With tasks lent, and the waits of that trace removed: 76 to 86 s
+
+**The target is met.** This was one sitting of 20 minutes on 600 one-core VMs, at `a016afc3`; [the figures](../docs/performance.md#on-separate-machines) are there. Against the list above:
+[tasks are lent](lending-tasks.md), so a run moves 120 to 430 shards; [a round is one write](one-write-a-round.md); [a book's merge](runs-and-sorting.md) is cheaper; [the start](a-quick-start.md) is shorter;
+and [faults cost less](what-a-fault-waits-for.md). A sample took 1.2 to 2.7 ns, so the arithmetic needs 32 s. These VMs were a sixth faster than the last ones.
+
+Seconds of the critical path:
+
+| run | network | tasks | a core | messages | objects | replay | sending | failover | the rest | workers | idle | packets and KB |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| faults, seed 1 | 28 | 11 | 8 | 8 | 5 | 6 | 0 | 3 | 9 | 54% | 15% | 90, 651 |
+| again, other victims | 29 | 10 | 8 | 7 | 7 | 2 | 5 | 4 | 10 | 52% | 15% | 101, 736 |
+| faults, seed 400395181 | 23 | 13 | 10 | 6 | 7 | 2 | 3 | 3 | 6 | 56% | 12% | 83, 650 |
+| no faults | 18 | 13 | 8 | 9 | 5 | 3 | 5 | 0 | 4 | 63% | 4% | 80, 551 |
+
+**Why the run without faults takes 2.1 times the arithmetic.** Its machines are full, so the trace matters little. The kernel, the tunnels and the VMs' hosts take 21% of each
+core, the network's thread 5%, and compiling 5%. Fitted to three runs, a packet costs a node about 0.3 ms and a byte 35 ns. And 9 s pass before the first result, with little else done.
+**For 60 s** under faults it would take fewer bytes in checkpoints, sampling that starts during the first periods, and a cut that costs no more than a kill.
+
+### `flood` on 16 is missed
+It took 198.8 s where `bc2a405` took 194.6 on the same VMs. A node sent 7.2 MB a period, which by that fit is 100 s of its CPU: about a third are claims, and the rest checkpoints and moves.
+Of 196 s, the path waited 102 for a core, ran objects for 26, and spent 31 on moves, of which there were 376. The mean node was idle a third of the time, since `flood` has no work to do ahead.
+
+Three variants of `9fea1413` then ran side by side, once each, on three other sets of 16:
+
+| | seconds | KB a node and period |
+| --- | --- | --- |
+| as it is, with a move paying for its replay | 141.2 | 5,670 |
+| with no moves | 132.5 | 5,115 |
+| with no moves, and policies beside their books | 235.3 | 7,107 |
+
+So keeping an object with its only receiver is right only where each pair of nodes has few references between them, as the partition has it. For 75 s the claims would have to be
+most of the bytes. That means checkpoints that leave queued requests to their senders' logs, which is only reasoning.
+
+**The loop alone** (a ninth, 4 samples, 64 VMs) took 36.7 s, of which 5.5 are the start. Its path is 18 s of network and 6 of waiting for a core: about 30 ms for each of the three legs of a round.

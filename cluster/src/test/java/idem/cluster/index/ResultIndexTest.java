@@ -51,10 +51,10 @@ class ResultIndexTest {
     @Test
     void aLongRunComesInPartsAndOnlyOnce() throws IOException {
         Path file = folder.resolve("index");
-        catchUp(new ResultIndex(file), ledgerWith(5000));
+        catchUp(new ResultIndex(file), ledgerWith(2500));
 
-        assertThat(ResultIndex.read(file).map(part -> part.confirmed().size())).containsExactly(2000, 2000, 1000);
-        assertThat(IndexUpdate.between(new ResultIndex(file).positions(), ledgerWith(5000)))
+        assertThat(ResultIndex.read(file).map(part -> part.confirmed().size())).containsExactly(1000, 1000, 500);
+        assertThat(IndexUpdate.between(new ResultIndex(file).positions(), ledgerWith(2500)))
                 .isEmpty();
     }
 
