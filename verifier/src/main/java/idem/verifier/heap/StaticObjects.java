@@ -152,11 +152,15 @@ public final class StaticObjects {
         }
     }
 
-    /** Zones, formatters and number formats lead to caches that the whole process fills. A backtrace is its thread's. */
+    /**
+     * Zones, formatters and number formats lead to caches that the whole process fills. A digest makes its working array
+     * only until the JIT has compiled it. A backtrace is its thread's.
+     */
     static boolean variesByProcess(Field field) {
         Class<?> owner = field.getDeclaringClass();
         return (owner.getName().startsWith("java.time.") && !owner.isHidden())
                 || owner.getName().startsWith("java.text.")
+                || owner.getName().startsWith("sun.security.provider.")
                 || (owner == Throwable.class && Modifier.isTransient(field.getModifiers()));
     }
 
