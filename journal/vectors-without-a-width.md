@@ -46,3 +46,12 @@ In a whole run, `small` with 10,000 samples on three one-core nodes took 14.4 s 
 assessment too.
 
 Only x86 was measured. Another processor with four lanes will get the right bits, but may lack an instruction and be slow.
+
+## A wrong product
+
+An independent review found that on Temurin 25.0.3 `(a & -2) * (b >>> 32)` changes its value once C2 has put it in vectors, of
+any width: in a kernel, and in an ordinary loop too. `(a >> 3 << 3)` does it as well, so the masks can't be found in bytecode.
+Our reading is that C2 takes a negative mask for one of 32 bits, and multiplies only the low halves. Products with a
+literal were right. Turning `UseSuperWord` off would leave kernels wrong and slow every other loop, so we did not try it.
+Instead the second factor of any other product has a zero added that the compiler can't see through. We have not timed
+that addition; the main job's loop over samples multiplies only by literals. The JDK's own code is not rewritten.

@@ -4,15 +4,19 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.sun.management.HotSpotDiagnosticMXBean;
+import idem.api.Lanes;
 import idem.corpus.Kernels;
 import idem.corpus.Scenario;
 import idem.verifier.MemoryInput;
 import idem.verifier.ProgramSource;
 import idem.verifier.Verifier;
 import java.lang.management.ManagementFactory;
+import java.math.BigInteger;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Arrays;
 import java.util.List;
+import java.util.Random;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -31,6 +35,37 @@ class VectorWidthsTest {
                 digest = Kernels.everyOperation(digest, round % 100);
             }
             return digest;
+        }
+    }
+
+    /** Plain Java gets these wrong once it is hot, so they are compared with products of big integers. */
+    public static final class MaskedProducts extends Scenario {
+        @Override
+        public Object compute() {
+            long[] a = new Random(1).longs(64).toArray();
+            long[] b = new Random(2).longs(64).toArray();
+            long[] right = new long[a.length];
+            Arrays.setAll(
+                    right,
+                    i -> BigInteger.valueOf(a[i] & -2)
+                            .multiply(BigInteger.valueOf(b[i] >>> 32))
+                            .longValue());
+            long[] products = new long[a.length];
+            boolean inAKernel = true;
+            boolean inALoop = true;
+            for (int round = 0; round < 3000; round++) {
+                Lanes.forEach(a.length, i -> products[i] = (a[i] & -2) * (b[i] >>> 32));
+                inAKernel &= Arrays.equals(products, right);
+                multiplyInALoop(a, b, products);
+                inALoop &= Arrays.equals(products, right);
+            }
+            return " kernel " + inAKernel + ", loop " + inALoop;
+        }
+
+        private static void multiplyInALoop(long[] a, long[] b, long[] products) {
+            for (int i = 0; i < a.length; i++) {
+                products[i] = (a[i] & -2) * (b[i] >>> 32);
+            }
         }
     }
 
@@ -55,6 +90,7 @@ class VectorWidthsTest {
                         "-XX:CompileCommand=quiet",
                         "-XX:CompileCommand=CompileThresholdScaling,*.Kernel*::run,0.05",
                         "-XX:CompileCommand=BackgroundCompilation,*.Kernel*::run,false",
+                        "-XX:CompileCommand=BackgroundCompilation,*::multiplyInALoop,false",
                         machine,
                         "-cp",
                         System.getProperty("java.class.path"),
@@ -63,7 +99,7 @@ class VectorWidthsTest {
                 .start();
 
         assertThat(new String(jvm.getInputStream().readAllBytes(), UTF_8))
-                .isEqualTo(String.valueOf(new Hot().compute()));
+                .isEqualTo(new Hot().compute() + " kernel true, loop true");
         assertThat(jvm.waitFor()).isZero();
         if (hasAvx2()) {
             assertThat(Files.readString(folder.resolve("classes")).contains("jdk.incubator.vector.Kernel/"))
@@ -79,8 +115,10 @@ class VectorWidthsTest {
     }
 
     public static void main(String[] arguments) {
-        Reference.run(
-                Verifier.check(ProgramSource.ofClass(Hot.class), MemoryInput.EMPTY),
-                (_, content) -> System.out.print(new String(content, UTF_8)));
+        for (Class<? extends Scenario> scenario : List.of(Hot.class, MaskedProducts.class)) {
+            Reference.run(
+                    Verifier.check(ProgramSource.ofClass(scenario), MemoryInput.EMPTY),
+                    (_, content) -> System.out.print(new String(content, UTF_8)));
+        }
     }
 }

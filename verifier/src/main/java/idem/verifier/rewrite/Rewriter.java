@@ -5,6 +5,7 @@ import org.objectweb.asm.ClassWriter;
 import org.objectweb.asm.Opcodes;
 import org.objectweb.asm.tree.AbstractInsnNode;
 import org.objectweb.asm.tree.ClassNode;
+import org.objectweb.asm.tree.FieldInsnNode;
 import org.objectweb.asm.tree.InsnNode;
 import org.objectweb.asm.tree.InvokeDynamicInsnNode;
 import org.objectweb.asm.tree.JumpInsnNode;
@@ -66,6 +67,7 @@ public final class Rewriter {
                 case Opcodes.MONITORENTER, Opcodes.MONITOREXIT ->
                     method.instructions.set(instruction, new InsnNode(Opcodes.POP));
                 case Opcodes.IF_ACMPEQ, Opcodes.IF_ACMPNE -> compareByValue(method, (JumpInsnNode) instruction);
+                case Opcodes.LMUL -> hideFactor(method, instruction);
                 case Opcodes.NEW -> {
                     TypeInsnNode creation = (TypeInsnNode) instruction;
                     creation.desc = Calls.REPLACED_CLASSES.getOrDefault(creation.desc, creation.desc);
@@ -86,6 +88,15 @@ public final class Rewriter {
             }
         }
         HandlerGuards.addTo(method);
+    }
+
+    /** See {@link idem.verifier.runtime.Products}. */
+    private static void hideFactor(MethodNode method, AbstractInsnNode product) {
+        if (product.getPrevious().getOpcode() != Opcodes.LDC) {
+            method.instructions.insertBefore(
+                    product, new FieldInsnNode(Opcodes.GETSTATIC, Substitutes.RUNTIME + "Products", "zero", "J"));
+            method.instructions.insertBefore(product, new InsnNode(Opcodes.LADD));
+        }
     }
 
     private static void compareByValue(MethodNode method, JumpInsnNode jump) {

@@ -9,8 +9,6 @@ import java.lang.invoke.MethodType;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
-import org.objectweb.asm.ClassWriter;
-import org.objectweb.asm.Opcodes;
 import org.objectweb.asm.Type;
 
 /**
@@ -44,23 +42,17 @@ public final class Kernels {
         List<Step> steps = Step.decode(source.steps());
         MethodType type = source.type();
         Type[] captures = Type.getArgumentTypes(type.dropParameterTypes(0, 1).descriptorString());
-        MethodHandle scalars = define(
-                MethodHandles.lookup(), type.insertParameterTypes(0, int.class), new ScalarLoop(captures, steps));
+        MethodHandle scalars = define(type.insertParameterTypes(0, int.class), new ScalarLoop(captures, steps));
         // The vectors return the first lane that they left, and the scalar loop goes on from there.
         return VectorUnit.HERE
                 .map(unit -> MethodHandles.foldArguments(
-                        scalars,
-                        define(unit.inside(), type.changeReturnType(int.class), new VectorLoop(captures, steps, unit))))
+                        scalars, define(type.changeReturnType(int.class), new VectorLoop(captures, steps, unit))))
                 .orElseGet(() -> MethodHandles.insertArguments(scalars, 0, 0));
     }
 
-    private static MethodHandle define(Lookup home, MethodType type, LaneLoop loop) {
-        String name = home.lookupClass().getPackageName().replace('.', '/') + "/Kernel";
-        ClassWriter writer = new ClassWriter(ClassWriter.COMPUTE_FRAMES);
-        writer.visit(Opcodes.V25, Opcodes.ACC_FINAL | Opcodes.ACC_SUPER, name, null, "java/lang/Object", null);
-        loop.write(writer, type.descriptorString());
+    private static MethodHandle define(MethodType type, LaneLoop loop) {
         try {
-            Lookup kernel = home.defineHiddenClass(writer.toByteArray(), true);
+            Lookup kernel = loop.home.defineHiddenClass(loop.write(type.descriptorString()), true);
             return kernel.findStatic(kernel.lookupClass(), LaneLoop.METHOD, type);
         } catch (ReflectiveOperationException e) {
             throw new InternalError("can't define a kernel", e);

@@ -1,8 +1,9 @@
 package idem.verifier.runtime.kernel;
 
+import java.lang.invoke.MethodHandles.Lookup;
 import java.util.ArrayList;
 import java.util.List;
-import org.objectweb.asm.ClassVisitor;
+import org.objectweb.asm.ClassWriter;
 import org.objectweb.asm.Label;
 import org.objectweb.asm.Opcodes;
 import org.objectweb.asm.Type;
@@ -13,23 +14,43 @@ import org.objectweb.asm.commons.Method;
 abstract sealed class LaneLoop permits ScalarLoop, VectorLoop {
     static final String METHOD = "run";
 
+    /** Stands in for {@link idem.verifier.runtime.Products#zero}, which a class among the JDK's can't see. */
+    private static final String ZERO = "zero";
+
+    /** Defines the loop's class, in its own package. */
+    final Lookup home;
+
     final Type[] captures;
 
+    private final Type owner;
     private final List<Step> steps;
 
     /** The local variable of each value so far. */
     private final List<Integer> locals = new ArrayList<>();
 
-    LaneLoop(Type[] captures, List<Step> steps) {
+    LaneLoop(Lookup home, Type[] captures, List<Step> steps) {
+        this.home = home;
+        this.owner = Type.getObjectType(home.lookupClass().getPackageName().replace('.', '/') + "/Kernel");
         this.captures = captures;
         this.steps = steps;
     }
 
-    final void write(ClassVisitor owner, String descriptor) {
-        var code = new GeneratorAdapter(Opcodes.ACC_STATIC, new Method(METHOD, descriptor), null, null, owner);
+    /** {@return the class file} */
+    final byte[] write(String descriptor) {
+        ClassWriter type = new ClassWriter(ClassWriter.COMPUTE_FRAMES);
+        type.visit(
+                Opcodes.V25,
+                Opcodes.ACC_FINAL | Opcodes.ACC_SUPER,
+                owner.getInternalName(),
+                null,
+                "java/lang/Object",
+                null);
+        type.visitField(Opcodes.ACC_STATIC, ZERO, "J", null, null);
+        var code = new GeneratorAdapter(Opcodes.ACC_STATIC, new Method(METHOD, descriptor), null, null, type);
         writeBody(code);
         code.returnValue();
         code.endMethod();
+        return type.toByteArray();
     }
 
     abstract void writeBody(GeneratorAdapter code);
@@ -40,6 +61,9 @@ abstract sealed class LaneLoop permits ScalarLoop, VectorLoop {
     /** Turns the scalar on the stack, which is the same for all lanes, into a value. */
     abstract void spread(GeneratorAdapter code, Type scalar);
 
+    /** Adds the scalar long on the stack to the value below it. */
+    abstract void addScalar(GeneratorAdapter code);
+
     /** {@return the type in which this loop holds values of a scalar type} */
     abstract Type holder(Type scalar);
 
@@ -48,7 +72,12 @@ abstract sealed class LaneLoop permits ScalarLoop, VectorLoop {
     }
 
     final void loadOperand(GeneratorAdapter code, Step step, int operand) {
-        code.loadLocal(locals.get(step.operands().get(operand)));
+        int value = step.operands().get(operand);
+        code.loadLocal(locals.get(value));
+        if (step.operation() == Operation.MULTIPLY_LONGS && operand == 1 && !isLiteral(value)) {
+            code.getStatic(owner, ZERO, Type.LONG_TYPE);
+            addScalar(code);
+        }
     }
 
     /** Writes {@code for (; lane < end; lane += stride) steps}, for the local variables given. */
@@ -83,6 +112,10 @@ abstract sealed class LaneLoop permits ScalarLoop, VectorLoop {
         int local = code.newLocal(Type.INT_TYPE);
         code.storeLocal(local);
         return local;
+    }
+
+    private boolean isLiteral(int value) {
+        return value >= captures.length && steps.get(value - captures.length).operation() == Operation.LONG_CONSTANT;
     }
 
     private void keep(GeneratorAdapter code, Type scalar) {

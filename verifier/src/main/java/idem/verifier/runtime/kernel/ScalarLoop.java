@@ -1,5 +1,6 @@
 package idem.verifier.runtime.kernel;
 
+import java.lang.invoke.MethodHandles;
 import java.util.List;
 import org.objectweb.asm.Opcodes;
 import org.objectweb.asm.Type;
@@ -11,7 +12,7 @@ import org.objectweb.asm.commons.GeneratorAdapter;
  */
 final class ScalarLoop extends LaneLoop {
     ScalarLoop(Type[] captures, List<Step> steps) {
-        super(captures, steps);
+        super(MethodHandles.lookup(), captures, steps);
     }
 
     @Override
@@ -41,6 +42,11 @@ final class ScalarLoop extends LaneLoop {
 
     @Override
     void spread(GeneratorAdapter code, Type scalar) {}
+
+    @Override
+    void addScalar(GeneratorAdapter code) {
+        code.visitInsn(Opcodes.LADD);
+    }
 
     @Override
     Type holder(Type scalar) {

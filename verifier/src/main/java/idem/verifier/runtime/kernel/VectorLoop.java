@@ -30,7 +30,7 @@ final class VectorLoop extends LaneLoop {
     private final VectorUnit unit;
 
     VectorLoop(Type[] captures, List<Step> steps, VectorUnit unit) {
-        super(captures, steps);
+        super(unit.inside(), captures, steps);
         this.unit = unit;
     }
 
@@ -109,6 +109,11 @@ final class VectorLoop extends LaneLoop {
             code.swap(scalar, SPECIES);
             code.invokeStatic(vector, method("broadcast", vector, SPECIES, scalar));
         }
+    }
+
+    @Override
+    void addScalar(GeneratorAdapter code) {
+        code.invokeVirtual(LONGS, method("add", LONGS, LONG_TYPE));
     }
 
     @Override
