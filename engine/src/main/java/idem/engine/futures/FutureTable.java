@@ -145,8 +145,7 @@ public final class FutureTable {
                 }
                 settle(read[i], words, nested, null);
             } else {
-                read[i].callee = in.getString();
-                read[i].method = in.getString();
+                learnOrigin(read[i], in.getString(), in.getString());
                 if (kinds[i] == CellWriter.FORWARD) {
                     settle(read[i], null, Cell.NONE, read[in.getInt()]);
                 }
@@ -296,6 +295,14 @@ public final class FutureTable {
                 && cell.nested.length == 0
                 && cell.escaped
                 && cell.unanswered == 0;
+    }
+
+    /** A home that replays may pass on a reply before it has made the call again, and then doesn't know what was called. */
+    private static void learnOrigin(Cell cell, String callee, String method) {
+        if (!method.isEmpty()) {
+            cell.callee = callee;
+            cell.method = method;
+        }
     }
 
     private static void saveOwn(Cell cell, CellWriter held, WordBuffer flags) {
