@@ -63,7 +63,7 @@ final class FilledCommand implements Callable<Integer> {
         }
     }
 
-    /** The bytes are all that the nodes sent, checkpoints included, but for those of a node that was killed. */
+    /** The bytes are all that came to the nodes that are left, checkpoints included. A killed hub would hide what it sent. */
     private record Figures(double seconds, long bytes, long peakMiB, boolean killedInTime) {
         @Override
         public String toString() {
@@ -103,7 +103,7 @@ final class FilledCommand implements Callable<Integer> {
             Report report = new Trial(cluster, links, workspace.folder(), PATIENCE, false)
                     .run(job, kill ? LOSE_CALLER : Schedule.NONE);
             long bytes = client.counters(report.status().id()).values().stream()
-                    .mapToLong(counts -> counts.getOrDefault("net.bytesSent", 0L))
+                    .mapToLong(counts -> counts.getOrDefault("net.bytesReceived", 0L))
                     .sum();
             List<Violation> violations =
                     Promises.brokenIn(report.history(), Answers.inUsersCache().ofReference(job));
