@@ -48,3 +48,9 @@ The last four cost only time, which random schedules don't judge. The bugs insid
 Fifteen classes of a node still touch real time, threads or chance, where we had aimed at ten: four for Ratis and its folders'
 identity, four for sockets, ports, secrets and loops, one for blobs' files, and six for the process and its workers. The client and the
 operator's tools are not simulated. The models' costs are rounded from [small VMs](small-machines.md), and were not fitted to a run.
+
+## A disk from before the cluster grew
+One of 12,200 schedules at `f4e7a2f4` began a second history (`tangle --set seed=10`, seed 352971422050276). A cluster of one had grown to three, and its founder's disk was put back
+to a copy from when it voted alone. It heard from nobody, so it went on by itself. [That limit](../docs/failures.md#not-covered) was known. Such a node sees exactly what a cluster of one sees after an
+ordinary restart, so no rule can let the second go on and stop the first. The simulator demands both, and now wipes such a disk instead. The remedy that we know is to have a lone voter wait
+for an operator after every restart, which we have not built. A cluster that is founded with three nodes or more never has such a disk, unless it shrinks to one.
