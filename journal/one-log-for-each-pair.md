@@ -60,7 +60,8 @@ on three nodes of two cores, at a third and a half of the size; core-seconds at 
 | `tree` | 4.6, 7.5 | 7.5, 8.2 | 1.9, 3.4 | 20.2, 27.5 |
 | `stencil` | 7.1, 9.7 | 4.7, 5.8 | 2.8, 3.5 | 22.5, 28.3 |
 
-The log is not the cause. At that size `tree` took 3.2 s at `bc2a405`, 4.0 at `8451c7b`, and 3.9 and 3.8 just before and after the log; `stencil` took 4.0, 5.7, 4.5 and 4.2, once each.
+Some of this is older than the log, and the noise hides whether that added to it. At that size, in two rounds on a busy machine, `tree` took 3.2 and 3.0 s at `bc2a405`, 4.0 and 3.4 at `8451c7b`,
+3.9 and 3.4 just before the log, and 3.8 and 3.9 just after. `stencil` took 4.0 and 3.5, 5.7 and 4.3, 4.5 and 4.7, and 4.2 and 5.2.
 `fanout` uses about as much CPU as it did, so it waits for something. We did not find what, and did not profile it.
 
 **`tenfold`** was stopped after 100 s, with 49 of 402 results, whose bytes were not checked. Its first result took over 40 s, and then came about one a second, so it would lose to both
