@@ -39,8 +39,11 @@ public final class Audit implements Callable<Integer> {
     @Option(names = "--cluster", description = "Use the cluster that this folder describes, and leave faults to you.")
     private @Nullable Path cluster;
 
-    @Option(names = "--nodes", description = "How many one-core node processes to start; at least three.")
+    @Option(names = "--nodes", description = "How many node processes to start; at least three.")
     private int nodes = 7;
+
+    @Option(names = "--cores", description = "How many cores each node takes itself to have.")
+    private int cores = 1;
 
     @Option(names = "--direct-up-to", description = "The most nodes that all connect to each other; 0 forces the grid.")
     private int directUpTo = ClusterConfig.USUAL_DIRECT_UP_TO;
@@ -58,14 +61,17 @@ public final class Audit implements Callable<Integer> {
 
     @Option(
             names = "--programs",
-            description =
-                    "USUAL; LIGHT for long runs that gather on one node; SUDDEN, with --runs 1, for"
-                            + " runs that then fill their node; SPREAD for rings that are too large for one node; FLOODED, with"
-                            + " --runs 1 and 12 nodes, for such rings that then fill a node; or TASKS for tasks, large futures and merges.")
+            description = "USUAL; LIGHT for long runs that gather on one node; SUDDEN, with --runs 1, for"
+                    + " runs that then fill their node; SPREAD for rings that are too large for one node; FLOODED, with"
+                    + " --runs 1 and 12 nodes, for such rings that then fill a node; TASKS for tasks, large futures and merges;"
+                    + " or HEAVY for large collections, shared values, and tasks that are worth lending.")
     private Repertoire programs = Repertoire.USUAL;
 
     @Option(names = "--aim", description = "Strike the node that runs all of some run, whenever there is one.")
     private boolean aim;
+
+    @Option(names = "--counters", description = "Keep asking the nodes what they have borrowed, and how shards began.")
+    private boolean counters;
 
     @Option(names = "--runs", description = "How many runs to keep going at once.")
     private int runs = 3;
@@ -93,8 +99,11 @@ public final class Audit implements Callable<Integer> {
                 crowd.finish();
             } else {
                 try (Havoc havoc =
-                        new Havoc(folder.resolve("cluster"), nodes, directUpTo, aim, logbook, seeds.split())) {
+                        new Havoc(folder.resolve("cluster"), nodes, cores, directUpTo, aim, logbook, seeds.split())) {
                     Crowd crowd = new Crowd(havoc.config(), logbook, seeds, runs, programs, scale);
+                    if (counters) {
+                        crowd.keepCounting();
+                    }
                     havoc.wreak(faults, time);
                     crowd.finish();
                     if (recover) {

@@ -2,11 +2,13 @@ package idem.audit;
 
 import static java.util.stream.Collectors.counting;
 import static java.util.stream.Collectors.groupingBy;
+import static java.util.stream.Collectors.summingLong;
 import static java.util.stream.Collectors.toMap;
 
 import idem.audit.record.Logbook;
 import idem.audit.record.Observation;
 import idem.audit.record.Observation.Breach;
+import idem.audit.record.Observation.Counted;
 import idem.audit.record.Observation.Fault;
 import idem.audit.record.Observation.Listed;
 import java.io.PrintStream;
@@ -18,6 +20,9 @@ import java.util.TreeMap;
 /** Says how much an audit saw, since a record with nothing in it breaks no promise. */
 final class Summary {
     private static final int MOST_BREACHES_SHOWN = 30;
+
+    /** A customer asks after its run about three times a second. */
+    private static final long RECENT_MS = 1_000;
 
     private Summary() {}
 
@@ -48,6 +53,7 @@ final class Summary {
                         .map(Observation.LinedUp::run)
                         .distinct()
                         .count());
+        printExposure(logbook, out);
         out.println("faults that struck as a shard moved: "
                 + logbook.all(Observation.Moved.class).size() + ", traces checked: "
                 + logbook.all(Observation.Traced.class).size());
@@ -62,5 +68,23 @@ final class Summary {
                 .forEach(breach ->
                         out.println("! " + breach.promise() + " at " + breach.atMs() + " ms: " + breach.what()));
         out.println(breaches.isEmpty() ? "every promise held" : "breaches: " + breaches.size());
+    }
+
+    private static void printExposure(Logbook logbook, PrintStream out) {
+        List<Observation.Spread> sightings = logbook.all(Observation.Spread.class);
+        List<Fault> telling = logbook.all(Fault.class).stream()
+                .filter(fault -> sightings.stream()
+                        .anyMatch(seen -> seen.atMs() <= fault.atMs() && fault.atMs() - seen.atMs() < RECENT_MS))
+                .toList();
+        out.println("faults that began while a run was spread: " + telling.size() + ", of which cuts: "
+                + telling.stream().filter(fault -> fault.kind().contains("cut")).count());
+        Collection<Counted> counts = logbook.all(Counted.class).stream()
+                .collect(toMap(
+                        each -> List.of(each.run(), each.node(), each.counter()), each -> each, (_, later) -> later))
+                .values();
+        if (!counts.isEmpty()) {
+            out.println("nodes counted at least: "
+                    + counts.stream().collect(groupingBy(Counted::counter, TreeMap::new, summingLong(Counted::count))));
+        }
     }
 }

@@ -74,6 +74,18 @@ public final class Crowd {
         repeat(seeds.split(), (witness, _) -> askEveryVoter(calls, witness));
     }
 
+    /** Adds a client that asks the nodes for counters, which show whether the runs reached lending and interim checkpoints. */
+    public void keepCounting() {
+        repeat(new SplittableRandom(0), (witness, _) -> {
+            for (RunStatus run : witness.roll().runs()) {
+                if (run.phase() == Phase.RUNNING) {
+                    witness.count(run.id());
+                }
+            }
+            Thread.sleep(PAUSE);
+        });
+    }
+
     /** Lets each client finish its errand, and leaves the runs as they are. */
     public void disperse() throws InterruptedException, ExecutionException {
         open = false;

@@ -9,6 +9,7 @@ import idem.audit.programs.Granaries;
 import idem.audit.programs.Harvest;
 import idem.audit.programs.Locks;
 import idem.audit.programs.Monsoon;
+import idem.audit.programs.Orchards;
 import idem.audit.programs.Sluices;
 import idem.audit.programs.Vaults;
 import java.util.List;
@@ -21,7 +22,8 @@ public enum Repertoire {
     SUDDEN,
     SPREAD,
     FLOODED,
-    TASKS;
+    TASKS,
+    HEAVY;
 
     Class<? extends Program> draw(RandomGenerator random) {
         List<Class<? extends Program>> programs = switch (this) {
@@ -31,6 +33,7 @@ public enum Repertoire {
             case SPREAD -> List.of(Caravans.class);
             case FLOODED -> List.of(Monsoon.class);
             case TASKS -> List.of(Fisheries.class);
+            case HEAVY -> List.of(Orchards.class);
         };
         return programs.get(random.nextInt(programs.size()));
     }

@@ -28,6 +28,9 @@ record Witness(ClusterClient client, Logbook logbook) implements AutoCloseable {
     /** A trace is shown to the millisecond. */
     private static final long ROUNDING_US = 1_000;
 
+    private static final List<String> COUNTERS =
+            List.of("tasks_borrowed", "moves_from_interims", "recoveries_from_interims");
+
     static String sha256(byte[] content) {
         try {
             return HexFormat.of().formatHex(MessageDigest.getInstance("SHA-256").digest(content));
@@ -78,6 +81,9 @@ record Witness(ClusterClient client, Logbook logbook) implements AutoCloseable {
         if (Observation.Gathered.is(status)) {
             logbook.add(new Observation.Gathered(askedMs, status.id()));
         }
+        if (Observation.Spread.is(status)) {
+            logbook.add(new Observation.Spread(askedMs, status.id()));
+        }
         if (Observation.LinedUp.is(status)) {
             logbook.add(new Observation.LinedUp(askedMs, status.id()));
         }
@@ -120,6 +126,17 @@ record Witness(ClusterClient client, Logbook logbook) implements AutoCloseable {
             logbook.breach(
                     Promise.TRACED, "run " + run + " took " + path.lengthUs() + " us, but waited " + path.usByKind());
         }
+    }
+
+    void count(long run) {
+        client.counters(run).forEach((node, counts) -> {
+            for (String counter : COUNTERS) {
+                long count = counts.getOrDefault(counter, 0L);
+                if (count > 0) {
+                    logbook.add(new Observation.Counted(run, node.node(), counter, count));
+                }
+            }
+        });
     }
 
     void cancel(long run) {

@@ -42,11 +42,12 @@ public final class Havoc implements AutoCloseable {
         void inflict() throws IOException, InterruptedException;
     }
 
-    public Havoc(Path folder, int nodes, int directUpTo, boolean aim, Logbook logbook, RandomGenerator random)
+    public Havoc(
+            Path folder, int nodes, int cores, int directUpTo, boolean aim, Logbook logbook, RandomGenerator random)
             throws IOException, InterruptedException {
         ClusterConfig config = ClusterConfig.create(folder, FreePorts.onLoopback(nodes), true, directUpTo);
         LocalCluster cluster =
-                LocalCluster.start(folder, new NodeOptions(512, 1, Faults.NONE, List.of()), Lifetime.TIED);
+                LocalCluster.start(folder, new NodeOptions(512, cores, Faults.NONE, List.of()), Lifetime.TIED);
         site = new Site(
                 cluster,
                 new FaultInjector(cluster, Site.TIME_TO_HEAL),

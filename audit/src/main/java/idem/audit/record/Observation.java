@@ -74,6 +74,19 @@ public sealed interface Observation {
         }
     }
 
+    /** A run was seen with no node holding more than half of its shards, so that broken links can matter to it. */
+    record Spread(long atMs, long run) implements Observation {
+        public static boolean is(RunStatus run) {
+            List<Integer> owners = run.owners();
+            return run.phase() == Phase.RUNNING
+                    && !owners.isEmpty()
+                    && owners.stream().allMatch(node -> 2 * Collections.frequency(owners, node) <= owners.size());
+        }
+    }
+
+    /** What a node has counted for a run. A node that restarts gets a new number. */
+    record Counted(long run, int node, String counter, long count) implements Observation {}
+
     /** The node of a gathered run was chosen for a fault. */
     record Aimed(long atMs, String address) implements Observation {}
 
