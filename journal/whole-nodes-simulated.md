@@ -54,3 +54,5 @@ One of 12,200 schedules at `f4e7a2f4` began a second history (`tangle --set seed
 to a copy from when it voted alone. It heard from nobody, so it went on by itself. [That limit](../docs/failures.md#not-covered) was known. Such a node sees exactly what a cluster of one sees after an
 ordinary restart, so no rule can let the second go on and stop the first. The simulator demands both, and now wipes such a disk instead. The remedy that we know is to have a lone voter wait
 for an operator after every restart, which we have not built. A cluster that is founded with three nodes or more never has such a disk, unless it shrinks to one.
+
+An independent review agreed that the simulator demanded too much, but the change also dropped what is promised: such a node follows a leader that it does find. `SeatsTest` now has that case.

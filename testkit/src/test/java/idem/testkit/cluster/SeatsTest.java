@@ -45,4 +45,25 @@ class SeatsTest {
 
         scene.finish();
     }
+
+    /** Random schedules leave this out, since such a node goes on by itself if it finds no leader within a second. */
+    @Test
+    void aFounderWhoseDiskGoesBackToWhenItVotedAloneFollowsTheLeaderThatItFinds() {
+        var scene = new Scene(Periods.on(2, 400), 1, 1);
+        World world = scene.world;
+        Server founder = world.leader();
+        ModelDisk backup = founder.disk.copy();
+        world.boot(world.addServer());
+        world.boot(world.addServer());
+        scene.await("three voters", 30, () -> scene.voters().size() == 3);
+        scene.pass(2);
+
+        world.kill(founder, false);
+        scene.pass(3);
+        assertThat(world.leader()).isNotSameAs(founder);
+        founder.disk = backup;
+        world.boot(founder);
+
+        scene.finish();
+    }
 }
