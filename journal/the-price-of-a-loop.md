@@ -46,3 +46,10 @@ schedules catch a loop that is twelve times as slow, and a suspended loop that l
 **What is left.** With those same extremes and all 12 shards on one node, 5 runs of 6 are still stuck, mostly because each
 slice reads the clock several times, at 5 ms a reading. By the odds of the draws that is far rarer than one schedule in a
 million. If a search meets it, it fails.
+
+**On whole nodes** a machine may be three times as slow again, and a search met it twice: 367250707450681 and 367250707450782
+needed 735 and 845 s, with slices of one poll and a quantum of 10 and 9 turns. No turn was lost. Each slice read the clock six
+times, twice only to tell the subscriptions a time that they need roughly. After 64 slices in one method they now get the
+time at which the shard was entered, and those schedules take 503 and 573 s. Shorter methods are left alone, so that their schedules stay
+as they were. A real node gains nothing to speak of. By arithmetic, the slowest machine with the slowest clock and a quantum
+of 8 still needs 750 s, and would fail.

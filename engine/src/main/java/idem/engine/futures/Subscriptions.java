@@ -167,8 +167,8 @@ public final class Subscriptions implements FutureTable.Listener {
     }
 
     /** Hands the relay what has come up since the last call. {@code checkpointed} is this shard's latest epoch. */
-    public void flush(int checkpointed) {
-        nowNs = nanoClock.getAsLong();
+    public void flush(int checkpointed, long atNs) {
+        nowNs = atNs;
         if (!newlyWanted.isEmpty() || !satisfied.isEmpty()) {
             relay.changeWants(shard, checkpointed, satisfied, newlyWanted);
             newlyWanted.clear();

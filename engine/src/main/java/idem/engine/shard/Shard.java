@@ -69,6 +69,8 @@ public final class Shard {
     /** The share of a slice that others may cut off. With all of it, a shard might get nothing done. */
     private static final double MOST_GIVEN_UP = 0.95;
 
+    private static final int LONG_METHOD_SLICES = 64;
+
     private final int index;
     private final Surroundings world;
     private final Driver driver;
@@ -343,7 +345,7 @@ public final class Shard {
 
     public void send() {
         links.endTurn();
-        subscriptions.flush(links.checkpointed());
+        flushSubscriptions();
     }
 
     /** Lets another shard have the thread until its next turn, and returns the time. */
@@ -363,7 +365,7 @@ public final class Shard {
     public void leave() {
         dispatch.flush();
         links.endTurn();
-        subscriptions.flush(links.checkpointed());
+        flushSubscriptions();
         store();
         long leftNs = world.nanoClock().getAsLong();
         receivingNs += sliced ? 0 : leftNs - enteredNs;
@@ -491,9 +493,17 @@ public final class Shard {
         }
     }
 
+    /** Subscriptions need the time only roughly, so a long method's slices are spared two readings of the clock in six. */
+    private void flushSubscriptions() {
+        boolean inLongMethod = !inTasks && computingSlices >= LONG_METHOD_SLICES;
+        subscriptions.flush(
+                links.checkpointed(),
+                inLongMethod ? enteredNs : world.nanoClock().getAsLong());
+    }
+
     private void beginSlice(Work work) {
         // Whole nodes may be waiting for a value that has just come, so it doesn't wait for the slice.
-        subscriptions.flush(links.checkpointed());
+        flushSubscriptions();
         links.flush();
         beginSlice(work, world.nanoClock().getAsLong(), world.tuning().sliceNs());
     }

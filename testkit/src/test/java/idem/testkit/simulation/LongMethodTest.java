@@ -2,11 +2,12 @@ package idem.testkit.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import idem.testkit.cluster.ClusterSimulation;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** The schedules, of {@code fanout}'s first thousand, whose one long method used to outlast the watchdog. */
+/** Schedules of {@code fanout} whose one long method used to outlast the watchdog. */
 class LongMethodTest {
     static final long SLOWEST_SEED = 367250707400114L;
 
@@ -24,6 +25,16 @@ class LongMethodTest {
             })
     void aSlowNodeGetsThroughALongMethod(long seed) {
         Verdict verdict = Simulation.run(FANOUT.subject(), seed);
+        assertThat(verdict.violations()).isEmpty();
+        assertThat(verdict.coverage().of("runs finished")).isOne();
+    }
+
+    /** These have slices of one poll, a quantum of about ten turns, and a slow clock on a slow machine. */
+    @ParameterizedTest
+    @ValueSource(longs = {367250707450681L, 367250707450782L})
+    void soDoesAWholeNode(long seed) {
+        Verdict verdict = ClusterSimulation.run(FANOUT.subject(), 0, seed);
+
         assertThat(verdict.violations()).isEmpty();
         assertThat(verdict.coverage().of("runs finished")).isOne();
     }
