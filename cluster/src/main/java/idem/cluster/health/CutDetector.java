@@ -196,7 +196,7 @@ final class CutDetector {
                 .max()
                 .orElse(-1);
         boolean othersMayFollow = cases.values().stream().anyMatch(open -> open.weight() > 0 && overdueMs(open, 0) < 0);
-        if (mostOverdueMs < (othersMayFollow ? LEAST_WINDOW_MS : 0)) {
+        if (mostOverdueMs < (othersMayFollow ? FailureDetector.SPREAD_MS : 0)) {
             return dead;
         }
         return casesThatAre(open -> dead.contains(open) || overdueMs(open, open.weight() > 0 ? 0 : GRACE_MS[0]) >= 0);

@@ -31,6 +31,9 @@ final class FailureDetector {
     /** How long a node may be quiet before it is probed, and the first gap before anything is repeated. */
     private static final long REPEAT_MS = 200;
 
+    /** Nodes that fail at once are accused this far apart: one may have just been heard, and another have been due a probe. */
+    static final long SPREAD_MS = REPEAT_MS + 2 * TICK_MS;
+
     static final long LEAST_TIMEOUT_MS = 600;
     /** A node whose connection was reset may have lost all of them, and a small machine needs this long to open them again. */
     private static final long RECONNECTING_MS = 2_500;
