@@ -34,10 +34,11 @@ fell within. The plain loop took 26 s, and the reference 48 to 69.
 | sitting | share (target 20%) | end after the last result, s (2) | longest wait after the loss, s (4) |
 | --- | --- | --- | --- |
 | the first version that landed, alone, one run of each kind | 23% | 0.4, 1.4 | 4.0 |
-| the present one, three clusters at a time on an overloaded host | 23%, 23%, 21% | 0.3 to 1.5 in six runs | 3.1, 2.9, 2.5 |
+| a later one, three clusters at a time on an overloaded host | 23%, 23%, 21% | 0.3 to 1.5 in six runs | 3.1, 2.9, 2.5 |
 | the same, two at a time on a quiet host | 18%, 22%, **26%** | 0.4 to 1.9 in six runs | 3.6, 2.2, 3.6 |
+| `88dfb7f7`, alone on the quiet VM | **22%, 23%, 27%** | 0.4 to 1.7 in six runs | 2.8, 2.6, **4.8** |
 
-So **the share is missed**, and the other two targets are met for this layout. The runs without a fault took 36 to 47 s, and
+So **the share is missed, and so is the loss** in one run of the last three. The runs without a fault took 33 to 47 s, and
 53 to 75 s on the overloaded host.
 
 One run each of the other layouts, with the node lost at 85%:
@@ -86,7 +87,8 @@ just over a second is suspected. With `--node-jvm=-XX:ParallelGCThreads=1`, a co
 | *Stop tidying once it has taken 0.4 s* | Kept, since it spares the run those pauses. But it is not enough: one run went from four false verdicts to one, which followed a restore. And the JVM will collect in full when it must. |
 | *Give notice* | Chosen. A node that is within two young collections of a long full one tells its judges how long that may take (`node/PauseForecast`). |
 
-With notices alone and one thread to collect, two runs stood still for up to 3.5 and 2.6 s, and had no recovery. **The price** is that a real
+With notices alone and one thread to collect, two runs stood still for up to 3.5 and 2.6 s, and had no recovery. With both remedies, nobody was evicted in
+the six runs on the quiet VM. **The price** is that a real
 pause or cut of such a node is found later, by up to 8 s. A collection that takes longer than about that still gets its node evicted.
 
 Two runs that lost one node had rolled back 180 and 216 shards, where 36 is a node's share. We suspected a lost checkpoint. But 171 of the 180 shards

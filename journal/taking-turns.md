@@ -44,7 +44,11 @@ never seen such a run cross, begins by taking a hop to cost 5 ms. With nothing, 
 
 ## Measured
 
-Seconds, with the check, on the shared VM at a load of 40 to 50. Each is the worst of three runs, or for `arbiter` the only one before the load rose, and every byte was right. Pekko ran in one JVM with the settings
+[The latest figures](../docs/performance.md#other-shapes-of-program) are three runs each on the quiet VM, at `558484af`. Three nodes take at most 1.34 times as long as one, and Idem at most 0.74 of
+Pekko's time. But **eight cores are slower than one,** in eight pairs of nine: by up to 13% for `rally`, 19% for `ring` and 25% for `arbiter`. That is at most 0.8 s of runs that take 2 to 4. We did not
+profile it, and don't know how much is a fixed cost of starting more shards, and how much grows with the turns.
+
+The load had hidden that in the first figures. They are seconds, with the check, on the shared VM at a load of 40 to 50. Each is the worst of three runs, or for `arbiter` the only one before the load rose, and every byte was right. Pekko ran in one JVM with the settings
 of the main job, and its times vary twofold.
 
 | | rounds | plain loop | one core | eight cores | three nodes | Pekko, at best |
@@ -62,7 +66,8 @@ table is from before that change.
 
 Each link needs a batch in every round, so `Grain` now also chooses large shards where that saves many links. For `auction` on 32 cores it makes 32 shards in place of 192.
 
-**The target of the reference's time is missed** where every sender marks many merges. 3,000 rounds of `auction` took 21.1 s on eight nodes of an idle machine, and 6.7 s on the reference, once each. A round has 12,800 marks,
+**The target of the reference's time is missed** where every sender marks many merges. 3,000 rounds of `auction` take 11.7 to 14.6 s on eight nodes of the quiet VM, and 6.9 to 7.1 s on the reference. With one market it is met, at 6.4 to 7.1 s against 7.3 to 8.3.
+An earlier single run with 32 markets had taken 21.1 s. A round has 12,800 marks,
 and each is a segment of its own. On one node, 27% of the time went on writing those, 21% on taking them in, 17% on the calls of `mark` and 14% on the merges' trees. The hottest lines are those that first touch an outbox or an inbox, so we
 take it to be cache misses. Eight JVMs also compile the same code eight times.
 
