@@ -84,3 +84,7 @@ and 17 at worst. With a quarter of the links broken, one such node stayed out, s
   A star needs no gossip, no challenges and no roll call. It has about as many constants, 33 against 34.
 - `Quarantine` is still a second judge, for two nodes that reach the leader and not each other. It could go once a search
   for a path also tries the way through a voter, along the grid.
+
+## One verdict for a cut
+A verdict waited at most 250 ms for other accused nodes. But the six victims of one simulated cut were first accused over 275 ms, and the last got a verdict of its own, and so a second recovery.
+A judge probes after 200 or 300 ms of quiet, and ticks every 100, so the wait is now up to 400 ms. It still ends as soon as no other accused node is pending.

@@ -139,6 +139,8 @@ Seconds of the critical path:
 core, the network's thread 5%, and compiling 5%. Fitted to three runs, a packet costs a node about 0.3 ms and a byte 35 ns. And 9 s pass before the first result, with little else done.
 **For 60 s** under faults it would take fewer bytes in checkpoints, sampling that starts during the first periods, and a cut that costs no more than a kill.
 
+The later remedies of [what a fault waits for](what-a-fault-waits-for.md) were timed only on 200 VMs: 69.5 s against 71.3, once each, which is within the noise.
+
 ### `flood` on 16 is missed
 It took 198.8 s where `bc2a405` took 194.6 on the same VMs. A node sent 7.2 MB a period, which by that fit is 100 s of its CPU: about a third are claims, and the rest checkpoints and moves.
 Of 196 s, the path waited 102 for a core, ran objects for 26, and spent 31 on moves, of which there were 376. The mean node was idle a third of the time, since `flood` has no work to do ahead.
