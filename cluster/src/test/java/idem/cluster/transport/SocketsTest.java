@@ -8,7 +8,10 @@ import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
@@ -35,12 +38,26 @@ class SocketsTest {
                         answer.handle((_, thrown) -> String.valueOf(thrown)).join();
                 assertThat(failure).contains("refused");
                 if (failure.contains("itself")) {
-                    sockets.listen(down, _ -> connection);
+                    assertThat(socketsToThemselves(down.port())).isEmpty();
                     return;
                 }
             }
         }
         abort("this system never called a port from itself");
+    }
+
+    /** Listening on the port would not tell, since any other process may be calling out from it too. */
+    private static List<String> socketsToThemselves(int port) throws IOException {
+        String end = ":%04X ".formatted(port);
+        List<String> found = new ArrayList<>();
+        for (Path table : List.of(Path.of("/proc/net/tcp"), Path.of("/proc/net/tcp6"))) {
+            if (Files.exists(table)) {
+                Files.readAllLines(table).stream()
+                        .filter(row -> row.indexOf(end) != row.lastIndexOf(end))
+                        .forEach(found::add);
+            }
+        }
+        return found;
     }
 
     private static int portOfAnOutgoingConnection() throws IOException {
