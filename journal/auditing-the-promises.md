@@ -424,6 +424,54 @@ detours; `--programs SPREAD` and `--nodes 6` keep runs spread.
 heap, and 17 gave the same bytes on the reference in two unlike JVMs. A client written for the purpose got nowhere without TLS, with no
 certificate, a namesake's, one sent along with the cluster's, or TLS 1.2.
 
+### At `0c372cd`
+
+The audited commit was **`0c372cd`**. The rows marked \* ran on `9a555d9`, which differs only in when a shard that has tasks sends its packets.
+The auditor had written none of the runtime but the two fixes [below](../docs/promises.md#bugs-found). Each audit ran once, up to four at a time, all confined to eight cores of a 32-core machine whose load was 15 to 113.
+
+**No byte was wrong or lost, but two audits failed on time. Each has held once since it was last fixed, and one of them narrowly.**
+
+| Options of `scripts/audit` | Faults | Runs | Recoveries | Results | Verdict |
+| --- | --- | --- | --- | --- | --- |
+| `--seed 145007 --minutes 3.5 --nodes 9 --direct-up-to 0 --programs TASKS --recover --runs 2 --scale 14 --faults 'move-\|disk-(old\|empty)\|kill$\|resets\|pause$\|cut-(one\|both)\|lose-'` | 18 | 16 | 39 | 598 | all held |
+| `--seed 145808 --minutes 1.7 --faults .` | 14 | 20 | 46 | 2,115 | all held |
+| `--seed 517004 --minutes 1.2 --nodes 50 --runs 5 --faults many` | 1 | 10 | 0 | 717 | **a ring outlasted 90 s of cuts** |
+| \* `--seed 141001 --minutes 4 --nodes 9 --direct-up-to 0` | 13 | 23 | 51 | 3,356 | all held |
+| \* `--seed 144402 --minutes 3.5 --nodes 10 --direct-up-to 0 --programs TASKS --recover --runs 2 --faults 'move-\|disk-(old\|empty\|full)\|kill\|resets\|pause\|cut-(one\|both)'` | 15 | 10 | 35 | 755 | all held |
+| \* `--seed 144403 --minutes 1.5 --nodes 12 --runs 1 --programs FLOODED --faults '^kill$\|^pause$'` | 11 | 1 | 7 | 184 | all held |
+| \* `--seed 144404 --minutes 1.5 --nodes 20 --runs 1 --programs SUDDEN --faults '^kill$\|^pause$'` | 11 | 1 | 9 | 66 | all held |
+| \* `--seed 144405 --minutes 3 --faults . --recover` | 14 | 16 | 43 | 1,018 | all held |
+| \* `--seed 144406 --minutes 2.5 --nodes 12 --direct-up-to 0 --programs SPREAD --faults 'cut\|move-\|restart\|lose'` | 9 | 5 | 50 | 32 | **no run finished** |
+
+Of these 106 faults, 19 struck just after a shard had moved, and 3 lost the control group. Of the 102 runs, 89 finished, 7 were cancelled on purpose, and 6 stopped with an error
+because their program had been destroyed.
+
+- **517004,** at a load of 41 to 113: the ring had saved 8 of its 144 results when the time was up, and needed up to 110 s more once the links were whole. Two healthy nodes were suspected. That
+  seed had held at `57fca26`, with all 32 cores to share.
+- **144406,** at 60 to 80: in about 145 s of one fault after another, three large rings saved 8 to 12 results each, of 80 or more. The last fault then destroyed their programs, and they stopped as P5 requires.
+
+Both came from [how runs that take turns were placed](one-placer.md#ties-that-are-only-chance). With that changed, as in `f2be2319`, each was run once more, on eight cores that other work shared:
+
+- **144406** held, at a load of 70 to 140: 12 faults, and 12 of 17 runs finished. The rest were cancelled, or had their programs destroyed. One of those had saved nothing for the 80 s before that,
+  through six recoveries, and we did not find out why.
+- **517004 failed again,** at 40 to 140. The ring took 45 s to gather, and had 64 of its 144 results when the time was up. Nobody was suspected.
+
+The trace of that ring showed 43 s before it was on one node, where it stayed until the time was up. From then on it waited for that node's one worker, or for futures of other shards there. Its objects ran for 1 s and checkpoints took 2 s,
+and no result took more than 0.7 s to be saved. Such a ring now [starts on one node](taking-turns.md#rings-on-one-core), and the audit was run once more, with the engine's log on:
+
+- **517004 held,** on eight cores at a load of 39 to 154: 18 runs and 1,461 results. The ring had all 144 results about 70 s after the cut, and ended after 81 s of the 90, so there is little to spare. Some of its shards were moved away
+  before its first result, and came back 8 s later. One node that was running was suspected, which cost two other runs a recovery each.
+
+`Carousel` and other rings with up to three tokens now begin on one node in every audit, so they cross fewer broken links than they did.
+
+After the last fix, `38b79c1`, someone else ran `--seed 38150247 --minutes 3 --nodes 7 --programs SPREAD --faults '^kill|^cut'`, and all held through 24 faults and 83 runs.
+But 74 of those runs gathered on one node, which `SPREAD` is meant to prevent, so the cuts tested less than they should.
+
+**Tests.** This audit changed none. Its recorded seeds draw the same programs and faults as before, since the faults at a move are dealt only if `--faults` names them.
+Afterwards `FreePorts`, from which fault tests take their ports, learnt to [avoid the machine's range for outgoing connections](disks-that-fail.md#what-the-sweep-counted). An independent review found the tests as strict as before.
+Since then `RareSchedulesTest` has been given a longer ring, and may go on to further seeds, because runs now gather sooner and fewer faults find them on one node. It keeps all its schedules and counts.
+The simulator's watchdogs count finished tasks as progress, and it again spoils a disk beside a voter that has logged nothing.
+
 ## Earlier audits on separate machines
 
 Each node had its own one-core VM, and the clients another. A power loss there drops the writes that were not synced.

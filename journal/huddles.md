@@ -56,4 +56,4 @@ costs one node of at least 16. A second review found three holes in our first ve
 being spread still failed it; and so did a lack of memory that came wrapped in another error. That review's `Sluices` fills a real node on purpose.
 
 **Weak.** That seed now passes, but 11 of its 27 runs huddle, so it tests detours less than it did. A ring on a smaller cluster, or with a large state, is as slow as
-ever, and [such rings outlasted the same limit](../docs/promises.md#audits) on a machine that was overloaded. A huddled run that turns to many cheap requests stays on one node until its term ends, which is up to two minutes.
+ever, and [such rings outlasted the same limit](auditing-the-promises.md#at-0c372cd) on a machine that was overloaded. A huddled run that turns to many cheap requests stays on one node until its term ends, which is up to two minutes.

@@ -32,7 +32,7 @@ The profile of a fused turn of `rally` is flat: 36% is serving, which includes t
 
 ### Rings on one core
 
-That rule left every ring spread on nodes of one core, and its children's shards spread on any. [An audit](../docs/promises.md#audits) of 50 such nodes lost 43 of its 90 s before the placer had gathered a ring of 24 stations and 300 shards.
+That rule left every ring spread on nodes of one core, and its children's shards spread on any. [An audit](auditing-the-promises.md#at-0c372cd) of 50 such nodes lost 43 of its 90 s before the placer had gathered a ring of 24 stations and 300 shards.
 A ring with up to three tokens now starts with all its shards on one node, if they are at most 1,000. Runs choose that node by the hash of their state, since several rings would otherwise share the first. The placer, which has
 never seen such a run cross, begins by taking a hop to cost 5 ms. With nothing, it would spread the ring as soon as it looked.
 
