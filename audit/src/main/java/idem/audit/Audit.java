@@ -62,8 +62,8 @@ public final class Audit implements Callable<Integer> {
     @Option(
             names = "--programs",
             description = "USUAL; LIGHT for long runs that gather on one node; SUDDEN, with --runs 1, for"
-                    + " runs that then fill their node; SPREAD for rings that are too large for one node; FLOODED, with"
-                    + " --runs 1 and 12 nodes, for such rings that then fill a node; TASKS for tasks, large futures and merges;"
+                    + " runs that then fill their node; SPREAD for large rings; WIDE for rings that stay spread; FLOODED, with"
+                    + " --runs 1 and 12 nodes, for large rings that then fill a node; TASKS for tasks, large futures and merges;"
                     + " or HEAVY for large collections, shared values, and tasks that are worth lending.")
     private Repertoire programs = Repertoire.USUAL;
 

@@ -4,6 +4,7 @@ import idem.api.Program;
 import idem.audit.programs.Caravans;
 import idem.audit.programs.Carousel;
 import idem.audit.programs.Clearing;
+import idem.audit.programs.Convoys;
 import idem.audit.programs.Fisheries;
 import idem.audit.programs.Granaries;
 import idem.audit.programs.Harvest;
@@ -23,7 +24,8 @@ public enum Repertoire {
     SPREAD,
     FLOODED,
     TASKS,
-    HEAVY;
+    HEAVY,
+    WIDE;
 
     Class<? extends Program> draw(RandomGenerator random) {
         List<Class<? extends Program>> programs = switch (this) {
@@ -34,6 +36,7 @@ public enum Repertoire {
             case FLOODED -> List.of(Monsoon.class);
             case TASKS -> List.of(Fisheries.class);
             case HEAVY -> List.of(Orchards.class);
+            case WIDE -> List.of(Convoys.class);
         };
         return programs.get(random.nextInt(programs.size()));
     }

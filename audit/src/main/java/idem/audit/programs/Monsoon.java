@@ -14,6 +14,6 @@ public final class Monsoon implements Program {
     @Override
     public void wire(Wiring wiring) {
         Terms terms = Terms.in(wiring.input());
-        Caravans.wire(wiring, terms, LEAST_CALM_REPORTS + terms.scale(), Set.of(1, 2));
+        Caravans.wire(wiring, terms, Caravans.Size.USUAL, LEAST_CALM_REPORTS + terms.scale(), Set.of(1, 2));
     }
 }
