@@ -56,3 +56,11 @@ ordinary restart, so no rule can let the second go on and stop the first. The si
 for an operator after every restart, which we have not built. A cluster that is founded with three nodes or more never has such a disk, unless it shrinks to one.
 
 An independent review agreed that the simulator demanded too much, but the change also dropped what is promised: such a node follows a leader that it does find. `SeatsTest` now has that case.
+
+## The sweep at `eed5d2f2`
+The same seeds ran on 200 one-core VMs before and after the last fixes: 12,200 schedules of whole nodes, each twice and 200 of them with 64 nodes, and 100,800 of the engine alone.
+At `f4e7a2f4` four failed: the one above, [two that were too slow](the-price-of-a-loop.md), and one in which a deadlock's report lacked the name of a request after a replay (`FutureTableTest`).
+At `eed5d2f2` none broke a promise. Three of the engine's 200 shares fell a few short of the count of interim recoveries that `SchedulesTest` expects of its default seeds.
+
+A standard fault cost `Pipeline` 1.69 s on 150 simulated nodes, and `Periods` 1.20 s on 600. On those, health took 13.5 packets a second at the median, which is over the
+limit of 10 that the test holds 64 nodes to. An overload of 200 evicted nobody.
