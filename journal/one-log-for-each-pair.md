@@ -4,7 +4,7 @@
 outbox, packer, packet, spool, socket buffer, frame, inbox and sorted run. Workers spent 150 of 404 core-seconds on that path,
 by a sampled profile of `flood`. The last part of the new design was to be one log that is outbox, packet, replay log and inbox.
 
-**Result.** It is built, and workers use an eighth less. The targets for `flood`, `tenfold` and three of the small programs are **missed**. That for filled futures is met.
+**Result.** It is built, and workers use an eighth less. The targets for `flood`, `evening`, `tenfold` and three of the small programs are **missed**. That for filled futures is met.
 
 ## What was built
 - **A batch is written once,** at the end of its link's `Log`. The transport copies it from there into the write that it shares with other frames,
@@ -62,13 +62,45 @@ on three nodes of two cores, at a third and a half of the size; core-seconds at 
 
 Some of this is older than the log, and the noise hides whether that added to it. At that size, in two rounds on a busy machine, `tree` took 3.2 and 3.0 s at `bc2a405`, 4.0 and 3.4 at `8451c7b`,
 3.9 and 3.4 just before the log, and 3.8 and 3.9 just after. `stencil` took 4.0 and 3.5, 5.7 and 4.3, 4.5 and 4.7, and 4.2 and 5.2.
-`fanout` uses about as much CPU as it did, so it waits for something. We did not find what, and did not profile it.
+
+**`fanout`** uses about as much CPU as it did. **It waits for a checkpoint that is called because the run seems idle.** We traced it on three nodes of two cores, in turn with `bc2a405`,
+at loads of 20 to 80. "Now" is `558484af` for two runs and `5e41af5a` for four. All gave the same `fanout.csv`. Seconds:
+
+| | `bc2a405` | now |
+| --- | --- | --- |
+| the whole run | 4.13, 4.38, 3.71, 4.38, 2.68, 2.90 | 3.59, 4.26, 4.33, 3.31, 3.42, 2.68 |
+| from the placement until all hold the future | 1.12, 1.04, 0.88, 0.98, 0.75, 1.16 | 1.12, 1.28, 1.21, 1.08, 1.20, 0.89 |
+| from the fill to the first call for checkpoints | 0.31, 0.40, 0.59, 0.46, 0.68, and once before it | 0.21, 0.17, 0.22, 0.22, 0.24, 0.18 |
+| that checkpoint's longest snapshot | 0.32, 0.19, 0.16, 0.18, 0.13, 0.11 | 0.39, 0.42, 0.64, 0.44, 0.47, 0.33 |
+| from the fill to the last result | 1.32, 1.61, 1.17, 1.62, 0.61, 0.66 | 0.75, 1.01, 1.15, 0.85, 0.72, 0.54 |
+
+**These runs do not show the loss:** on six busy cores the two are level. Nor did the others. With `bench/run`, `bc2a405` took 3.46, 3.64 and 3.54 s, against 4.52, 3.58 and 3.34;
+with a profiler, 3.37 and 3.39 against 3.12 and 4.50; and on eight nodes of one core, 4.74 against 5.14. So what follows is measured, but that it explains the 0.6 s on 32 idle cores is reasoning.
+
+- **The first checkpoint now always falls between the fill and the last result.** In the four traces that we read, it was 0.37 to 0.67 s of that stretch's critical path, or 43% to 61%.
+  At `bc2a405` it came with the timer, 1.45 s after the placement, in five runs of six. A run on idle cores can end before that, and the fastest of these did.
+- **We blamed that timer, wrongly.** With the first rest at 6 s, the call still came 0.22 to 0.28 s after the fill, and runs took 3.74, 3.57, 3.36 and 2.94 s. One more, of 3.11 s, logged the reason:
+  every node's latest report said idle (`OpenEpoch.isIdle`), though 50,000 holders had work. We did not find why the reports are wrong just then.
+- **Its longest snapshot takes over twice as long.** All checkpoints together cost what they did: 367 of the workers' 751 samples, against 355 of 654, with those after the last result.
+  About 60% of that is three walks over every channel, in `PostImage.write`, `Post.imbalance` and `Sweeper.checkpoint`.
+- **The start is dear.** The first holders run after about 0.7 s, which go on placing, loading the plan and building shards. All hold the future about 0.15 s later than they did, by the means.
+- **The placer then moves 10 to 22 of the 39 shards,** in five runs of six. That came after the last result, so it is not in these times. On eight nodes it moved `source` in mid-run, which cost 0.3 s.
 
 **`tenfold`** was stopped after 100 s, with 49 of 402 results, whose bytes were not checked. Its first result took over 40 s, and then came about one a second, so it would lose to both
 peers' earlier times. Of 1,815 core-seconds, workers had 967, the collector 325, network threads 168, disks 150 and the JIT 105. A third of the collector's went on the first touch of memory. Its trace also
 has 3 s of failover and 9 of replay, though no fault was injected; we suspect a long collection.
 
-**An eighth of `evening`** spent 75% of its CPU in the sampling loop, 6% in the JIT, 4% in network threads and 3% in objects. The whole of it was not run again, so its last figure stands: behind Pekko.
+**An eighth of `evening`** spent 75% of its CPU in the sampling loop, 6% in the JIT, 4% in network threads and 3% in objects.
+
+**The whole of `evening` is missed, by more than before.** This is `eed5d2f2` with the scalar loop and seed 1, on the quiet VM, in turn with Pekko. Pekko's CPU time includes its start and its check.
+
+| | seconds | core-seconds |
+| --- | --- | --- |
+| Pekko, one JVM of 32 GiB | 108.0, 93.5, 87.6 | 3,626, 3,014, 2,810 |
+| Idem, 8 nodes of 4 GiB | 137.5, 124.8, and one that our time limit stopped after 108 | 4,281, 3,852 |
+
+Every byte of the five that finished was right. Pair by pair, Idem is 27% and 33% slower, where an earlier sitting had 3% to 14%. So it has probably become slower, but `bc2a405` was not run
+in this sitting, and nor was Flink. It kept 31 cores busy, with 39 and 34 epochs and no recovery, so it spends more CPU rather than waits. These runs were not profiled.
 
 **Filled futures.** `bench/run filled` on 8 nodes of one core and 2 GiB, three pairs of each shape, on a busy machine. The worst ratio of filled to unfilled, where the target is 1.5:
 
@@ -114,4 +146,6 @@ All of this is reasoning from the profiles.
   It would take nodes that keep their compiled code, checkpoints a third as often, and one process for each machine, so that claims meet no socket. Flink takes 4 checkpoints to our 24, and keeps one copy; Pekko has one JVM, and takes none.
 - **`tenfold`** needs the same, and a heap that is touched before the run.
 - **`evening`.** All three systems run the same scalar loop, so Idem can at best draw level, less what it spends on compiling and checkpoints. Only a better loop gets ahead.
+  By the eighth's profile, a quarter of its CPU goes elsewhere, which is about the gap. The next step is to profile the whole beside `bc2a405`.
+- **`fanout`** needs a run to count as idle only when no batch or value is on its way, or when two rounds of reports agree. One walk over the channels, not three, would shorten the checkpoints that remain.
 - **The short runs** need nodes that are warm, or profiles kept from an earlier run.
