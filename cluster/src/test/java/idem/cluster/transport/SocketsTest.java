@@ -20,6 +20,7 @@ import org.junit.jupiter.api.Test;
 class SocketsTest {
     private static final long HEAP_BYTES = 1 << 30;
     private static final Duration PATIENCE = Duration.ofSeconds(10);
+    private static final List<Path> SOCKET_TABLES = List.of(Path.of("/proc/net/tcp"), Path.of("/proc/net/tcp6"));
 
     /** The system goes through its ports for outgoing connections, and so comes to the one that is being called. */
     @Test
@@ -38,7 +39,11 @@ class SocketsTest {
                         answer.handle((_, thrown) -> String.valueOf(thrown)).join();
                 assertThat(failure).contains("refused");
                 if (failure.contains("itself")) {
-                    assertThat(socketsToThemselves(down.port())).isEmpty();
+                    if (Files.exists(SOCKET_TABLES.getFirst())) {
+                        assertThat(socketsToThemselves(down.port())).isEmpty();
+                    } else {
+                        sockets.listen(down, _ -> connection);
+                    }
                     return;
                 }
             }
@@ -46,11 +51,11 @@ class SocketsTest {
         abort("this system never called a port from itself");
     }
 
-    /** Listening on the port would not tell, since any other process may be calling out from it too. */
+    /** This is surer than listening on the port, since any other process may be calling out from it too. */
     private static List<String> socketsToThemselves(int port) throws IOException {
         String end = ":%04X ".formatted(port);
         List<String> found = new ArrayList<>();
-        for (Path table : List.of(Path.of("/proc/net/tcp"), Path.of("/proc/net/tcp6"))) {
+        for (Path table : SOCKET_TABLES) {
             if (Files.exists(table)) {
                 Files.readAllLines(table).stream()
                         .filter(row -> row.indexOf(end) != row.lastIndexOf(end))
