@@ -9,6 +9,7 @@ import idem.engine.run.SavedResult;
 import idem.engine.wire.MalformedException;
 import idem.engine.wire.RecordCodec;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
@@ -46,6 +47,16 @@ public final class ResultIndex implements ResultNames {
     /** Reads an index without changing it, even one that a node has open. A run may be listed in many parts. */
     public static Stream<RunListing> read(Path path) {
         return updatesIn(new RecordFile(path)).stream().map(IndexUpdate::listing);
+    }
+
+    /** Says whether there is an index, all of whose sound records this build can decode. */
+    public static boolean isInThisFormat(Path path) throws IOException {
+        try {
+            new RecordFile(path).readAll().forEach(UPDATES::decode);
+            return Files.exists(path);
+        } catch (MalformedException another) {
+            return false;
+        }
     }
 
     @Override

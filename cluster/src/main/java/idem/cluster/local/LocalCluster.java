@@ -3,6 +3,7 @@ package idem.cluster.local;
 import idem.cluster.client.ClusterClient;
 import idem.cluster.client.ClusterException;
 import idem.cluster.ledger.NodeRecord;
+import idem.cluster.node.FolderFormat;
 import idem.cluster.node.Node;
 import idem.cluster.protocol.ClusterStatus;
 import idem.cluster.transport.Address;
@@ -116,6 +117,7 @@ public final class LocalCluster implements AutoCloseable {
             throws IOException, InterruptedException {
         List<String> failures = new ArrayList<>();
         try (var cluster = new LocalCluster(folder, false, options, Lifetime.DETACHED)) {
+            cluster.requireThisFormat();
             List<LocalNode> down = cluster.nodes.stream()
                     .filter(node -> node.process().isEmpty())
                     .toList();
@@ -213,6 +215,7 @@ public final class LocalCluster implements AutoCloseable {
 
     private LocalCluster startAll() throws IOException, InterruptedException {
         try {
+            requireThisFormat();
             foundOnce();
             launchAll(nodes.stream().filter(node -> node.process().isEmpty()).toList());
             awaitJoined(nodes, ClusterStatus::settled);
@@ -220,6 +223,15 @@ public final class LocalCluster implements AutoCloseable {
         } catch (IOException | InterruptedException | RuntimeException e) {
             close();
             throw e;
+        }
+    }
+
+    /** Looks at every folder before any node starts, so that none of them changes. */
+    private void requireThisFormat() throws IOException {
+        for (LocalNode node : nodes) {
+            if (Files.isReadable(node.data())) {
+                FolderFormat.require(node.data());
+            }
         }
     }
 

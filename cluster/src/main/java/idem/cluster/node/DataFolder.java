@@ -26,6 +26,7 @@ import org.slf4j.LoggerFactory;
  *
  * <pre>
  * lock
+ * format-N   see {@link FolderFormat}; mirrored
  * identity   which disk this is, and of which cluster; mirrored
  * probe      written now and then, to see that the disk answers
  * era        which recovery it has followed, if any; mirrored
@@ -39,8 +40,13 @@ final class DataFolder implements AutoCloseable {
     /**
      * @param cluster a hash of the cluster's secret id
      * @param history see {@link idem.cluster.ledger.Roster#history}; 0 until the first join
+     * @param format is never read. It keeps off the builds that know no {@link FolderFormat}, which can't decode it.
      */
-    record Identity(String folder, int cluster, long history) {}
+    record Identity(String folder, int cluster, long history, int format) {
+        Identity(String folder, int cluster, long history) {
+            this(folder, cluster, history, FolderFormat.CURRENT);
+        }
+    }
 
     private static final RecordCodec<Identity> IDENTITIES = RecordCodec.of(Identity.class);
     private static final RecordCodec<Era> ERAS = RecordCodec.of(Era.class);
@@ -51,6 +57,7 @@ final class DataFolder implements AutoCloseable {
     private Identity identity;
 
     DataFolder(Path root, ClusterConfig config) throws IOException {
+        FolderFormat.require(root);
         this.root = Files.createDirectories(root);
         this.lock = FileChannel.open(root.resolve("lock"), StandardOpenOption.CREATE, StandardOpenOption.WRITE);
         try {
@@ -66,6 +73,10 @@ final class DataFolder implements AutoCloseable {
 
     Identity identity() {
         return identity;
+    }
+
+    static boolean hasBeenUsed(Path root) {
+        return MirroredFile.exists(root.resolve("identity")) || SeatArchive.existsIn(controlIn(root));
     }
 
     static Path controlIn(Path root) {
@@ -143,6 +154,7 @@ final class DataFolder implements AutoCloseable {
         if (found.cluster() != cluster) {
             throw new IOException(root + " belongs to another cluster; choose another folder, or delete this one");
         }
+        FolderFormat.mend(root);
         return found;
     }
 
@@ -164,6 +176,7 @@ final class DataFolder implements AutoCloseable {
     }
 
     private Identity write(Identity next) throws IOException {
+        FolderFormat.mark(root);
         MirroredFile.write(root.resolve("identity"), IDENTITIES.encode(next));
         return next;
     }

@@ -20,8 +20,14 @@ public record DiskReader(Path root) {
                 .anyMatch(Files::exists);
     }
 
+    /** Of a folder from before formats had numbers it reads only the index and the blobs, which have not changed since. */
     public DiskContents contents() throws IOException {
-        List<SeatArchive> seats = SeatArchive.readAll(DataFolder.controlIn(root));
+        int format = FolderFormat.of(root);
+        boolean current = format == FolderFormat.CURRENT;
+        if (!current && !(format == FolderFormat.UNNUMBERED && ResultIndex.isInThisFormat(DataFolder.indexIn(root)))) {
+            throw FolderFormat.refusal(root, format);
+        }
+        List<SeatArchive> seats = current ? SeatArchive.readAll(DataFolder.controlIn(root)) : List.of();
         return new DiskContents(
                 RunListing.byRun(Stream.concat(
                         seats.stream().flatMap(seat -> seat.runs().stream()),

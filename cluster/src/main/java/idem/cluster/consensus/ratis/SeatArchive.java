@@ -41,11 +41,16 @@ public record SeatArchive(List<RunListing> runs, List<Address> nodes) {
 
     /** Reads each seat in a node's folder of seats. */
     public static List<SeatArchive> readAll(Path seats) {
+        return foldersIn(seats).map(SeatArchive::read).toList();
+    }
+
+    public static boolean existsIn(Path seats) {
+        return foldersIn(seats).findAny().isPresent();
+    }
+
+    private static Stream<Path> foldersIn(Path seats) {
         File[] folders = Objects.requireNonNullElse(seats.toFile().listFiles(), new File[0]);
-        return Stream.of(folders)
-                .filter(folder -> Seat.isId(folder.getName()))
-                .map(folder -> read(folder.toPath()))
-                .toList();
+        return Stream.of(folders).filter(folder -> Seat.isId(folder.getName())).map(File::toPath);
     }
 
     private static SeatArchive read(Path seat) {
