@@ -29,6 +29,9 @@ record Diagnosis(List<String> troubles, String pace) {
 
     static Diagnosis of(RunInspection run) {
         List<String> troubles = new ArrayList<>(stuckShards(run));
+        if (!run.status().holdup().isEmpty()) {
+            troubles.addFirst(run.status().holdup());
+        }
         if (run.shardsSeen() < run.shards()) {
             troubles.add((run.shards() - run.shardsSeen()) + " of " + run.shards()
                     + " shards did not answer, and the tables leave them out: they are starting, waiting for a core,"

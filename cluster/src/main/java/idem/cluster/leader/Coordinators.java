@@ -2,13 +2,16 @@ package idem.cluster.leader;
 
 import idem.cluster.ledger.Entry;
 import idem.cluster.ledger.Ledger;
-import idem.cluster.ledger.NodeRecord;
+import idem.cluster.ledger.OversizedEntryException;
+import idem.cluster.ledger.Roster;
 import idem.cluster.ledger.RunRecord;
+import idem.cluster.ledger.Standing;
 import idem.cluster.time.Loop;
 import idem.cluster.transport.Address;
 import idem.cluster.transport.Build;
 import idem.engine.coordinator.Coordinator;
 import idem.engine.ports.Member;
+import idem.engine.run.Holdup;
 import idem.engine.run.Progress;
 import idem.engine.run.RunCommand;
 import java.util.HashMap;
@@ -20,6 +23,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -31,6 +35,8 @@ import org.slf4j.LoggerFactory;
 final class Coordinators {
     /** An update looks at every node, so a large cluster gets fewer of those that bring no news. */
     private static final int NODES_PER_MS = 10;
+
+    private static final int MOST_NAMED = 12;
 
     private static final Logger LOG = LoggerFactory.getLogger(Coordinators.class);
 
@@ -44,6 +50,7 @@ final class Coordinators {
     private final AtomicReference<@Nullable Facts> pending = new AtomicReference<>();
 
     private final Map<Long, Progress> progress = new ConcurrentHashMap<>();
+    private final Map<Long, String> holdups = new ConcurrentHashMap<>();
     private final Map<Long, Coordinator> byRun = new HashMap<>();
     private final Set<Long> stopping = new HashSet<>();
     private long updatedVersion;
@@ -88,6 +95,11 @@ final class Coordinators {
         return progress.getOrDefault(run, Progress.NONE);
     }
 
+    /** Says which nodes a run is waiting for, and why, or is empty. */
+    String holdup(long run) {
+        return holdups.getOrDefault(run, "");
+    }
+
     void close() {
         closed = true;
     }
@@ -105,20 +117,13 @@ final class Coordinators {
         byRun.keySet()
                 .removeIf(id -> ledger.run(id).filter(RunRecord::isRunning).isEmpty());
         progress.keySet().retainAll(byRun.keySet());
+        holdups.keySet().retainAll(byRun.keySet());
         List<RunRecord> running = ledger.running();
         if (running.isEmpty()) {
             return;
         }
-        List<Member> live = ledger.roster().disks().stream()
-                .filter(NodeRecord::isLive)
-                .map(node -> new Member(
-                        node.node(),
-                        node.former(),
-                        node.disk(),
-                        node.who().cores(),
-                        facts.voters().contains(node.address()),
-                        node.draining()))
-                .toList();
+        List<Member> live = members(facts, Standing.LIVE);
+        List<Member> suspected = members(facts, Standing.SUSPECTED);
         for (RunRecord run : running) {
             if (!run.origin().build().equals(Build.describe())) {
                 stopForeign(run);
@@ -127,11 +132,52 @@ final class Coordinators {
             guarded(run.id(), () -> {
                 Coordinator coordinator = byRun.computeIfAbsent(run.id(), this::create);
                 if (coordinator != null) {
-                    coordinator.update(run.state(), live);
+                    coordinator.update(run.state(), live, suspected);
                     progress.put(run.id(), coordinator.progress());
+                    note(
+                            run.id(),
+                            coordinator
+                                    .holdup()
+                                    .map(holdup -> describe(holdup, ledger.roster()))
+                                    .orElse(""));
                 }
             });
         }
+    }
+
+    private static List<Member> members(Facts facts, Standing standing) {
+        return facts.ledger().roster().disks().stream()
+                .filter(node -> node.standing() == standing)
+                .map(node -> new Member(
+                        node.node(),
+                        node.former(),
+                        node.disk(),
+                        node.who().cores(),
+                        facts.voters().contains(node.address()),
+                        node.draining()))
+                .toList();
+    }
+
+    private void note(long run, String holdup) {
+        if (!holdup.equals(holdups.put(run, holdup)) && !holdup.isEmpty()) {
+            LOG.warn("run {}: {}", run, holdup);
+        }
+    }
+
+    private static String describe(Holdup holdup, Roster roster) {
+        int unnamed = holdup.disks().size() - MOST_NAMED;
+        String nodes = holdup.disks().stream()
+                .limit(MOST_NAMED)
+                .map(disk -> roster.disks().get(disk).address().toString())
+                .collect(Collectors.joining(", ", " (", unnamed > 0 ? " and " + unnamed + " more)" : ")"));
+        String advice = "start them, or `idem cluster remove` those that are gone for good";
+        return switch (holdup.lack()) {
+            case CHECKPOINT ->
+                "it waits for a checkpoint on nodes that are out of reach"
+                        + (holdup.disks().isEmpty() ? "" : nodes)
+                        + ", and will start again from its beginning if that should be quicker; " + advice;
+            case ROOM -> "it has filled the nodes that are up, and waits for the others" + nodes + "; " + advice;
+        };
     }
 
     private void guarded(long run, Runnable step) {
@@ -165,6 +211,14 @@ final class Coordinators {
 
     /** The tick for an entry comes before its commit completes, so a coordinator has seen the effect by then. */
     private CompletableFuture<?> advance(long run, RunCommand command) {
-        return term.commit(new Entry.Advance(run, command)).whenCompleteAsync((_, _) -> {}, this::execute);
+        return term.commitLarge(new Entry.Advance(run, command))
+                .whenCompleteAsync((_, failure) -> failIfOversized(run, failure), this::execute);
+    }
+
+    /** Proposing such a command again could not help. */
+    private void failIfOversized(long run, @Nullable Throwable failure) {
+        if (failure != null && failure.getCause() instanceof OversizedEntryException oversized) {
+            var _ = advance(run, new RunCommand.Fail("a record of the run " + oversized.getMessage()));
+        }
     }
 }

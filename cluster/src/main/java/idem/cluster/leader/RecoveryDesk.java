@@ -69,6 +69,6 @@ final class RecoveryDesk {
     }
 
     CompletableFuture<Reply> commit(Entry entry) {
-        return term.commit(entry).thenApply(_ -> new Reply.Done());
+        return term.commitLarge(entry).thenApply(_ -> new Reply.Done());
     }
 }

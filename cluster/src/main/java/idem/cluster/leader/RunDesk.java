@@ -86,6 +86,7 @@ final class RunDesk {
                 state.course().rollbacks(),
                 state.committedEpoch(),
                 run.isRunning() ? coordinators.progress(run.id()) : Progress.NONE,
+                run.isRunning() ? coordinators.holdup(run.id()) : "",
                 outcome == null ? null : ledger.locate(outcome),
                 state.error(),
                 IntStream.range(0, state.course().shards().size())

@@ -3,6 +3,8 @@ package idem.cluster.leader;
 import idem.cluster.consensus.Replica;
 import idem.cluster.ledger.Entry;
 import idem.cluster.ledger.Ledger;
+import idem.cluster.ledger.OversizedEntryException;
+import idem.cluster.ledger.Pieces;
 import idem.cluster.protocol.Leader;
 import idem.cluster.time.Loop;
 import java.util.concurrent.CompletableFuture;
@@ -22,9 +24,30 @@ record Term(Leader leader, Replica voter, Reads reads, Loop loop) {
         return onThread(voter.propose(leader.term(), entry));
     }
 
+    /** Commits an entry whose size grows with a run's: whole if the log can take it, and otherwise piece by piece. */
+    CompletableFuture<Ledger> commitLarge(Entry entry) {
+        return commit(entry)
+                .exceptionallyCompose(failure -> failure.getCause() instanceof OversizedEntryException
+                        ? commitPieces(entry)
+                        : CompletableFuture.failedFuture(failure));
+    }
+
     /** Completes on the control thread, with a ledger that holds everything committed before the call. */
     CompletableFuture<Ledger> read() {
         return onThread(reads.confirm());
+    }
+
+    /** One at a time, so that other entries pass between them. */
+    private CompletableFuture<Ledger> commitPieces(Entry entry) {
+        try {
+            CompletableFuture<Ledger> committed = CompletableFuture.completedFuture(ledger());
+            for (Entry.Piece piece : Pieces.cut(entry, leader.term())) {
+                committed = committed.thenCompose(_ -> commit(piece));
+            }
+            return committed;
+        } catch (OversizedEntryException e) {
+            return CompletableFuture.failedFuture(e);
+        }
     }
 
     private CompletableFuture<Ledger> onThread(CompletableFuture<?> step) {

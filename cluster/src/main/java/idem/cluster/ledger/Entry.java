@@ -33,4 +33,12 @@ public sealed interface Entry {
     record Restore(RunListing run) implements Entry {}
 
     record EndRecovery(Era era) implements Entry {}
+
+    /**
+     * Part of an entry that is too large for the log. That takes effect with the last of its {@link Pieces}.
+     *
+     * @param term of the leader that cut it
+     * @param whole the hash of the encoded entry
+     */
+    record Piece(long term, String whole, int index, int count, byte[] bytes) implements Entry {}
 }

@@ -24,8 +24,14 @@ import java.util.stream.Stream;
  * @param moved the holders of each lasting blob that repair has moved, by its hash
  */
 public record Ledger(
-        long version, Era era, long lastRun, Roster roster, List<RunRecord> runs, Map<String, List<Integer>> moved) {
-    public static final Ledger EMPTY = new Ledger(0, Era.FIRST, 0, Roster.EMPTY, List.of(), Map.of());
+        long version,
+        Era era,
+        long lastRun,
+        Roster roster,
+        List<RunRecord> runs,
+        Map<String, List<Integer>> moved,
+        Pieces pieces) {
+    public static final Ledger EMPTY = new Ledger(0, Era.FIRST, 0, Roster.EMPTY, List.of(), Map.of(), Pieces.NONE);
 
     /** A trace is larger than the list of results that it describes, so only so many stopped runs keep theirs. */
     static final int TRACES_KEPT = 16;
@@ -41,10 +47,12 @@ public record Ledger(
             case Entry.Forfeit forfeit -> with(roster.forfeit(forfeit.disk(), forfeit.inARow(), next));
             case Entry.Submit submit -> submit(submit);
             case Entry.Advance advance -> advance(advance);
-            case Entry.Move move -> new Ledger(next, era, lastRun, roster, runs, move(move));
-            case Entry.SkipRuns skip -> new Ledger(next, era, Math.max(lastRun, skip.lastRun()), roster, runs, moved);
+            case Entry.Move move -> new Ledger(next, era, lastRun, roster, runs, move(move), pieces);
+            case Entry.SkipRuns skip ->
+                new Ledger(next, era, Math.max(lastRun, skip.lastRun()), roster, runs, moved, pieces);
             case Entry.Restore restore -> restore(restore.run());
-            case Entry.EndRecovery end -> new Ledger(next, end.era(), lastRun, roster, runs, moved);
+            case Entry.EndRecovery end -> new Ledger(next, end.era(), lastRun, roster, runs, moved, pieces);
+            case Entry.Piece piece -> add(piece);
         };
     }
 
@@ -96,7 +104,18 @@ public record Ledger(
     }
 
     private Ledger with(Roster nextRoster) {
-        return new Ledger(version + 1, era, lastRun, nextRoster, runs, moved);
+        return new Ledger(version + 1, era, lastRun, nextRoster, runs, moved, pieces);
+    }
+
+    private Ledger add(Entry.Piece piece) {
+        Pieces more = pieces.with(piece);
+        return more.wholeOf(piece)
+                .map(whole -> holding(more.without(piece.whole())).apply(whole))
+                .orElseGet(() -> holding(more).with(roster));
+    }
+
+    private Ledger holding(Pieces nextPieces) {
+        return new Ledger(version, era, lastRun, roster, runs, moved, nextPieces);
     }
 
     /** Adds a run, or replaces the one with its number. */
@@ -108,7 +127,7 @@ public record Ledger(
         } else {
             next.set(place, run);
         }
-        return new Ledger(version + 1, era, Math.max(lastRun, run.id()), roster, next, moved);
+        return new Ledger(version + 1, era, Math.max(lastRun, run.id()), roster, next, moved, pieces);
     }
 
     /** Answers as {@link Collections#binarySearch} does. */
@@ -161,14 +180,14 @@ public record Ledger(
                 next.set(place, run.with(run.state().withTrace(RunTrace.EMPTY)));
             }
         }
-        return new Ledger(version, era, lastRun, roster, next, moved);
+        return new Ledger(version, era, lastRun, roster, next, moved, pieces);
     }
 
     /** A run that stops no longer needs its plan and initial state, but another run may have stored the same bytes. */
     private Ledger withoutUnwantedMoves() {
         Map<String, List<Integer>> wanted = new HashMap<>(moved);
         wanted.keySet().retainAll(namedBlobs().map(BlobRef::sha256).collect(Collectors.toSet()));
-        return new Ledger(version, era, lastRun, roster, runs, wanted);
+        return new Ledger(version, era, lastRun, roster, runs, wanted, pieces);
     }
 
     private Map<String, List<Integer>> move(Entry.Move move) {

@@ -83,7 +83,7 @@ final class Rehearsal {
             }
         });
         while (System.nanoTime() - endNs < 0) {
-            coordinator.update(state, stage.members());
+            coordinator.update(state, stage.members(), List.of());
             Runnable event = events.poll(TICK_MS, TimeUnit.MILLISECONDS);
             if (event != null) {
                 event.run();
@@ -95,7 +95,7 @@ final class Rehearsal {
         return CompletableFuture.runAsync(
                 () -> {
                     state = state.apply(command);
-                    coordinator.update(state, stage.members());
+                    coordinator.update(state, stage.members(), List.of());
                 },
                 events::add);
     }

@@ -118,7 +118,7 @@ class LedgerTest {
                 .toList();
         var layers = Collections.nCopies(shards, new NewLayers(List.of(new Layer(1, blob("layer"), 0, 1)), 0));
         Ledger ledger = submit(Ledger.EMPTY, "t", RunState.submitted(blob("plan"), packs, shards))
-                .apply(new Entry.Advance(1, new RunCommand.Commit(1, layers, RunCommand.Verdict.ENDED)))
+                .apply(new Entry.Advance(1, new RunCommand.Commit(1, layers, RunCommand.Verdict.ENDED, 0)))
                 .apply(new Entry.Advance(1, new RunCommand.Save(0, 0, List.of(result), List.of())))
                 .apply(new Entry.Move("result", List.of(3)));
         for (BlobRef pack : packs) {

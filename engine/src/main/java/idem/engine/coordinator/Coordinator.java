@@ -9,6 +9,7 @@ import idem.engine.ports.Network;
 import idem.engine.protocol.Direction;
 import idem.engine.protocol.Report;
 import idem.engine.run.Course;
+import idem.engine.run.Holdup;
 import idem.engine.run.Owner;
 import idem.engine.run.Phase;
 import idem.engine.run.Progress;
@@ -18,18 +19,21 @@ import idem.engine.run.ShardRecord;
 import idem.engine.wire.RecordCodec;
 import idem.verifier.outcome.Outcome;
 import java.lang.System.Logger.Level;
+import java.util.Collection;
 import java.util.Collections;
 import java.util.DoubleSummaryStatistics;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -59,7 +63,12 @@ public final class Coordinator {
     private final Lending lending;
     private final Standbys standbys;
     private final OutcomeCollector outcomes = new OutcomeCollector();
+    private final Outage outage = new Outage();
     private List<Member> live = List.of();
+    private List<Member> suspected = List.of();
+
+    /** Since the last commit, or the last wait for nodes that were away. */
+    private long runningSinceNs;
 
     private int liveCores;
     private @Nullable Known known;
@@ -85,15 +94,21 @@ public final class Coordinator {
         standbys = new Standbys(network, nowNs);
         scheduler = new CheckpointScheduler(nowNs);
         lending = new Lending(nowNs);
+        runningSinceNs = nowNs;
     }
 
-    /** Takes the latest state and the live nodes. Call it after every change to either, and every 20 ms. */
-    public synchronized void update(RunState state, List<Member> members) {
+    /**
+     * Takes the latest state and the live nodes. Call it after every change to either, and every 20 ms.
+     *
+     * @param absent the nodes that are not live, but may return
+     */
+    public synchronized void update(RunState state, List<Member> members, List<Member> absent) {
         if (state.phase() != Phase.RUNNING) {
             known = null;
             return;
         }
 
+        suspected = absent;
         if (!members.equals(live)) {
             live = List.copyOf(members);
             coresByNode.clear();
@@ -128,7 +143,8 @@ public final class Coordinator {
             case Report.Standbys report -> standbys.hear(node, report, known.state.course());
             case Report.Prefetched prefetched -> handovers.hear(node, prefetched, nanoClock.getAsLong());
             case Report.Ended ended -> outcomes.hear(ended);
-            case Report.CheckpointLost lost -> startAfresh(known, lost);
+            case Report.CheckpointLost lost -> startAfresh(known, lost.shard(), lost.incarnation());
+            case Report.CheckpointAway away -> awaitCheckpoint(known, away);
             case Report.OutOfMemory full -> dealAgain(known, node, full);
             case Report.Failed failed -> attempt(() -> propose.apply(new RunCommand.Fail(failed.why())));
         }
@@ -155,6 +171,10 @@ public final class Coordinator {
 
     public synchronized Progress progress() {
         return statuses.values().stream().map(Report.Status::progress).reduce(Progress.NONE, Progress::plus);
+    }
+
+    public synchronized Optional<Holdup> holdup() {
+        return outage.holdup(() -> disksOf(away()), nanoClock.getAsLong());
     }
 
     private void hear(Known now, int node, Report.Status status) {
@@ -300,6 +320,17 @@ public final class Coordinator {
         return quarantine.admitted(live, nanoClock.getAsLong());
     }
 
+    /** Lists the nodes that can't be given shards now, but may be later. */
+    private List<Member> away() {
+        Set<Member> admitted = Set.copyOf(admitted());
+        return Stream.concat(suspected.stream(), live.stream().filter(member -> !admitted.contains(member)))
+                .toList();
+    }
+
+    private static Set<Integer> disksOf(List<Member> members) {
+        return members.stream().map(Member::disk).collect(Collectors.toSet());
+    }
+
     private static boolean hasOwnersOutside(Known now, List<Member> members) {
         Set<Integer> outside = new HashSet<>(now.epoch.owners());
         members.forEach(member -> outside.remove(member.node()));
@@ -333,18 +364,41 @@ public final class Coordinator {
                 : new RunCommand.Commit(
                         epoch,
                         checkpoints.stream().map(Report.Checkpoint::layer).toList(),
-                        verdict);
+                        verdict,
+                        (nanoClock.getAsLong() - runningSinceNs) / 1_000_000);
+        runningSinceNs = nanoClock.getAsLong();
+        outage.end();
         attempt(() -> propose.apply(command));
     }
 
-    private void startAfresh(Known now, Report.CheckpointLost lost) {
+    private void awaitCheckpoint(Known now, Report.CheckpointAway away) {
+        ShardRecord shard = now.state.course().shards().get(away.shard());
+        if (shard.owner().incarnation() != away.incarnation()) {
+            return;
+        }
+        await(
+                Holdup.Lack.CHECKPOINT,
+                shard.checkpoint().stream()
+                        .flatMap(layer -> layer.blob().holders().stream())
+                        .toList());
+        if (outage.favoursStartingAfresh(now.state.course())) {
+            startAfresh(now, away.shard(), away.incarnation());
+        }
+    }
+
+    private void await(Holdup.Lack lack, Collection<Integer> disks) {
+        runningSinceNs = nanoClock.getAsLong();
+        outage.hear(lack, disks, runningSinceNs);
+    }
+
+    private void startAfresh(Known now, int shard, int incarnation) {
         List<ShardRecord> shards = now.state.course().shards();
-        if (!admitted().isEmpty() && shards.get(lost.shard()).owner().incarnation() == lost.incarnation()) {
+        if (!admitted().isEmpty() && shards.get(shard).owner().incarnation() == incarnation) {
             move(now.state.course(), movesOf(now.rebalancer.deal(admitted()), RunCommand.Cause.LOST_CHECKPOINT));
         }
     }
 
-    /** A run that fills a node fails only where it would have, had no shard ever moved. */
+    /** A run that fills a node fails only where it would have, had no shard ever moved and no node been away. */
     private void dealAgain(Known now, int node, Report.OutOfMemory full) {
         Course course = now.state.course();
         boolean current = course.shards().stream()
@@ -356,6 +410,10 @@ public final class Coordinator {
         if (now.rebalancer.wouldPart(full.shards(), admitted())) {
             handovers.abandon();
             move(course, movesOf(now.rebalancer.deal(admitted()), RunCommand.Cause.PLACEMENT));
+        } else if (now.rebalancer.wouldPart(
+                full.shards(), Stream.concat(live.stream(), suspected.stream()).toList())) {
+            // The host repeats its report until they are back, or have been removed.
+            await(Holdup.Lack.ROOM, disksOf(away()));
         } else {
             attempt(() -> propose.apply(new RunCommand.Fail(full.why())));
         }

@@ -21,7 +21,7 @@ import java.util.function.LongSupplier;
 
 /** Fetches the state that a node's new shards start from. The host calls it under its own lock. */
 final class Launcher {
-    /** A checkpoint can be recomputed, so one is given up for lost once nothing has been fetched for this long. */
+    /** Once nothing has been fetched for this long, the coordinator is told, and decides how long to wait. */
     private static final long PATIENCE_NS = 30_000_000_000L;
 
     private final CompletableFuture<Surroundings> world;
@@ -34,8 +34,8 @@ final class Launcher {
     private long fetchedBytes;
 
     private record Fetch(int incarnation, long deadlineNs, List<CompletableFuture<byte[]>> layers) {
-        boolean isLost(long nowNs) {
-            return nowNs - deadlineNs > 0 || layers.stream().anyMatch(CompletableFuture::isCompletedExceptionally);
+        boolean isLost() {
+            return layers.stream().anyMatch(CompletableFuture::isCompletedExceptionally);
         }
 
         Fetch renewedAt(long nowNs) {
@@ -128,7 +128,7 @@ final class Launcher {
         pending.forEach(pack -> pack.cancel(false));
     }
 
-    /** Lists the shards whose checkpoints can't be had. */
+    /** Lists the shards whose checkpoints can't be had, for now or for good. */
     List<Report> losses() {
         long nowNs = nanoClock.getAsLong();
         fetches.values().removeIf(Fetch::isFetched);
@@ -139,8 +139,10 @@ final class Launcher {
         }
         List<Report> losses = new ArrayList<>();
         fetches.forEach((index, fetch) -> {
-            if (fetch.isLost(nowNs)) {
+            if (fetch.isLost()) {
                 losses.add(new Report.CheckpointLost(index, fetch.incarnation()));
+            } else if (nowNs - fetch.deadlineNs() > 0) {
+                losses.add(new Report.CheckpointAway(index, fetch.incarnation()));
             }
         });
         return losses;

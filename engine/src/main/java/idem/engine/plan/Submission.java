@@ -27,6 +27,9 @@ public record Submission(byte[] plan, List<byte[]> packs, int shards, Line line)
     /** Whoever takes over one of a lost node's shards then has only a third more to do. */
     private static final int LEAST_SHARDS_PER_NODE = 3;
 
+    /** Every commit names a layer of each shard, and every host is told where each one is. */
+    private static final int MOST_SHARDS = 8_192;
+
     /** A program with more state than this may need the memory of several nodes. */
     private static final long MOST_COLOCATED_BYTES = 1 << 20;
 
@@ -46,8 +49,8 @@ public record Submission(byte[] plan, List<byte[]> packs, int shards, Line line)
      * @param onPack is given each of the packs as soon as it is made, on any thread, so that storing it can begin
      */
     public static Submission of(CheckedProgram program, int nodes, int cores, Consumer<byte[]> onPack) {
-        int many = Math.multiplyExact(Math.max(cores, 1), SHARDS_PER_CORE);
-        int few = Math.max(cores, Math.max(nodes, 1) * LEAST_SHARDS_PER_NODE);
+        int many = Math.clamp((long) cores * SHARDS_PER_CORE, SHARDS_PER_CORE, MOST_SHARDS);
+        int few = Math.min(Math.max(cores, Math.max(nodes, 1) * LEAST_SHARDS_PER_NODE), MOST_SHARDS);
         List<int[]> senders = sendersIn(program);
         int[] started =
                 program.requests().stream().mapToInt(WiringRequest::receiver).toArray();

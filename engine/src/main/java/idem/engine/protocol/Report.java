@@ -67,7 +67,11 @@ public sealed interface Report {
     /** The host has what it needs to start a shard that is to move there. */
     record Prefetched(int shard) implements Report {}
 
+    /** Every disk that held part of the shard's checkpoint has said that it lacks it, or has been retired. */
     record CheckpointLost(int shard, int incarnation) implements Report {}
+
+    /** Nothing of the shard's checkpoint has come for a long time, though it may be on disks that are only away. */
+    record CheckpointAway(int shard, int incarnation) implements Report {}
 
     /**
      * The run has filled a node, whose host has stopped its shards and waits for them to get new owners.

@@ -14,6 +14,7 @@ import java.util.List;
  * @param ended whether the committed checkpoints are the final ones
  * @param recoveries how many times shards were started again because of a loss
  * @param rollbacks how many shards that affected, in all
+ * @param ranMs about how long it would take to compute the committed checkpoints again
  */
 public record Course(
         int epoch,
@@ -22,6 +23,7 @@ public record Course(
         boolean ended,
         int recoveries,
         long rollbacks,
+        long ranMs,
         List<ShardRecord> shards) {
     /** That of every shard once it has been placed, since a run's first epoch has no owners. */
     public static final int FIRST_INCARNATION = 2;
@@ -30,7 +32,8 @@ public record Course(
     private static final long MAX_SLACK_WORDS = 1L << 40;
 
     static Course unplaced(int shards) {
-        return new Course(1, 0, 0, false, 0, 0, Collections.nCopies(shards, new ShardRecord(Owner.NOBODY, List.of())));
+        return new Course(
+                1, 0, 0, false, 0, 0, 0, Collections.nCopies(shards, new ShardRecord(Owner.NOBODY, List.of())));
     }
 
     /** Lists the owners' nodes, by shard. */
@@ -57,6 +60,7 @@ public record Course(
                 ended && !afresh,
                 recoveries + (lost > 0 ? 1 : 0),
                 rollbacks + lost,
+                afresh ? 0 : ranMs,
                 next);
     }
 
@@ -73,10 +77,10 @@ public record Course(
                 ? Math.clamp(2 * slackWords, FIRST_SLACK_WORDS, MAX_SLACK_WORDS)
                 : slackWords;
         boolean last = command.verdict() == RunCommand.Verdict.ENDED;
-        return new Course(epoch + 1, epoch, slack, last, recoveries, rollbacks, next);
+        return new Course(epoch + 1, epoch, slack, last, recoveries, rollbacks, ranMs + command.ranMs(), next);
     }
 
     Course withoutShards() {
-        return new Course(epoch, committed, slackWords, ended, recoveries, rollbacks, List.of());
+        return new Course(epoch, committed, slackWords, ended, recoveries, rollbacks, ranMs, List.of());
     }
 }

@@ -3,6 +3,7 @@ package idem.engine.run;
 import idem.engine.checkpoint.NewLayers;
 import idem.engine.ports.BlobRef;
 import idem.engine.trace.ResultTrace;
+import idem.engine.wire.Excerpts;
 import java.util.Comparator;
 import java.util.List;
 
@@ -23,8 +24,12 @@ public sealed interface RunCommand {
         }
     }
 
-    /** Commits a checkpoint of every shard, in shard order. */
-    record Commit(int epoch, List<NewLayers> layers, Verdict verdict) implements RunCommand {}
+    /**
+     * Commits a checkpoint of every shard, in shard order.
+     *
+     * @param ranMs how long the shards ran for it
+     */
+    record Commit(int epoch, List<NewLayers> layers, Verdict verdict, long ranMs) implements RunCommand {}
 
     /** Saves results, unless the shard has since been taken from the copy that published them. */
     record Save(int shard, int incarnation, List<SavedResult> results, List<ResultTrace> traces)
@@ -32,7 +37,14 @@ public sealed interface RunCommand {
 
     record Finish(BlobRef outcome) implements RunCommand {}
 
-    record Fail(String why) implements RunCommand {}
+    /** The reason may quote the program's own names and messages, and is kept for good, so a long one loses its middle. */
+    record Fail(String why) implements RunCommand {
+        private static final int MOST_CHARS = 8_000;
+
+        public Fail {
+            why = Excerpts.of(why, MOST_CHARS);
+        }
+    }
 
     record Cancel() implements RunCommand {}
 

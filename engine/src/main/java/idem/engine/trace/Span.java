@@ -1,5 +1,7 @@
 package idem.engine.trace;
 
+import idem.engine.wire.Excerpts;
+
 /**
  * Time on a critical path that went on one thing. What a shard did by turns during one stay is gathered into a span of
  * each kind and class, and those all start and end with the stay.
@@ -14,6 +16,14 @@ package idem.engine.trace;
 public record Span(
         WaitKind kind, int node, int fromNode, String type, String object, long startUs, long endUs, long lengthUs) {
     public static final int NO_NODE = -1;
+
+    /** Spans are kept in the control group's log. */
+    private static final int MOST_NAME_CHARS = 400;
+
+    public Span {
+        type = Excerpts.of(type, MOST_NAME_CHARS);
+        object = Excerpts.of(object, MOST_NAME_CHARS);
+    }
 
     static Span unnamed(WaitKind kind, int node, long startUs, long endUs) {
         return new Span(kind, node, NO_NODE, "", "", startUs, endUs, endUs - startUs);

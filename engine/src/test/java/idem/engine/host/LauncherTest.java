@@ -20,7 +20,7 @@ class LauncherTest {
     private long fetchedBytes;
 
     @Test
-    void aCheckpointIsGivenUpOnlyOnceItsBytesHaveStoppedComing() {
+    void aCheckpointIsReportedAwayOnlyOnceItsBytesHaveStoppedComing() {
         var launcher = new Launcher(new CompletableFuture<>(), new Trickle(), () -> nowNs, 0);
         var layer = new Layer(3, new BlobRef("0".repeat(64), 37 << 20, List.of(1, 2, 3)), 0, 37 << 20);
         launcher.launch(
@@ -34,7 +34,7 @@ class LauncherTest {
             assertThat(launcher.losses()).isEmpty();
         }
         nowNs += 31 * SECOND;
-        assertThat(launcher.losses()).containsExactly(new Report.CheckpointLost(7, 4));
+        assertThat(launcher.losses()).containsExactly(new Report.CheckpointAway(7, 4));
     }
 
     private final class Trickle implements Blobs {

@@ -6,6 +6,7 @@ import idem.cluster.consensus.Replica;
 import idem.cluster.consensus.ratis.RatisSettings;
 import idem.cluster.ledger.Entry;
 import idem.cluster.ledger.Ledger;
+import idem.cluster.ledger.OversizedEntryException;
 import idem.cluster.protocol.Calls;
 import idem.cluster.protocol.Leader;
 import idem.cluster.protocol.Reply;
@@ -16,6 +17,7 @@ import idem.cluster.protocol.Seating;
 import idem.cluster.time.Loop;
 import idem.cluster.time.Timeouts;
 import idem.cluster.transport.Transport;
+import idem.engine.wire.RecordCodec;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.HashSet;
@@ -97,6 +99,10 @@ final class ModelReplica implements Replica {
 
     @Override
     public CompletableFuture<?> propose(long term, Entry entry) {
+        int bytes = RecordCodec.of(Entry.class).encode(entry).length;
+        if (bytes > RatisSettings.MOST_ENTRY_BYTES) {
+            return CompletableFuture.failedFuture(new OversizedEntryException(bytes, RatisSettings.MOST_ENTRY_BYTES));
+        }
         return asLeaderOf(term, leader -> leader.propose(entry));
     }
 

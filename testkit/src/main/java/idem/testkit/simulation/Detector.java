@@ -5,6 +5,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 
 /** A model of a leader's failure detector. A node that it has given up is taken back if it is heard again. */
 final class Detector {
@@ -30,11 +31,22 @@ final class Detector {
             if (nowNs - lastNs > cluster.conditions.suspicionNs() || cluster.slandered.contains(node)) {
                 cluster.suspected.add(node.number);
             } else {
-                boolean voter = node.machine.index < cluster.log.voters.size();
-                members.add(
-                        new Member(node.number, node.former, node.machine.disk.id, node.cores, voter, node.draining));
+                members.add(memberOf(node));
             }
         });
         return members;
+    }
+
+    /** Lists the latest node of each machine that has none among the {@code members}. */
+    List<Member> absentFrom(List<Member> members) {
+        Map<Integer, Member> byMachine = new TreeMap<>();
+        cluster.nodes.forEach(node -> byMachine.put(node.machine.index, memberOf(node)));
+        members.forEach(member -> byMachine.remove(cluster.nodes.get(member.node()).machine.index));
+        return List.copyOf(byMachine.values());
+    }
+
+    private Member memberOf(Node node) {
+        boolean voter = node.machine.index < cluster.log.voters.size();
+        return new Member(node.number, node.former, node.machine.disk.id, node.cores, voter, node.draining);
     }
 }

@@ -1,11 +1,15 @@
 package idem.testkit.simulation;
 
 import idem.engine.coordinator.Coordinator;
+import idem.engine.ports.Member;
+import idem.engine.run.Holdup;
 import idem.engine.run.Progress;
 import idem.engine.run.RunCommand;
 import java.util.Arrays;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeoutException;
 import org.jspecify.annotations.Nullable;
@@ -54,6 +58,10 @@ final class Leader {
         return coordinator.progress();
     }
 
+    Optional<Holdup> holdup() {
+        return coordinator.holdup();
+    }
+
     void receive(int from, byte[] packet) {
         if (!retired) {
             coordinator.receive(from, packet);
@@ -80,7 +88,8 @@ final class Leader {
 
     private void update() {
         if (applied != null) {
-            coordinator.update(applied.state, detector.members());
+            List<Member> members = detector.members();
+            coordinator.update(applied.state, members, detector.absentFrom(members));
         }
     }
 

@@ -96,7 +96,7 @@ final class Storage {
                 droppedFrom.getOrDefault(copy, Set.of()), layer.blob().holders());
     }
 
-    /** Notes that a blob is beyond a node's reach, for good or for very long. That is no fault's doing if it is outdated. */
+    /** Notes that a blob is beyond a node's reach, for good or for minutes. That is no fault's doing if it is outdated. */
     void miss(BlobRef blob) {
         checkpointMissed |= cluster.log.state().course().shards().stream()
                 .flatMap(shard -> shard.checkpoint().stream())

@@ -14,7 +14,7 @@ import org.apache.ratis.util.TimeDuration;
 public final class RatisSettings {
 
     /** A leader that is given more than it can send in one call, 4 MiB with Ratis's own fields, steps down. */
-    static final int MOST_ENTRY_BYTES = (4 << 20) - 1024;
+    public static final int MOST_ENTRY_BYTES = (4 << 20) - 1024;
 
     private static final int ENTRIES_PER_SNAPSHOT = 1024;
     private static final int LEAST_TIMEOUT_MS = 800;

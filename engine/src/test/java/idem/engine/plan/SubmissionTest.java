@@ -1,0 +1,26 @@
+package idem.engine.plan;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import idem.api.Program;
+import idem.api.Wiring;
+import idem.verifier.MemoryInput;
+import idem.verifier.ProgramSource;
+import idem.verifier.Verifier;
+import idem.verifier.program.CheckedProgram;
+import org.junit.jupiter.api.Test;
+
+class SubmissionTest {
+    public static final class Idle implements Program {
+        @Override
+        public void wire(Wiring wiring) {
+            wiring.create("idler", Runnable.class, () -> {}).run();
+        }
+    }
+
+    @Test
+    void theLargestClusterGetsABoundedNumberOfShards() {
+        CheckedProgram program = Verifier.check(ProgramSource.ofClass(Idle.class), MemoryInput.EMPTY);
+        assertThat(Submission.of(program, 1_000, 64_000, _ -> {}).shards()).isBetween(8_000, 10_000);
+    }
+}

@@ -1,0 +1,114 @@
+package idem.testkit.simulation;
+
+import static idem.testkit.simulation.Timeline.SECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import idem.engine.run.Holdup;
+import idem.engine.run.Phase;
+import idem.engine.run.ShardRecord;
+import idem.examples.stencil.Stencil;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Many nodes are away, with sound disks, while the voters stay. */
+class OutageTest {
+    private static final int MACHINES = 16;
+
+    private final Script script = new Script(
+            Workload.sized(Stencil.class, "width=8", "height=6", "steps=1500", "report_every=150"), MACHINES, 48);
+
+    @BeforeEach
+    void commitSomeWork() {
+        script.runUntilSaved(3);
+        long epoch = script.state().course().epoch();
+        script.runUntil(() -> script.state().committedEpoch() >= epoch);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {45, 170})
+    void aCheckpointWhoseHoldersAreAwayIsWaitedFor(int seconds) {
+        List<Machine> away = crashAnOwnerAndItsHolders();
+        pass(seconds);
+        assertThat(holdup()).map(Holdup::lack).contains(Holdup.Lack.CHECKPOINT);
+        assertThat(holdup().orElseThrow().disks())
+                .isNotEmpty()
+                .isSubsetOf(away.stream().map(machine -> machine.disk.id).toList());
+        away.forEach(script.cluster::boot);
+
+        assertThat(finishAndCountFreshStarts()).isZero();
+    }
+
+    @Test
+    void itIsComputedAgainIfTheyNeverReturn() {
+        var _ = crashAnOwnerAndItsHolders();
+        pass(190);
+        assertThat(finishAndCountFreshStarts()).isOne();
+    }
+
+    @Test
+    void aRunThatFillsTheNodesThatAreLeftWaitsForTheOthers() {
+        List<Machine> away = script.cluster.machines.subList(script.cluster.log.voters.size(), MACHINES);
+        // They are only suspected, so that no checkpoint is out of reach.
+        away.forEach(machine -> script.cluster.slandered.add(machine.node));
+        script.runUntil(() -> script.state().recoveries() > 0);
+        for (int fill = 0; fill < 3; fill++) {
+            pass(2);
+            GatheringTest.fill(script, script.state().ownerOf(0));
+        }
+        pass(300);
+        assertThat(holdup()).map(Holdup::lack).contains(Holdup.Lack.ROOM);
+        assertThat(holdup().orElseThrow().disks()).hasSameSizeAs(away);
+        script.cluster.slandered.clear();
+
+        GatheringTest.assertFinishes(script);
+    }
+
+    /** Takes the shard whose newest layer needs no voter to go. */
+    private List<Machine> crashAnOwnerAndItsHolders() {
+        List<Machine> doomed = script.state().course().shards().stream()
+                .map(this::ownerAndHoldersOf)
+                .filter(machines ->
+                        machines.stream().allMatch(machine -> machine.index >= script.cluster.log.voters.size()))
+                .findFirst()
+                .orElseThrow();
+        doomed.forEach(script.cluster::crash);
+        return doomed;
+    }
+
+    private List<Machine> ownerAndHoldersOf(ShardRecord shard) {
+        String blob = shard.checkpoint().getLast().blob().sha256();
+        return Stream.concat(
+                        Stream.of(script.cluster.nodes.get(shard.owner().node()).machine),
+                        script.cluster.machines.stream()
+                                .filter(machine -> machine.disk.read(blob) != null
+                                        || shard.checkpoint()
+                                                .getLast()
+                                                .blob()
+                                                .holders()
+                                                .contains(machine.disk.id)))
+                .distinct()
+                .toList();
+    }
+
+    private Optional<Holdup> holdup() {
+        return Objects.requireNonNull(script.cluster.log.leader()).holdup();
+    }
+
+    private void pass(int seconds) {
+        long untilNs = script.cluster.timeline.nowNs() + seconds * SECOND;
+        script.runUntil(() -> script.cluster.timeline.nowNs() >= untilNs);
+    }
+
+    private long finishAndCountFreshStarts() {
+        Verdict verdict = script.finish();
+        assertThat(verdict.violations()).isEmpty();
+        assertThat(script.state().phase()).isEqualTo(Phase.FINISHED);
+        return verdict.coverage().of("recoveries from a lost checkpoint");
+    }
+}
