@@ -90,7 +90,8 @@
   </build>
 
   <profiles>
-    <!-- Off by default, so that the launcher's first build stays short. scripts/test turns it on. -->
+    <!-- Finds mistakes by static analysis. Off by default, so that the launcher's first build stays short; by how much was
+         not measured, and the journal has no entry on it. scripts/test turns it on, before any change is handed in. -->
     <profile>
       <id>strict</id>
       <build>
@@ -115,7 +116,8 @@
         </plugins>
       </build>
     </profile>
-    <!-- scripts/install turns this on. -->
+    <!-- Adds the sources and Javadoc that an IDE shows. Off by default, since only the installed API needs them; their cost
+         was not measured, and the journal has no entry on it. scripts/install turns this on. -->
     <profile>
       <id>documented</id>
       <build>

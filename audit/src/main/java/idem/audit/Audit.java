@@ -54,6 +54,10 @@ public final class Audit implements Callable<Integer> {
                     + " move-* strike as a shard moves, and need a run that is busy enough for that.")
     private Pattern faults = Pattern.compile("^(?!move-)");
 
+    /**
+     * Covers the loss of the control group too; there is no gain to measure. It is off since it needs five nodes, and
+     * ends the runs in progress. Turn it on after a change to recovery. See journal/auditing-the-promises.md.
+     */
     @Option(
             names = "--recover",
             description = "At the end, lose the control group under load, and recover it. Needs five nodes.")
@@ -67,9 +71,17 @@ public final class Audit implements Callable<Integer> {
                     + " or HEAVY for large collections, shared values, and tasks that are worth lending.")
     private Repertoire programs = Repertoire.USUAL;
 
+    /**
+     * Makes faults hit a run that has gathered on one node; how many more do was not measured. It is off so that faults
+     * fall evenly. Turn it on for programs that take turns. See journal/auditing-the-promises.md.
+     */
     @Option(names = "--aim", description = "Strike the node that runs all of some run, whenever there is one.")
     private boolean aim;
 
+    /**
+     * Shows whether lending and interim checkpoints were exercised. It is off since asking takes some of the nodes'
+     * time, which was not measured. Turn it on to audit those. See journal/auditing-the-promises.md.
+     */
     @Option(names = "--counters", description = "Keep asking the nodes what they have borrowed, and how shards began.")
     private boolean counters;
 

@@ -72,6 +72,10 @@ public final class Bench implements Callable<Integer> {
     @Option(names = "--timeline", paramLabel = "FILE", description = "Write the saved results and faults as CSV.")
     private @Nullable Path timeline;
 
+    /**
+     * Shows what the nodes stored, restored and borrowed. It is off since asking takes some of their time, which was
+     * not measured. Turn it on to explain a figure, as journal/faults-on-real-processes.md does.
+     */
     @Option(names = "--counters", description = "Keep asking the nodes for their counters, and print the last.")
     private boolean counters;
 

@@ -27,6 +27,10 @@ final class PlainCommand implements Callable<Integer> {
     @Mixin
     private JobOptions input = new JobOptions();
 
+    /**
+     * Lets the plain loop use every core. It is off so that the loop stands for one core. Turn it on to compare with a
+     * whole machine. See journal/baseline.md, though the gain of this switch alone is not recorded there.
+     */
     @Option(names = "--parallel", description = "Spread the main job's samples over the cores.")
     private boolean parallel;
 

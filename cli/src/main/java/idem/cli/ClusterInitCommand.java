@@ -32,6 +32,10 @@ final class ClusterInitCommand extends Subcommand {
                     "Instead of addresses: this many nodes on loopback (default: " + LocalOptions.USUAL_NODES + ").")
     private @Nullable Integer nodes;
 
+    /**
+     * Gains encryption, and proof of who is at each end. It is off on loopback, where it costs speed: 1,380 MB/s
+     * against 2,460 in packets of 16 KiB. Turn it on if others use the machine. See journal/transport.md.
+     */
     @Option(names = "--tls", description = "Use mutual TLS even on loopback. Elsewhere it is always used.")
     private boolean tls;
 

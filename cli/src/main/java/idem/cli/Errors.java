@@ -41,6 +41,8 @@ final class Errors {
             cause = cause.getCause();
         }
         PrintWriter err = command.getErr();
+        // Shows where an error arose. It is off so that an error is one line; set it to report a bug in Idem.
+        // There is no gain to measure, and no entry in the journal.
         if (System.getenv("IDEM_DEBUG") != null) {
             thrown.printStackTrace(err);
         }

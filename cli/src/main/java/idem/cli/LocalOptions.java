@@ -62,6 +62,11 @@ public final class LocalOptions {
             description = "Have each node break each of its connections this often a second.")
     private double resetsPerSecond;
 
+    /**
+     * Lets a test cut and delay links without root; there is no gain to measure. It is off since any client of the
+     * cluster could then do so. Turn it on only for a cluster that is under test. See
+     * journal/faults-on-real-processes.md.
+     */
     @Option(names = "--allow-faults", description = "Let a test inject faults into the nodes' links later.")
     private boolean allowFaults;
 

@@ -60,6 +60,11 @@ final class NodeCommand extends Subcommand {
             description = "Once idle, exercise the runtime for so long, or until a run comes (default: 20).")
     private int warmUpS = Crowding.isCrowded() ? 0 : 20;
 
+    /**
+     * Lets a test cut and delay links without root; there is no gain to measure. It is off since any client of the
+     * cluster could then do so. Turn it on only for a cluster that is under test. See
+     * journal/faults-on-real-processes.md.
+     */
     @Option(names = "--allow-faults", description = "Let a test inject faults into this node's links.")
     private boolean allowFaults;
 

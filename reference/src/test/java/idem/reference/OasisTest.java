@@ -115,6 +115,8 @@ class OasisTest {
 
     /** The folder holds {@code model/}, {@code portfolio/} and Oasis's own analytical rows in {@code portfolio/expected/}. */
     @Test
+    // Compares with Oasis's own published tables. It is off since those are not in the project; name their folder
+    // after a change to the example. See journal/oasis-in-batches.md.
     @EnabledIfEnvironmentVariable(named = "IDEM_PIWIND", matches = ".+")
     void piWindMatchesWhatOasisPublished() throws Exception {
         Input folder = new FolderInput(Path.of(System.getenv("IDEM_PIWIND")));

@@ -25,7 +25,8 @@ import org.junit.jupiter.api.io.TempDir;
 /**
  * Fails each call that a node makes to its disk in turn, damages each kind of file in turn, and then fetches every saved
  * result. It tries a sample, which {@code -Didem.seed} chooses, unless
- * {@code -Didem.sweep} gives a pattern for the trials' names: {@code .} is all of them.
+ * {@code -Didem.sweep} gives a pattern for the trials' names: {@code .} is all of them. That covers every call, but is off
+ * since it takes about half an hour. Turn it on after a change to what a node writes. See journal/disks-that-fail.md.
  */
 @EnabledOnOs(OS.LINUX)
 public class SweepTest {

@@ -37,7 +37,11 @@ class HungDiskTest {
         }
     }
 
-    /** It takes root, and loop devices. Each node gets a file system of its own, in a file. */
+    /**
+     * Hangs every write, and not only the probe's: each node gets a file system of its own, in a file. It is off since
+     * it takes root and loop devices; turn it on after a change to how a node notices a hung disk. See
+     * journal/nodes-that-half-work.md.
+     */
     @Test
     @EnabledIfSystemProperty(named = "idem.fsfreeze", matches = "true")
     void aLeaderWhoseFileSystemIsFrozenKeepsOutUntilItThaws() throws Exception {

@@ -89,7 +89,10 @@ class MemoryGuardTest {
         }
     }
 
-    /** It takes about a minute. */
+    /**
+     * The only test of this on a real node. It is off since it takes about a minute; turn it on after a change to the
+     * memory guard or the watchdog. See journal/nodes-that-half-work.md.
+     */
     @Test
     @EnabledIfSystemProperty(named = "idem.thrash", matches = "true")
     void aRunThatCannotBeStoppedRestartsItsNodeAtMostTwice() throws Exception {

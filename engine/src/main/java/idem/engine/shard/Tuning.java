@@ -9,8 +9,12 @@ import idem.engine.snapshot.Paging;
  * @param briefTurnNs about what waking a worker costs; shards whose turns are no longer share one, and with 0 none do
  * @param pollQuantum how many loop iterations pass between looks at the clock
  * @param queueBytes about how much one shard invites its senders to queue
- * @param roundTrips whether every object is replaced by a snapshot of itself whenever it is suspended, as a test
- * @param eagerInterims whether interim checkpoints are taken far more often than they pay, as a test
+ * @param roundTrips whether every object is replaced by a snapshot of itself whenever it is suspended, as a test.
+ *     That finds state which a snapshot loses. It is off since it only costs time, which was not measured; turn it on to
+ *     test a change to snapshots. See journal/exact-snapshots.md.
+ * @param eagerInterims whether interim checkpoints are taken far more often than they pay, as a test. Short runs then
+ *     restore from them too. It is off since it only costs time, which was not measured; turn it on to test a change to
+ *     recovery or moves. See journal/interim-checkpoints.md.
  */
 public record Tuning(
         long sliceNs,
