@@ -1,6 +1,7 @@
 package idem.cli;
 
 import idem.cluster.local.LocalCluster;
+import idem.cluster.transport.ClusterConfig;
 import idem.cluster.transport.Reach;
 import java.io.IOException;
 import picocli.CommandLine.Command;
@@ -25,7 +26,8 @@ final class ClusterDownCommand extends Subcommand {
 
     private boolean stillAnswers() throws InterruptedException {
         try {
-            Reach.check(cluster.load());
+            ClusterConfig config = cluster.load();
+            var _ = Reach.find(config, config.founders());
             return true;
         } catch (IOException _) {
             return false;

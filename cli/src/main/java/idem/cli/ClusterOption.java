@@ -42,7 +42,9 @@ final class ClusterOption {
         ClusterConfig config = load();
         ClusterClient client = Setup.attempt(() -> ClusterClient.connect(config, patience));
         try {
-            Reach.check(config);
+            KnownNodes known = new KnownNodes(folder, config);
+            client.alsoAsk(Reach.find(config, known.all()), known.all());
+            client.onStatus(known::learn);
             return client;
         } catch (IOException e) {
             client.close();

@@ -1,5 +1,6 @@
 package idem.cli;
 
+import idem.cluster.node.AddressUnavailableException;
 import idem.cluster.node.Crowding;
 import idem.cluster.node.Node;
 import idem.cluster.node.NodeRunner;
@@ -12,7 +13,6 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
-import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -74,9 +74,8 @@ final class NodeCommand extends Subcommand {
         try (NodeRunner node = Setup.attempt(() -> start(config))) {
             stderr().println("listening on " + address);
             node.warmUp(Duration.ofSeconds(warmUpS));
-            CompletableFuture<String> refusal = node.refusal();
-            Thread.startVirtualThread(() -> stopIfTurnedAway(config, refusal));
-            throw CommandException.badUsage(refusal.join());
+            Thread.startVirtualThread(() -> stopIfTurnedAway(config, node));
+            throw CommandException.badUsage(node.refusal().join());
         }
     }
 
@@ -91,19 +90,28 @@ final class NodeCommand extends Subcommand {
         if (found) {
             Node.format(config, own, data);
         }
-        return NodeRunner.start(settings);
+        try {
+            return NodeRunner.start(settings);
+        } catch (AddressUnavailableException e) {
+            throw CommandException.runFailed(String.valueOf(e.getMessage()));
+        }
     }
 
-    private void stopIfTurnedAway(ClusterConfig config, CompletableFuture<String> refusal) {
+    /** A node that has belonged to the cluster is set up rightly, whatever now answers at the founders' addresses. */
+    private void stopIfTurnedAway(ClusterConfig config, NodeRunner node) {
         List<Address> others = config.founders().stream()
                 .filter(founder -> !founder.equals(Address.parse(address)))
                 .toList();
         try {
             if (!others.isEmpty()) {
-                Reach.check(new ClusterConfig(config.id(), others, config.credentials()));
+                var _ = Reach.find(config, others);
             }
         } catch (TurnedAwayException e) {
-            refusal.complete(e.getMessage());
+            if (node.hasEverJoined()) {
+                stderr().println(e.getMessage() + "; waiting for the cluster all the same");
+            } else {
+                node.refusal().complete(e.getMessage());
+            }
         } catch (IOException | InterruptedException e) {
             stderr().println("no other node answers yet; waiting for them");
         }

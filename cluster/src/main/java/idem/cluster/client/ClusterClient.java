@@ -84,6 +84,16 @@ public final class ClusterClient implements AutoCloseable {
         return new ClusterClient(config, patience);
     }
 
+    /** Looks for the leader through a node that has just {@code answered} too, and through any of the {@code others}. */
+    public void alsoAsk(Address answered, List<Address> others) {
+        line.alsoAsk(Stream.concat(Stream.of(answered), others.stream()).toList());
+    }
+
+    /** Tells a listener of every status that this client gets. */
+    public void onStatus(Consumer<ClusterStatus> listener) {
+        line.onStatus(listener);
+    }
+
     public ClusterStatus status() {
         return line.status();
     }

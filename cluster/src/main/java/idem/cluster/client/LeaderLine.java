@@ -17,6 +17,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -34,6 +35,7 @@ final class LeaderLine {
     private final Directory directory = new Directory(this::askLater);
     private final LeaderSearch search;
     private volatile @Nullable Leader leader;
+    private volatile Consumer<ClusterStatus> onStatus = _ -> {};
     private Era era = Era.FIRST;
 
     LeaderLine(ClusterConfig config, Calls calls, Loop loop, Duration patience) {
@@ -47,10 +49,19 @@ final class LeaderLine {
         return directory;
     }
 
+    void onStatus(Consumer<ClusterStatus> listener) {
+        onStatus = listener;
+    }
+
+    void alsoAsk(List<Address> nodes) {
+        search.alsoAsk(nodes);
+    }
+
     ClusterStatus status() {
         ClusterStatus status = ask(new Request.Status(), Reply.Status.class).status();
         learn(status);
         search.votersAre(status.voters());
+        onStatus.accept(status);
         return status;
     }
 

@@ -35,6 +35,7 @@ public final class LeaderSearch {
     private final Loop loop;
     private final AtomicInteger turn = new AtomicInteger();
     private volatile List<Address> voters;
+    private volatile List<Address> contacts = List.of();
 
     public LeaderSearch(ClusterConfig config, Calls calls, Directory directory, Loop loop) {
         this.loop = loop;
@@ -48,8 +49,20 @@ public final class LeaderSearch {
         voters = addresses;
     }
 
+    /** Has every search ask the first of these too, and some of the rest. That is for clients, which are few. */
+    public void alsoAsk(List<Address> nodes) {
+        contacts = nodes;
+    }
+
     public CompletableFuture<Optional<Leader>> find() {
         Set<Address> asked = new LinkedHashSet<>(voters);
+        List<Address> known = contacts;
+        if (!known.isEmpty()) {
+            asked.add(known.getFirst());
+            if (turn.get() > 0) {
+                loop.random().ints(OTHERS_ASKED, 0, known.size()).forEach(place -> asked.add(known.get(place)));
+            }
+        }
         // The first few searches go to the voters alone, which is enough unless all of them have been replaced.
         int search = turn.getAndIncrement() - SEARCHES_OF_VOTERS_ALONE;
         if (search >= 0) {

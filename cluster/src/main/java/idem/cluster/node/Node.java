@@ -27,6 +27,8 @@ import idem.engine.ports.Network;
 import idem.verifier.JvmSettings;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.net.BindException;
+import java.net.UnknownHostException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -75,6 +77,10 @@ public final class Node implements AutoCloseable {
                 transport.close();
             }
             data.close();
+            if ((e instanceof BindException || e instanceof UnknownHostException)
+                    && data.identity().history() != 0) {
+                throw new AddressUnavailableException((IOException) e);
+            }
             throw e;
         }
     }
@@ -104,6 +110,10 @@ public final class Node implements AutoCloseable {
     /** Completes, with the reason, if the cluster turns this node away for good. Its process should then stop. */
     public CompletableFuture<String> refusal() {
         return member.refusal();
+    }
+
+    boolean hasEverJoined() {
+        return data.identity().history() != 0;
     }
 
     /** See {@link WarmUp#start}. */

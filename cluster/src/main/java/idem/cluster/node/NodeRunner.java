@@ -49,6 +49,11 @@ public final class NodeRunner implements AutoCloseable {
         return refusal;
     }
 
+    /** Says whether the node's folder has been admitted to the cluster, in this process's life or an earlier one. */
+    public synchronized boolean hasEverJoined() {
+        return node == null || node.hasEverJoined();
+    }
+
     @Override
     public synchronized void close() throws IOException {
         Node running = node;

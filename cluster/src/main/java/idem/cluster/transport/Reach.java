@@ -2,50 +2,70 @@ package idem.cluster.transport;
 
 import idem.cluster.time.Timeouts;
 import java.io.IOException;
-import java.util.Iterator;
-import java.util.Optional;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 
 /** Finds out quickly why a cluster can't be used, where patiently looking for its leader would only time out. */
 public final class Reach {
-    private static final int ASKED_AT_ONCE = 5;
+    private static final int ASKED_AT_FIRST = 5;
+
+    /** A machine that is off refuses nothing, so after each such silence twice as many are asked at once. */
+    private static final Duration SILENCE = Duration.ofMillis(500);
+
+    private record Answer(Address node, @Nullable Throwable failure) {}
 
     private Reach() {}
 
     /**
-     * Returns as soon as one founder has let this process in.
+     * Returns one of the {@code nodes} as soon as it has let this process in.
      *
-     * @throws TurnedAwayException if none did, and one answered with an objection
-     * @throws IOException if none answered
+     * @throws TurnedAwayException if none did, and most objected. Fewer prove nothing, since an address may have passed
+     *     to another cluster.
+     * @throws IOException if none did for other reasons
      */
-    public static void check(ClusterConfig config) throws IOException, InterruptedException {
-        BlockingQueue<Optional<Throwable>> outcomes = new LinkedBlockingQueue<>();
-        Iterator<Address> founders = config.founders().iterator();
-        Throwable clearest = null;
+    public static Address find(ClusterConfig config, List<Address> nodes) throws IOException, InterruptedException {
+        BlockingQueue<Answer> answers = new LinkedBlockingQueue<>();
+        List<Throwable> failures = new ArrayList<>();
         try (Transport transport = Transport.client(config)) {
-            for (int pending = 0; pending > 0 || founders.hasNext(); pending--) {
-                for (; pending < ASKED_AT_ONCE && founders.hasNext(); pending++) {
+            int asked = 0;
+            for (int atOnce = ASKED_AT_FIRST; failures.size() < nodes.size(); ) {
+                while (asked < Math.min(nodes.size(), failures.size() + atOnce)) {
+                    Address node = nodes.get(asked++);
                     var _ = transport
-                            .request(founders.next(), Service.PING, new byte[0], Timeouts.SLOW_ANSWER)
-                            .whenComplete((_, failure) -> outcomes.add(Optional.ofNullable(failure)));
+                            .request(node, Service.PING, new byte[0], Timeouts.SLOW_ANSWER)
+                            .whenComplete((_, failure) -> answers.add(new Answer(node, failure)));
                 }
-                Optional<Throwable> failure = outcomes.take();
-                if (failure.isEmpty()) {
-                    return;
-                }
-                if (clearest == null || failure.get() instanceof TurnedAwayException) {
-                    clearest = failure.get();
+                Answer answer = answers.poll(SILENCE.toMillis(), TimeUnit.MILLISECONDS);
+                if (answer == null) {
+                    atOnce = Math.min(2 * atOnce, nodes.size());
+                } else if (answer.failure() == null) {
+                    return answer.node();
+                } else {
+                    failures.add(answer.failure());
                 }
             }
         }
-        if (clearest instanceof TurnedAwayException objection) {
-            throw new TurnedAwayException("turned away by " + objection.getMessage());
+        throw explain(nodes, failures);
+    }
+
+    private static IOException explain(List<Address> nodes, List<Throwable> failures) {
+        List<Throwable> objections =
+                failures.stream().filter(TurnedAwayException.class::isInstance).toList();
+        if (2 * objections.size() > nodes.size()) {
+            return new TurnedAwayException(
+                    "turned away by " + objections.getFirst().getMessage());
         }
-        String why = clearest instanceof IOException broken
-                ? broken.getMessage()
-                : config.founders().getFirst() + ": silent";
-        throw new IOException(
+        String why = !objections.isEmpty()
+                ? "turned away by " + objections.getFirst().getMessage()
+                : failures.getFirst() instanceof IOException broken
+                        ? broken.getMessage()
+                        : nodes.getFirst() + ": silent";
+        return new IOException(
                 "no node of the cluster answers (" + why + "); start it with `idem cluster up` or `idem node`");
     }
 }
