@@ -25,10 +25,16 @@ public final class JvmSettings {
             "jdk.charset.GB18030");
 
     /**
-     * Lets hot code throw shared exceptions with no message, which the JDK quotes in its own. It is the one setting whose
-     * default is wrong, and only the compiler reads it, so it is turned off here for whoever starts a JVM in the usual way.
+     * Lets hot code throw shared exceptions with no message, which the JDK quotes in its own. Its default is wrong, and only
+     * the compiler reads it, so it is turned off here for whoever starts a JVM in the usual way.
      */
     private static final String FAST_THROW = "OmitStackTraceInFastThrow";
+
+    /**
+     * Lets the compiler turn loops into vectors, which it gets wrong for some, such as a long that is rotated by the loop's
+     * counter. It is turned off in the same way. Kernels have vectors of their own, and don't need it.
+     */
+    private static final String AUTO_VECTORS = "UseSuperWord";
 
     /** The values that the JVM's flags must have. */
     public static final Map<String, String> FLAGS = Map.of(
@@ -36,6 +42,8 @@ public final class JvmSettings {
             "CompactStrings",
             "true",
             FAST_THROW,
+            "false",
+            AUTO_VECTORS,
             "false",
             // The report of a failure names its line.
             "StackTraceInThrowable",
@@ -64,8 +72,10 @@ public final class JvmSettings {
     private static List<String> remedies() {
         List<String> remedies = new ArrayList<>();
         HotSpotDiagnosticMXBean jvm = ManagementFactory.getPlatformMXBean(HotSpotDiagnosticMXBean.class);
-        if (Boolean.parseBoolean(jvm.getVMOption(FAST_THROW).getValue())) {
-            HotSpotFlags.turnOff(FAST_THROW);
+        for (String flag : List.of(FAST_THROW, AUTO_VECTORS)) {
+            if (Boolean.parseBoolean(jvm.getVMOption(flag).getValue())) {
+                HotSpotFlags.turnOff(flag);
+            }
         }
         new TreeMap<>(FLAGS).forEach((flag, value) -> {
             if (!jvm.getVMOption(flag).getValue().equals(value)) {

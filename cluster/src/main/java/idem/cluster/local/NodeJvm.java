@@ -31,6 +31,7 @@ public final class NodeJvm {
     /** What the launcher gives every JVM. */
     static final List<String> LAUNCHER = List.of(
             "-XX:-OmitStackTraceInFastThrow",
+            "-XX:-UseSuperWord",
             "--sun-misc-unsafe-memory-access=allow",
             "--enable-native-access=ALL-UNNAMED");
 
