@@ -1,5 +1,6 @@
 package idem.api;
 
+import java.util.Objects;
 /**
  * Thrown by {@link Future#get} when the request threw. Exceptions are not values, so only the class name and message of
  * the original travel. If this exception escapes a request in turn, they are passed on unchanged.
@@ -11,7 +12,7 @@ public final class RequestFailedException extends RuntimeException {
     /** Describes an exception by its class name and its message, which is empty if it had none. */
     public RequestFailedException(String type, String detail) {
         super(detail.isEmpty() ? type : type + ": " + detail);
-        this.type = type;
+        this.type = Objects.requireNonNull(type, "type");
         this.detail = detail;
     }
 

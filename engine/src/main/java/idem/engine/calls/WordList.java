@@ -20,7 +20,7 @@ public final class WordList extends WordWriter {
 
     @Override
     protected void makeRoom(int more) {
-        words = Arrays.copyOf(words, Math.max(Math.addExact(end, more), 2 * end + 16));
+        words = Arrays.copyOf(words, Math.max(endAfter(more), 2 * end + 16));
     }
 
     @Override

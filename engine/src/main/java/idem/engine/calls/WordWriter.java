@@ -87,4 +87,11 @@ public abstract class WordWriter {
             makeRoom(count);
         }
     }
+    /** Adds room to what is in use. No array is that long, so an overflow is the machine's failure, and not the program's. */
+    protected final int endAfter(int more) {
+        if (more < 0 || more > Integer.MAX_VALUE - end) {
+            throw new OutOfMemoryError("more words are waiting to be sent than fit in an array");
+        }
+        return end + more;
+    }
 }

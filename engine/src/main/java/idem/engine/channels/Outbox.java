@@ -293,7 +293,7 @@ public final class Outbox extends Outlet {
                 caller.calledItself();
             }
         } else {
-            words = post.buffers().exchange(words, 0, end, Math.addExact(end, more));
+            words = post.buffers().exchange(words, 0, end, endAfter(more));
         }
     }
 

@@ -15,6 +15,10 @@ import org.jspecify.annotations.Nullable;
  * </pre>
  */
 public final class Continuation {
+    private static final int MOST_KEPT_SLOTS = 4096;
+    private static final long[] NO_WORDS = {};
+    private static final Object[] NO_REFERENCES = {};
+
     private long[] words;
     private int wordCount;
     private @Nullable Object[] references;
@@ -38,6 +42,16 @@ public final class Continuation {
 
     boolean isEmpty() {
         return wordCount == 0;
+    }
+
+    /** Drops any frames, and the room that a deep stack needed. It allocates nothing, since the heap may be full. */
+    void clear() {
+        if (wordCount + referenceCount > 0 || words.length + references.length > MOST_KEPT_SLOTS) {
+            words = NO_WORDS;
+            wordCount = 0;
+            references = NO_REFERENCES;
+            referenceCount = 0;
+        }
     }
 
     void pushWord(long word) {

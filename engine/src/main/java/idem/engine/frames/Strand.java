@@ -1,5 +1,6 @@
 package idem.engine.frames;
 
+import idem.verifier.runtime.MachineFailures;
 import idem.verifier.program.Stacks;
 import java.util.Objects;
 import java.util.function.BooleanSupplier;
@@ -9,17 +10,21 @@ import org.jspecify.annotations.Nullable;
  * One thread's link between the run loop and transformed code. The run loop calls a program's method plainly (not by
  * reflection), and then takes the continuation if the strand is {@link #suspending()}. Every other call from the runtime
  * into a program, even to {@code toString()}, belongs between {@link #pin()} and {@link #unpin()}.
+ *
+ * <p>All runs share a thread, and an error can leave its strand in any state: near the end of the stack, even a {@code
+ * finally} block may not run. So each slice goes between {@link #beginSlice} and {@link #endSlice}, which trust nothing.
  */
 public final class Strand {
     private static final int DEFAULT_QUANTUM = 256;
     private static final int REFUSAL_BACKOFF = 16;
+    private static final BooleanSupplier NEVER = () -> false;
     private static final ThreadLocal<Strand> OF_OTHER_THREADS = ThreadLocal.withInitial(Strand::new);
 
     private boolean suspending;
     private int fuel = DEFAULT_QUANTUM;
     private int quantum = DEFAULT_QUANTUM;
     private int pins;
-    private BooleanSupplier yieldTest = () -> false;
+    private BooleanSupplier yieldTest = NEVER;
 
     /** Whether a frame that cannot save itself may be on the stack. A stale true costs one needless look. */
     private boolean inDoubt;
@@ -36,6 +41,27 @@ public final class Strand {
 
     public static Strand current() {
         return Thread.currentThread() instanceof StrandThread thread ? thread.strand : OF_OTHER_THREADS.get();
+    }
+
+    /** Returns the calling thread's strand, with nothing left on it of whatever ran before. */
+    public static Strand beginSlice(BooleanSupplier yieldTest, int quantum) {
+        Strand strand = current();
+        strand.endSlice();
+        strand.setYieldTest(yieldTest);
+        strand.setQuantum(quantum);
+        return strand;
+    }
+
+    /** Lets go of all that a slice has left, however it ended. It allocates nothing. */
+    public void endSlice() {
+        suspending = false;
+        pins = 0;
+        yieldTest = NEVER;
+        inDoubt = false;
+        saved.clear();
+        outer = null;
+        calleeResult = null;
+        calleeFailure = null;
     }
 
     /** Sets how many polls pass between two yield tests. */
@@ -107,7 +133,7 @@ public final class Strand {
 
     /**
      * Continues suspended frames one at a time, innermost first, handing each one's result or exception to the next. It
-     * throws whatever the outermost method throws, checked or not.
+     * throws whatever the outermost method throws, checked or not. A machine's failure is handed to no frame.
      *
      * @return the outermost method's result; null if that is void, or if the strand is suspending again
      */
@@ -119,12 +145,8 @@ public final class Strand {
             try {
                 calleeResult = (Object) copy.invokeExact(this, site);
             } catch (Throwable thrown) {
+                requireProgramsOwn(thrown);
                 calleeFailure = thrown;
-                if (suspending) {
-                    // The machine failed while a frame was being saved, so none of them can be trusted.
-                    var _ = takeContinuation();
-                    break;
-                }
             }
             if (suspending) {
                 return null;
@@ -134,15 +156,28 @@ public final class Strand {
         return calleeOutcome();
     }
 
+    /** Returns only if what a call into the program has thrown is the program's own exception, and not the machine's. */
+    public void requireProgramsOwn(Throwable thrown) {
+        MachineFailures.rethrowAnyIn(thrown);
+        if (suspending) {
+            throw new InternalError("the machine failed while frames were being saved", thrown);
+        }
+    }
+
     /**
      * Runs {@code action}, which may call into the program and take its continuation, on top of the code that is running.
-     * That code's own frames stay out of the continuation.
+     * That code's own frames stay out of the continuation, and its handlers see nothing that the action throws.
      */
     public void interpose(Runnable action) {
         Continuation callers = outer;
         outer = null;
-        action.run();
-        outer = callers;
+        try {
+            action.run();
+        } catch (RuntimeException e) {
+            throw new InternalError("the engine failed between two of the program's frames", e);
+        } finally {
+            outer = callers;
+        }
     }
 
     // The rest is for transformed code only.

@@ -35,6 +35,10 @@ final class FusedSlice implements FusedShards {
     private final Queue<ShardRunner> woken = new ArrayDeque<>(4);
 
     private @Nullable ShardRunner successor;
+
+    /** The shard whose inbox the sending one has last been writing to. */
+    private @Nullable Member visited;
+
     private boolean over;
     private long nowNs;
 
@@ -109,6 +113,7 @@ final class FusedSlice implements FusedShards {
             return null;
         }
         enqueue(member);
+        visited = member;
         return member.shard.arrivals();
     }
 
@@ -141,14 +146,14 @@ final class FusedSlice implements FusedShards {
             nowNs = shard.runTurn(hadMail, startNs);
         }
         member.runner.took(shard, nowNs - startNs);
-        over = shard.isRunnable() || nowNs - startNs >= tuning.longTurnNs();
+        over = member.runner.isDismissed() || shard.isRunnable() || nowNs - startNs >= tuning.longTurnNs();
         boolean sent = !over && send(shard);
         nowNs = sent || hadMail ? shard.stepAside() : shard.stepAside(nowNs);
     }
 
     /** Says whether that took more than shortcuts. */
     private boolean send(Shard shard) {
-        if (!shard.pack(this)) {
+        if (!pack(shard)) {
             return false;
         }
         SENDING.set(this);
@@ -170,6 +175,19 @@ final class FusedSlice implements FusedShards {
             }
         }
         return true;
+    }
+
+    /** An error in the middle of a shortcut spoils its receiver too. */
+    private boolean pack(Shard shard) {
+        visited = null;
+        try {
+            return shard.pack(this);
+        } catch (RuntimeException | Error e) {
+            if (visited != null) {
+                visited.runner.breakDown(e);
+            }
+            throw e;
+        }
     }
 
     private void enqueueThoseWithMail() {

@@ -58,6 +58,10 @@ final class ShardRunner implements Driver, Contention.Contender {
     private int ticks;
     private long deniedNs;
 
+    /** The error that ended the shard, until the host has been told. Telling it needs memory, and so may fail. */
+    private volatile @Nullable Throwable breakdown;
+
+    private volatile String culprit = "";
     private volatile boolean dismissed;
     private volatile boolean fused;
     private volatile boolean wantsTick;
@@ -125,6 +129,7 @@ final class ShardRunner implements Driver, Contention.Contender {
     }
 
     void tick() {
+        reportBreakdown();
         if (wantsTick && ++ticks % TICKS_BETWEEN_TIMERS == 0) {
             wantsTick = false;
             send(Shard::tick);
@@ -277,6 +282,20 @@ final class ShardRunner implements Driver, Contention.Contender {
         }
     }
 
+    /** Ends a shard that an error may have left half changed. It never runs, sends or is checkpointed again. */
+    void breakDown(Throwable thrown) {
+        boolean wanted = !dismissed;
+        dismissed = true;
+        try {
+            culprit = shard == null ? "" : shard.lastRunning();
+        } finally {
+            breakdown = wanted ? thrown : breakdown;
+        }
+        // Letting go of the shard first frees the memory that reporting needs.
+        discard();
+        reportBreakdown();
+    }
+
     /** Asks for a worker, for a shard that has just been marked as scheduled. */
     void queue() {
         workers.execute(slice, Demand.ONLY_MAIL);
@@ -417,7 +436,7 @@ final class ShardRunner implements Driver, Contention.Contender {
     }
 
     private boolean keepsWorkerForTasks(Shard running) {
-        return workers.work() == Work.TASKS && successor == null && workers.isStillOldest(running.demand(!paused));
+        return workers.work() == Work.TASKS && successor == null && !dismissed && workers.isStillOldest(running.demand(!paused));
     }
 
     private static long extraSlices(Shard running) {
@@ -428,6 +447,9 @@ final class ShardRunner implements Driver, Contention.Contender {
         takeMail(running);
         Work work = paused && workers.work() == Work.OBJECTS ? Work.NOTHING : workers.work();
         took(running, running.run(work));
+        if (dismissed) {
+            return;
+        }
         // Where shards are queueing, no worker sleeps, and those that were just woken must take their places in the
         // queue.
         if (!running.isRunnable() && !paused && running.tuning().briefTurnNs() > 0 && !workers.areWanted()) {
@@ -475,10 +497,15 @@ final class ShardRunner implements Driver, Contention.Contender {
         } catch (Dismissal _) {
             dismissed = true;
         } catch (Throwable thrown) {
-            String culprit = shard == null ? "" : shard.lastRunning();
-            // Letting go of the shard first frees the memory that reporting needs.
-            discard();
-            fail(Breakdowns.describe(thrown, culprit), thrown);
+            breakDown(thrown);
+        }
+    }
+
+    private void reportBreakdown() {
+        Throwable thrown = breakdown;
+        if (thrown != null) {
+            overseer.fail(Breakdowns.describe(thrown, culprit), thrown);
+            breakdown = null;
         }
     }
 }

@@ -75,14 +75,12 @@ public final class Server {
 
     /** Runs objects until none can move or the slice is over. An error is the machine's failure, and ends the shard. */
     public void runSlice(int pollQuantum) {
-        strand = Strand.current();
-        strand.setYieldTest(yieldTest);
-        strand.setQuantum(pollQuantum);
-        Activity.enter(services);
+        strand = Strand.beginSlice(yieldTest, pollQuantum);
         outOfTime = false;
         looksLeft = LOOKS_BETWEEN_CLASSES;
         firstStepOfSlice = steps;
         try {
+            Activity.enter(services);
             while (!outOfTime) {
                 ActiveObject object = population.nextTurn();
                 if (object == null) {
@@ -96,8 +94,8 @@ public final class Server {
                 lookIfClassMayChange(object);
             }
         } finally {
+            strand.endSlice();
             Activity.enter(null);
-            strand.setYieldTest(() -> false);
         }
     }
 
@@ -285,6 +283,9 @@ public final class Server {
             long future,
             @Nullable Object result,
             @Nullable Throwable failure) {
+        if (failure != null) {
+            strand.requireProgramsOwn(failure);
+        }
         if (strand.suspending()) {
             object.suspended = new Suspended(
                     strand.takeContinuation(),
@@ -295,9 +296,6 @@ public final class Server {
                     services.awaitedSender,
                     object.suspended);
             services.reason = Suspended.Reason.PAUSE;
-            if (failure != null) {
-                throw new InternalError("the machine failed while a request was being suspended", failure);
-            }
             if (roundTrip != null) {
                 roundTrip.replace(object);
             }

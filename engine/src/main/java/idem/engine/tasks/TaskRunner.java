@@ -77,11 +77,9 @@ public final class TaskRunner implements Dispatcher {
 
     /** Runs tasks until the slice is over, or the next is less pressing. An error is the machine's failure. */
     public void runSlice() {
-        strand = Strand.current();
-        strand.setYieldTest(yieldTest);
-        strand.setQuantum(quantum);
         long startNs = nanoClock.getAsLong();
         lookedNs = startNs;
+        strand = Strand.beginSlice(yieldTest, quantum);
         try {
             long endNs = startNs;
             for (Task task = queue.first(); task != null; ) {
@@ -102,8 +100,8 @@ public final class TaskRunner implements Dispatcher {
                 task = next;
             }
         } finally {
+            strand.endSlice();
             Activity.enter(null);
-            strand.setYieldTest(() -> false);
         }
     }
 
@@ -147,15 +145,13 @@ public final class TaskRunner implements Dispatcher {
                     ? strand.resume(frames, program.resumePoints())
                     : ((Function<@Nullable Object, ?>) RawFields.allocate(task.function)).apply(takeArgument(task));
         } catch (Throwable thrown) {
+            strand.requireProgramsOwn(thrown);
             failure = thrown;
         }
         if (!strand.suspending()) {
             return reply(result, failure);
         }
         task.frames = strand.takeContinuation();
-        if (failure != null) {
-            throw new InternalError("the machine failed while a task was being suspended", failure);
-        }
         if (roundTrips) {
             TaskImage.roundTrip(task, program.statics());
         }
