@@ -118,10 +118,24 @@ public final class Entry {
 
     /** Counts the requests in the entry at {@code at}. */
     static int requests(int[] words, int at) {
-        if (isRun(words[at])) {
-            return (end(words, at) - payload(words, at)) / stride(words[at]);
+        return requestsIn(words[at], end(words, at) - at);
+    }
+
+    /** Counts the requests in an entry of so many words in all. */
+    static int requestsIn(int header, int length) {
+        if (isRun(header)) {
+            return (length - framing(header)) / stride(header);
         }
-        return code(words[at]) < REPLY ? 1 : 0;
+        return code(header) < REPLY ? 1 : 0;
+    }
+
+    /** Counts the requests in the entries between two indexes. */
+    static long requestsBetween(int[] words, int from, int to) {
+        long count = 0;
+        for (int entry = from; entry < to; entry = end(words, entry)) {
+            count += requests(words, entry);
+        }
+        return count;
     }
 
     /**

@@ -132,23 +132,7 @@ public final class Inbox extends WordQueue {
 
     /** Says whether a request is queued, and not only marks. */
     public boolean hasRequest() {
-        gather();
-        for (int entry = at; entry < end; entry = Entry.end(words, entry)) {
-            if (Entry.requests(words, entry) > 0) {
-                return true;
-            }
-        }
-        return false;
-    }
-
-    /** Counts the queued requests, entry by entry. */
-    public int countRequests() {
-        gather();
-        int count = 0;
-        for (int entry = at; entry < end; entry = Entry.end(words, entry)) {
-            count += Entry.requests(words, entry);
-        }
-        return count;
+        return countRequests() > 0;
     }
 
     /** Drops all that is queued or ever comes, because the receiver has halted. Its senders must not be held up. */
@@ -351,6 +335,13 @@ public final class Inbox extends WordQueue {
         return sender == otherSender && receiver == otherReceiver && replies == ofReplies;
     }
 
+    /** The audit of each pair's hashes covers only what has come, so this one covers the way from there to being served. */
+    void requireNoneLost() {
+        if (isEmpty() && consumed != received) {
+            throw new InternalError((received - consumed) + " words of " + channel + " came, and were never served");
+        }
+    }
+
     List<Cell> attached() {
         List<Cell> cells = new ArrayList<>();
         if (firstAttached != null) {
@@ -434,6 +425,7 @@ public final class Inbox extends WordQueue {
     private void leaveFront() {
         dropFront();
         if (isEmpty()) {
+            requireNoneLost();
             firstAttached = null;
             laterAttached = null;
             saved = null;

@@ -67,7 +67,7 @@ public final class Merge {
         return tree.first().sender();
     }
 
-    public int countSorted() {
+    public long countSorted() {
         return sorted == null ? 0 : sorted.countRequests();
     }
 

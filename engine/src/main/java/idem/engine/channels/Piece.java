@@ -48,6 +48,12 @@ final class Piece {
         return array;
     }
 
+    long countRequests() {
+        return packed == null
+                ? Entry.requestsBetween(array, 0, words)
+                : EntryCodec.countRequests(new ByteSource(packed.array()).seek(packed.start()), words);
+    }
+
     /** Adds more entries if there is room for them, and says whether there was. */
     boolean extend(int[] more, int count, int morePositions) {
         if (array.length - words < count) {

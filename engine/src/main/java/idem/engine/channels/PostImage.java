@@ -30,6 +30,7 @@ public final class PostImage {
         var queue = new WordBuffer();
         var packed = new ByteSink();
         for (Inbox inbox : post.inboxes.list()) {
+            inbox.requireNoneLost();
             write(inbox.channel, out);
             out.writeLong(inbox.received);
             out.writeLong(inbox.received - inbox.consumed);

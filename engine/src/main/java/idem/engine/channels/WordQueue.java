@@ -31,10 +31,9 @@ abstract class WordQueue extends WordReader {
     /** Sees to it that the first entry is in the front, and says whether there is one. No entry may be open. */
     final boolean load() {
         if (at == end && first != null) {
-            Piece piece = removeFirst();
-            words = piece.array(buffers());
+            words = first.array(buffers());
             at = 0;
-            end = piece.words;
+            end = removeFirst().words;
         }
         return at < end;
     }
@@ -83,16 +82,13 @@ abstract class WordQueue extends WordReader {
         return first == null ? null : first.array(buffers());
     }
 
-    /** Moves the whole queue into the front. No entry may be open. */
-    final void gather() {
-        int more = 0;
+    /** Counts the queued requests. It changes nothing and unpacks nothing, so anybody may look. No entry may be open. */
+    public final long countRequests() {
+        long count = Entry.requestsBetween(words, at, end);
         for (Piece piece = first; piece != null; piece = piece.next) {
-            more = Math.addExact(more, piece.words);
+            count += piece.countRequests();
         }
-        reserve(more);
-        while (first != null) {
-            pullIn();
-        }
+        return count;
     }
 
     /** Joins the first entry, which is a loaded run, with the runs that would have been part of it if no slice had ended. */
@@ -140,9 +136,9 @@ abstract class WordQueue extends WordReader {
 
     /** Moves the first piece to the end of the front. */
     private void pullIn() {
+        int[] array = requireNonNull(first).array(buffers());
+        reserve(first.words);
         Piece piece = removeFirst();
-        int[] array = piece.array(buffers());
-        reserve(piece.words);
         System.arraycopy(array, 0, words, end, piece.words);
         end += piece.words;
         buffers().give(array);

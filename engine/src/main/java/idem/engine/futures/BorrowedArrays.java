@@ -65,6 +65,11 @@ public final class BorrowedArrays {
         return blanks.isEmpty() || fill(holder, waiter);
     }
 
+    /** Says whether an object has yet to be given the values that it had before a restore. */
+    public boolean holdsBlanks(long holder) {
+        return blanks.values().stream().anyMatch(parts -> parts.holders.contains(holder));
+    }
+
     private boolean fill(long holder, Runnable waiter) {
         blanks.values().removeIf(this::tryToFill);
         for (Blanks parts : blanks.values()) {

@@ -71,10 +71,11 @@ final class Inspector {
 
     private static CompletableFuture<Glance> ask(ShardRunner runner, Map<String, Double> coresByObject) {
         var answer = new CompletableFuture<Glance>();
-        // A shard that comes to the question too late skips it. Whatever is thrown is caught, so that looking at a run
-        // can't fail it.
+        // A shard that comes to the question too late skips it. Nothing is caught: a shard must not outlive an error.
         runner.send(shard -> {
-            var _ = answer.completeAsync(() -> shard.glance(coresByObject), Runnable::run);
+            if (!answer.isDone()) {
+                answer.complete(shard.glance(coresByObject));
+            }
         });
         return answer.orTimeout(PATIENCE_MS, TimeUnit.MILLISECONDS);
     }

@@ -28,7 +28,7 @@ public final class Glances {
     public static Glance of(Population population, Map<String, Double> coresByObject) {
         var tally = new Tally();
         for (ActiveObject object : population.objects()) {
-            Stop stop = stopOf(object, population.program());
+            Stop stop = stopOf(object, population);
             tally.add(new ObjectView(
                     object.name,
                     typeOf(object),
@@ -50,7 +50,7 @@ public final class Glances {
                 : new Occupation(Occupation.Stage.OBJECTS, object.name, typeOf(object));
     }
 
-    private static Stop stopOf(ActiveObject object, LoadedProgram program) {
+    private static Stop stopOf(ActiveObject object, Population population) {
         if (object.failure != null) {
             return new Stop(Doing.HALTED, object.failure.exception());
         }
@@ -60,7 +60,10 @@ public final class Glances {
         if (object.heldBy != null) {
             return new Stop(Doing.AWAITING_CREDIT, "credit from " + object.heldBy.receiverName());
         }
-        Wait wait = Findings.waitOf(object, program);
+        if (population.futures().borrowed().holdsBlanks(object.id)) {
+            return new Stop(Doing.AWAITING_FUTURE, "a shared value, since it was restored");
+        }
+        Wait wait = Findings.waitOf(object, population.program());
         if (wait == null) {
             return new Stop(Doing.IDLE, "");
         }
