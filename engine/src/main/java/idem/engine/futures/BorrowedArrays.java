@@ -70,6 +70,11 @@ public final class BorrowedArrays {
         return blanks.values().stream().anyMatch(parts -> parts.holders.contains(holder));
     }
 
+    /** An image may no longer name a blank array that its holder had dropped, but the holder still waits for that very cell. */
+    void holdBlanks(CellWriter held) {
+        blanks.values().forEach(parts -> held.add(parts.cell));
+    }
+
     private boolean fill(long holder, Runnable waiter) {
         blanks.values().removeIf(this::tryToFill);
         for (Blanks parts : blanks.values()) {

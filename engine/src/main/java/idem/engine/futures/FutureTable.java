@@ -189,6 +189,7 @@ public final class FutureTable {
                 held.add(cell);
             }
         });
+        borrowed.holdBlanks(held);
         held.addAllReferents();
         for (Cell cell : fresh) {
             if (deferred == null || held.largeInUse().contains(cell.name())) {
