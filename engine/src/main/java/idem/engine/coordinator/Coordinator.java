@@ -58,6 +58,7 @@ public final class Coordinator {
     private final Handovers handovers;
     private final Lending lending;
     private final Standbys standbys;
+    private final SaveReceipts receipts;
     private final OutcomeCollector outcomes = new OutcomeCollector();
     private List<Member> live = List.of();
 
@@ -81,6 +82,7 @@ public final class Coordinator {
         this.propose = propose;
         this.nanoClock = nanoClock;
         handovers = new Handovers(network);
+        receipts = new SaveReceipts(network);
         long nowNs = nanoClock.getAsLong();
         standbys = new Standbys(network, nowNs);
         scheduler = new CheckpointScheduler(nowNs);
@@ -89,6 +91,7 @@ public final class Coordinator {
 
     /** Takes the latest state and the live nodes. Call it after every change to either, and every 20 ms. */
     public synchronized void update(RunState state, List<Member> members) {
+        receipts.see(state.results());
         if (state.phase() != Phase.RUNNING) {
             known = null;
             return;
@@ -109,6 +112,10 @@ public final class Coordinator {
             Rebalancer rebalancer = known == null
                     ? new Rebalancer(state.line(), course.shards().size(), live, nanoClock.getAsLong())
                     : known.rebalancer;
+            if (course.committed() != termination.epoch() || movedSinceCommit(course)) {
+                // An epoch that was counted may have ended in a rollback, after which the same counts prove nothing.
+                termination = TerminationDetector.UNKNOWN;
+            }
             known = new Known(state, new OpenEpoch(course), new Views(state, live), course.nodes(), rebalancer);
             checkpointWanted = false;
             announce(known, previous);
@@ -326,10 +333,9 @@ public final class Coordinator {
             scheduler.completed(nanoClock.getAsLong(), now.epoch.longestSnapshotNs(), busy.getMax());
         }
         RunCommand.Verdict verdict = termination.verdict();
-        RunCommand command = verdict == RunCommand.Verdict.ENDED
-                        && termination.census().imbalance() != 0
-                ? new RunCommand.Fail("at the end, what objects had sent differed from what was received: a"
-                        + " replay went another way, so the program or a machine is not deterministic")
+        String fault = verdict == RunCommand.Verdict.ENDED ? termination.audit(receipts.saved()) : null;
+        RunCommand command = fault != null
+                ? new RunCommand.Fail(fault)
                 : new RunCommand.Commit(
                         epoch,
                         checkpoints.stream().map(Report.Checkpoint::layer).toList(),
@@ -378,12 +384,11 @@ public final class Coordinator {
     private void save(int node, Report.Published published) {
         var command = new RunCommand.Save(
                 published.shard(), published.incarnation(), published.results(), published.traces());
-        // If the command had no effect, this copy of the shard is fenced off, and what it believes doesn't matter.
-        var saved = new Direction.Saved(
-                published.shard(),
-                published.incarnation(),
-                published.results().getLast().name());
-        var _ = propose.apply(command).thenRun(() -> network.toHost(node, saved.toPacket()));
+        var _ = propose.apply(command).thenRun(() -> {
+            synchronized (this) {
+                receipts.applied(node, published);
+            }
+        });
     }
 
     /** Makes one decision at a time. One that fails is made again from newer facts, or prompted again by a host. */

@@ -1,5 +1,9 @@
 package idem.engine.coordinator;
 
+import org.jspecify.annotations.Nullable;
+import java.util.List;
+import idem.engine.run.SavedResult;
+import idem.engine.protocol.Publications;
 import idem.engine.protocol.Census;
 import idem.engine.run.RunCommand;
 
@@ -15,7 +19,7 @@ import idem.engine.run.RunCommand;
 record TerminationDetector(int epoch, Census census, int streak) {
     static final TerminationDetector UNKNOWN = new TerminationDetector(-1, Census.NOTHING, 0);
 
-    /** Adds the next epoch's census. Counts can repeat after a rollback, but that always skips an epoch. */
+    /** Adds the next epoch's census. Counts can repeat after a rollback, so start afresh after any change of owners. */
     TerminationDetector then(int nextEpoch, Census next) {
         if (next.busy() > 0) {
             return new TerminationDetector(nextEpoch, next, 0);
@@ -29,5 +33,20 @@ record TerminationDetector(int epoch, Census census, int streak) {
             return streak >= 2 ? RunCommand.Verdict.STALLED : RunCommand.Verdict.MOVING;
         }
         return streak >= 3 ? RunCommand.Verdict.ENDED : RunCommand.Verdict.MOVING;
+    }
+
+    /** Says why a run that has ended must not finish with the results that are {@code saved}, or returns null. */
+    @Nullable
+    String audit(List<SavedResult> saved) {
+        if (census.imbalance() != 0) {
+            return "at the end, what objects had sent differed from what was received: a replay went another way, so the"
+                    + " program or a machine is not deterministic";
+        }
+        if (!census.published().equals(Publications.of(saved))) {
+            return "at the end, the " + census.published().count() + " results that objects had published were not the "
+                    + saved.size() + " that were saved: a replay went another way, so the program or a machine is not"
+                    + " deterministic, or else Idem has lost some";
+        }
+        return null;
     }
 }

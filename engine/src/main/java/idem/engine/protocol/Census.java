@@ -8,12 +8,13 @@ package idem.engine.protocol;
  * @param held how many objects flow control is holding back
  * @param imbalance a sum over what was sent, less the same sum over what was received. Over all shards it is zero when
  *     every pair agrees on its count and hash.
+ * @param published all that objects have published since the run began, whether or not it is saved
  */
-public record Census(long activity, long busy, long held, long imbalance) {
-    public static final Census NOTHING = new Census(0, 0, 0, 0);
-    public static final Census IN_FLIGHT = new Census(0, 1, 0, 0);
+public record Census(long activity, long busy, long held, long imbalance, Publications published) {
+    public static final Census NOTHING = new Census(0, 0, 0, 0, Publications.NONE);
+    public static final Census IN_FLIGHT = new Census(0, 1, 0, 0, Publications.NONE);
 
     public Census plus(Census other) {
-        return new Census(activity + other.activity, busy + other.busy, held + other.held, imbalance + other.imbalance);
+        return new Census(activity + other.activity, busy + other.busy, held + other.held, imbalance + other.imbalance, published.plus(other.published));
     }
 }

@@ -1,5 +1,6 @@
 package idem.engine.shard;
 
+import idem.engine.protocol.Publications;
 import idem.engine.ports.BlobRef;
 import idem.engine.protocol.Report;
 import idem.engine.run.SavedResult;
@@ -30,6 +31,7 @@ final class Results {
     private final Driver driver;
     private final Tracer tracer;
     private final Deque<Result> unsaved = new ArrayDeque<>();
+    private Publications published = Publications.NONE;
     private long bytes;
     private boolean reported;
     private long reportedNs;
@@ -61,9 +63,12 @@ final class Results {
     }
 
     void add(String name, byte[] content) {
-        LOG.log(Level.DEBUG, () -> "shard " + shard + " has the result " + name);
-        unsaved.addLast(new Result(name, content, tracer.published(name)));
-        bytes += content.length;
+        published = published.plus(Publications.of(name, content));
+        queue(name, content);
+    }
+
+    Publications published() {
+        return published;
     }
 
     int unsaved() {
@@ -124,6 +129,8 @@ final class Results {
     }
 
     void write(ImageWriter out) {
+        out.writeLong(published.count());
+        out.writeLong(published.digest());
         out.writeInt(unsaved.size());
         for (Result result : unsaved) {
             out.writeString(result.name);
@@ -132,9 +139,16 @@ final class Results {
     }
 
     void read(ImageReader in) {
+        published = new Publications(in.readLong(), in.readLong());
         for (int left = in.readInt(); left > 0; left--) {
-            add(in.readString(), in.readBytes());
+            queue(in.readString(), in.readBytes());
         }
+    }
+
+    private void queue(String name, byte[] content) {
+        LOG.log(Level.DEBUG, () -> "shard " + shard + " has the result " + name);
+        unsaved.addLast(new Result(name, content, tracer.published(name)));
+        bytes += content.length;
     }
 
     private void store(Result result) {

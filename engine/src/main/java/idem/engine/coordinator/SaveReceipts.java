@@ -1,0 +1,61 @@
+package idem.engine.coordinator;
+
+import idem.engine.ports.Network;
+import idem.engine.protocol.Direction;
+import idem.engine.protocol.Report;
+import idem.engine.run.SavedResult;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * Tells a shard that its results are saved, but only once the run's state has them. A command can be applied with no
+ * effect, as for a copy that is fenced off. That copy would drop the results, and its successor may start from its state.
+ */
+final class SaveReceipts {
+    private record Applied(int node, Report.Published published) {}
+
+    private final Network network;
+    private final List<Applied> awaitingState = new ArrayList<>();
+    private List<SavedResult> saved = List.of();
+
+    SaveReceipts(Network network) {
+        this.network = network;
+    }
+
+    /** Returns the results in the latest state. */
+    List<SavedResult> saved() {
+        return saved;
+    }
+
+    /** Takes the results in a later state. A shard that still gets no answer will report again. */
+    void see(List<SavedResult> results) {
+        saved = results;
+        awaitingState.forEach(this::answer);
+        awaitingState.clear();
+    }
+
+    /** Hears that a command to save these has been applied, which may be just before the state that it led to is seen. */
+    void applied(int node, Report.Published published) {
+        var applied = new Applied(node, published);
+        if (!answer(applied)) {
+            awaitingState.add(applied);
+        }
+    }
+
+    private boolean answer(Applied applied) {
+        Report.Published published = applied.published;
+        Map<String, String> lacking = new HashMap<>();
+        published.results().forEach(result -> lacking.put(result.name(), result.blob().sha256()));
+        for (int i = saved.size() - 1; i >= 0 && !lacking.isEmpty(); i--) {
+            lacking.remove(saved.get(i).name(), saved.get(i).blob().sha256());
+        }
+        if (lacking.isEmpty()) {
+            String last = published.results().getLast().name();
+            network.toHost(
+                    applied.node, new Direction.Saved(published.shard(), published.incarnation(), last).toPacket());
+        }
+        return lacking.isEmpty();
+    }
+}

@@ -1,0 +1,43 @@
+package idem.engine.protocol;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import idem.engine.run.SavedResult;
+import java.nio.ByteBuffer;
+import java.security.MessageDigest;
+import java.security.NoSuchAlgorithmException;
+import java.util.HexFormat;
+import java.util.List;
+
+/**
+ * Sums up some results, in any order, so that those which objects published can be compared with those that were saved.
+ *
+ * @param digest a sum over the results, of 64 bits of the SHA-256 of each one's name and bytes
+ */
+public record Publications(long count, long digest) {
+    public static final Publications NONE = new Publications(0, 0);
+
+    public static Publications of(String name, byte[] content) {
+        return of(name, HexFormat.of().formatHex(sha256(content)));
+    }
+
+    public static Publications of(List<SavedResult> saved) {
+        return saved.stream().map(result -> of(result.name(), result.blob().sha256())).reduce(NONE, Publications::plus);
+    }
+
+    public Publications plus(Publications other) {
+        return new Publications(count + other.count, digest + other.digest);
+    }
+
+    private static Publications of(String name, String contentSha256) {
+        return new Publications(1, ByteBuffer.wrap(sha256((contentSha256 + name).getBytes(UTF_8))).getLong());
+    }
+
+    private static byte[] sha256(byte[] bytes) {
+        try {
+            return MessageDigest.getInstance("SHA-256").digest(bytes);
+        } catch (NoSuchAlgorithmException e) {
+            throw new AssertionError("every JDK has SHA-256", e);
+        }
+    }
+}
