@@ -57,6 +57,10 @@ final class ActiveObject extends WiredActivity {
     private @Nullable Object @Nullable [] statics;
     private @Nullable Sleep sleep;
     private @Nullable Failure failure;
+
+    /** Whether it is a child that may be left with requests unserved, until the sender that it has named sends one. */
+    private boolean troubled;
+
     private long futuresAsked;
     private long childrenSpawned;
     private int identitiesGiven;
@@ -95,6 +99,10 @@ final class ActiveObject extends WiredActivity {
                 state = callOrHalt("constructor", () -> Objects.requireNonNull(constructor.get(), ""));
             }
             for (Request request; (request = mailbox.next(this::chooseLane, this::start)) != null; ) {
+                if (troubled) {
+                    troubled = false;
+                    run.troubledChildren.remove(this);
+                }
                 serve(request);
             }
             run.motion.pause();
@@ -117,7 +125,8 @@ final class ActiveObject extends WiredActivity {
             return null;
         }
         Lane lane = laneFrom(sender);
-        if (ObjectIds.isChild(address.id()) && !mailbox.lanes().contains(lane)) {
+        if (ObjectIds.isChild(address.id()) && (!mailbox.lanes().contains(lane) || mailbox.hasFromSelf())) {
+            troubled = true;
             run.troubledChildren.add(this);
         }
         return lane;
