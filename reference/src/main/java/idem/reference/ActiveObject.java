@@ -148,6 +148,11 @@ final class ActiveObject extends WiredActivity {
         while (request == null && (request = lane.poll(this::wake)) == null) {
             sleep(lane::describeWait);
         }
+        serveOnTop(request);
+    }
+
+    /** {@link Exceptions#location} looks for this frame. */
+    private void serveOnTop(Request request) {
         serve(request);
     }
 

@@ -112,7 +112,7 @@ public final class Coordinator {
             Rebalancer rebalancer = known == null
                     ? new Rebalancer(state.line(), course.shards().size(), live, nanoClock.getAsLong())
                     : known.rebalancer;
-            if (course.committed() != termination.epoch() || movedSinceCommit(course)) {
+            if (course.committed() != termination.epoch()) {
                 // An epoch that was counted may have ended in a rollback, after which the same counts prove nothing.
                 termination = TerminationDetector.UNKNOWN;
             }

@@ -1,5 +1,6 @@
 package idem.engine.frames;
 
+import idem.verifier.runtime.Exceptions;
 import java.util.Arrays;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -29,10 +30,10 @@ public final class Continuation {
         references = new Object[referenceCapacity];
     }
 
-    /** {@return where the innermost frame stopped, such as {@code Book.java:12}} */
+    /** {@return where the innermost frame stopped, such as {@code Book.java:12}, or the empty string} */
     public String location() {
         String method = (String) Objects.requireNonNull(references[referenceCount - 1]);
-        return ResumePoints.sourceFile(method) + ":" + (words[wordCount - 1] >> 32);
+        return Exceptions.location(ResumePoints.sourceFile(method), (int) (words[wordCount - 1] >> 32));
     }
 
     /** {@return about how much of a stack these frames would fill} */

@@ -258,7 +258,10 @@ public final class Server {
         return true;
     }
 
-    /** If the request stops short, the object ends up just as if the asker had been suspended first. */
+    /**
+     * If the request stops short, the object ends up just as if the asker had been suspended first. {@link
+     * Exceptions#location} looks for this frame.
+     */
     private Suspended.@Nullable Reason serveOnTop(ActiveObject object, long sender) {
         Inbox inbox = Policies.from(object, sender, post);
         if (inbox == null || inbox.isEmpty() || outOfTime || object.heldBy != null || !strand.canSuspend()) {

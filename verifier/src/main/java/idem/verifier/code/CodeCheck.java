@@ -1,5 +1,6 @@
 package idem.verifier.code;
 
+import idem.verifier.rewrite.UnknownLines;
 import idem.verifier.classes.Findings;
 import idem.verifier.classes.Hierarchy;
 import idem.verifier.classes.Libraries;
@@ -83,6 +84,7 @@ public final class CodeCheck {
         List<KernelCall> kernelCalls = KernelCall.in(reachability.methods(), hierarchy, findings);
 
         outline.prune(findings.offenders());
+        outline.classes().forEach(UnknownLines::mark);
         FailedInitializers.defer(outline.classes(), traps.leftOut(), libraries, hierarchy);
         List<MethodInsnNode> sharedReads = SharedReads.in(outline.classes(), hierarchy);
         rewritten.put(FieldNote.CLASS, StaticAccess.redirect(outline.classes(), hierarchy));

@@ -11,6 +11,12 @@ import org.jspecify.annotations.Nullable;
  * or cast) after the code and loader at hand, and once that code is hot it throws a shared instance with no message.
  */
 public final class Exceptions {
+    /** The rewrites give this line to program code that has no file or no line. */
+    public static final int UNKNOWN_LINE = 0xFFFF;
+
+    /** Each executor has a method of this name, through which it serves a request on top of another's frames. */
+    private static final String SERVES_ON_TOP = "serveOnTop";
+
     /** Hot code throws the same instance for a division by zero as for an overflow in {@link Math#addExact}. */
     private static final String BAD_ARITHMETIC = "/ by zero, or overflow";
 
@@ -46,18 +52,27 @@ public final class Exceptions {
                 : new RequestFailedException(thrown.getClass().getName(), message(thrown));
     }
 
-    /** {@return the innermost frame of program code, as {@code Book.java:12}, or the empty string} */
+    /**
+     * {@return the innermost frame of program code, as {@code Book.java:12}, or the empty string} It never looks further
+     * out, since on a node the outer frames may be suspended, and so not on the stack.
+     */
     public static String location(Throwable thrown) {
         String ownLoader = Exceptions.class.getClassLoader().getName();
         for (StackTraceElement frame : traceOf(thrown)) {
-            if (frame.getModuleName() == null
-                    && frame.getFileName() != null
-                    && frame.getLineNumber() > 0
-                    && !Objects.equals(frame.getClassLoaderName(), ownLoader)) {
-                return frame.getFileName() + ":" + frame.getLineNumber();
+            if (Objects.equals(frame.getClassLoaderName(), ownLoader)) {
+                if (frame.getMethodName().equals(SERVES_ON_TOP)) {
+                    break;
+                }
+            } else if (frame.getModuleName() == null && frame.getFileName() != null && frame.getLineNumber() > 0) {
+                return location(frame.getFileName(), frame.getLineNumber());
             }
         }
         return "";
+    }
+
+    /** {@return a line of program code as reports give it, or the empty string if it is unknown} */
+    public static String location(String file, int line) {
+        return line > 0 && line != UNKNOWN_LINE ? file + ":" + line : "";
     }
 
     /** Runs before each of the program's handlers: rethrows a machine's failure, and returns what the handler sees. */
