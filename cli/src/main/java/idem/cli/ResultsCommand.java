@@ -1,5 +1,6 @@
 package idem.cli;
 
+import idem.engine.run.StoredOutcome;
 import idem.cli.manifest.Manifest;
 import idem.cli.report.RecoveryReport;
 import idem.cli.report.ResultsReport;
@@ -134,7 +135,7 @@ final class ResultsCommand extends Subcommand {
         manifest.save(() -> {
             Optional<InputHashes> inputs = source.apply(origin.inputs()).map(InputHashes.CODEC::decode);
             Optional<Outcome> account =
-                    Optional.ofNullable(outcome).flatMap(source).map(RecordCodec.of(Outcome.class)::decode);
+                    Optional.ofNullable(outcome).flatMap(source).map(StoredOutcome::decode);
             if (inputs.isEmpty()) {
                 stderr().println("warning: the hashes of the run's input were not found, so the manifest lacks them");
             }

@@ -10,6 +10,7 @@ record Summary(String name, Outcome outcome, int results, int recoveries, double
     /** Prints any failures and then the summary, and returns the exit code. */
     int print(PrintWriter err, JsonOption json, String resultsAt) {
         outcome.report().forEach(err::println);
+        outcome.thrown().describe().ifPresent(warning -> err.println("warning: " + warning));
         json.print(
                 String.format(
                         Locale.ROOT,
@@ -32,7 +33,9 @@ record Summary(String name, Outcome outcome, int results, int recoveries, double
                         .put("results", results)
                         .put("recoveries", recoveries)
                         .put("receipt", outcome.receipt())
-                        .put("report", outcome.report()));
+                        .put("report", outcome.report())
+                        .put("threw", outcome.thrown().count())
+                        .put("warnings", outcome.thrown().describe().stream().toList()));
         return outcome.succeeded() ? ExitCode.DONE : ExitCode.RUN_FAILED;
     }
 }

@@ -1,5 +1,6 @@
 package idem.reference;
 
+import idem.verifier.outcome.Thrown;
 import idem.api.Future;
 import idem.api.Merged;
 import idem.api.RequestFailedException;
@@ -180,7 +181,10 @@ final class ActiveObject extends WiredActivity {
             if (promise == null) {
                 throw halt(method.getName(), thrown);
             }
-            reply = Encoder.failure(Exceptions.summary(thrown));
+            RequestFailedException failed = Exceptions.summary(thrown);
+            run.threw(Thrown.byRequest(
+                    id(), name(), method.getName(), String.valueOf(failed.getMessage()), Exceptions.location(thrown)));
+            reply = Encoder.failure(failed);
         }
         chronicle.replied(reply);
         promise.fill(reply);
@@ -305,7 +309,7 @@ final class ActiveObject extends WiredActivity {
             throw Misuse.futureForTask();
         }
         Promise<?> promise = new Promise<>(address.id(), futuresAsked++, "Idem", "task");
-        new Task((Function<@Nullable Object, ?>) function, words, promise).start(run.motion, name());
+        new Task((Function<@Nullable Object, ?>) function, words, promise).start(run, name());
         return promise;
     }
 

@@ -1,5 +1,7 @@
 package idem.reference;
 
+import idem.verifier.outcome.Thrown;
+import java.util.concurrent.atomic.AtomicReference;
 import idem.api.spi.NamedFuture;
 import idem.reference.Reference.ResultSink;
 import idem.reference.Reference.Served;
@@ -47,6 +49,7 @@ final class Run {
     private final Map<Long, Promise<?>> wiringPromises = new HashMap<>();
     private final Set<String> published = new HashSet<>();
     private final Chronicle.ChildSums childSums = new Chronicle.ChildSums();
+    private final AtomicReference<Thrown> thrown = new AtomicReference<>(Thrown.NONE);
 
     Run(CheckedProgram program, ResultSink results, OptionalLong perturbation, Map<Long, Consumer<Served>> tracers) {
         this.program = program;
@@ -74,7 +77,12 @@ final class Run {
                 childSums.total(),
                 requestTypes.servedByName(),
                 all.stream().flatMap(object -> object.failure().stream()).toList(),
-                all.stream().flatMap(object -> object.unfinished().stream()).toList());
+                all.stream().flatMap(object -> object.unfinished().stream()).toList(),
+                Objects.requireNonNull(thrown.get()));
+    }
+
+    void threw(Thrown one) {
+        var _ = thrown.accumulateAndGet(one, Thrown::plus);
     }
 
     private void create(WiredObject object) {

@@ -1,5 +1,7 @@
 package idem.reference;
 
+import idem.verifier.outcome.Thrown;
+import idem.api.RequestFailedException;
 import idem.api.Future;
 import idem.api.spi.Activity;
 import idem.api.spi.TaskActivity;
@@ -9,11 +11,12 @@ import org.jspecify.annotations.Nullable;
 
 /** One call of {@link idem.api.Idem#task}. It has a thread of its own from the start, whether or not anybody waits. */
 record Task(Function<@Nullable Object, ?> function, Words argument, Promise<?> promise) {
-    void start(Motion motion, String callerName) {
+    void start(Run run, String callerName) {
+        Motion motion = run.motion;
         motion.start(() -> {
             try {
                 Activity.enter(new TaskActivity());
-                promise.fill(reply());
+                promise.fill(reply(run, callerName));
                 motion.pause();
             } catch (RuntimeException | Error e) {
                 motion.abort(callerName, e);
@@ -22,11 +25,13 @@ record Task(Function<@Nullable Object, ?> function, Words argument, Promise<?> p
     }
 
     @SuppressWarnings("NullAway") // A result may be null, whatever its type.
-    private Words reply() {
+    private Words reply(Run run, String callerName) {
         try {
             return Encoder.value(Future.of(function.apply(new Decoder(argument).value())));
         } catch (Throwable thrown) {
-            return Encoder.failure(Exceptions.summary(thrown));
+            RequestFailedException failed = Exceptions.summary(thrown);
+            run.threw(Thrown.byTask(promise.caller(), callerName, promise.number(), String.valueOf(failed.getMessage())));
+            return Encoder.failure(failed);
         }
     }
 }

@@ -1,5 +1,6 @@
 package idem.cluster.client;
 
+import idem.engine.run.StoredOutcome;
 import idem.cluster.ledger.InputHashes;
 import idem.cluster.ledger.NodeRecord;
 import idem.cluster.ledger.Origin;
@@ -208,7 +209,7 @@ public final class ClusterClient implements AutoCloseable {
         if (outcome == null) {
             throw new ClusterException("run " + run.id() + " has no outcome, since it has not finished");
         }
-        return RecordCodec.of(Outcome.class).decode(fetch(outcome));
+        return StoredOutcome.decode(fetch(outcome));
     }
 
     /** Fetches the SHA-256 of each of a run's input files, by its name. */

@@ -1,5 +1,6 @@
 package idem.engine.coordinator;
 
+import idem.verifier.outcome.Thrown;
 import idem.engine.ports.Network;
 import idem.engine.protocol.Direction;
 import idem.engine.protocol.Report;
@@ -63,6 +64,7 @@ final class OutcomeCollector {
         Map<String, Long> requests = new HashMap<>();
         List<Failure> failures = new ArrayList<>();
         List<Wait> waits = new ArrayList<>();
+        Thrown thrown = Thrown.NONE;
         for (Report.Ended ended : parts.values()) {
             Outcome part = ended.part();
             for (int i = 0; i < ended.ids().length; i++) {
@@ -72,7 +74,8 @@ final class OutcomeCollector {
             part.requestsByMethod().forEach((method, count) -> requests.merge(method, count, Long::sum));
             failures.addAll(part.failures());
             waits.addAll(part.waits());
+            thrown = thrown.plus(part.thrown());
         }
-        return new Outcome(List.copyOf(histories.values()), children, requests, failures, waits);
+        return new Outcome(List.copyOf(histories.values()), children, requests, failures, waits, thrown);
     }
 }

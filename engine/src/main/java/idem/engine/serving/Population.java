@@ -1,5 +1,8 @@
 package idem.engine.serving;
 
+import idem.verifier.outcome.Thrown;
+import static java.util.Objects.requireNonNull;
+import idem.engine.calls.PlainReader;
 import idem.engine.calls.Protocol;
 import idem.engine.channels.Channel;
 import idem.engine.channels.Inbox;
@@ -46,6 +49,7 @@ public final class Population implements Post.Nursery {
     final Map<String, Long> servedEarlier = new HashMap<>();
 
     Children retired = Children.NONE;
+    Thrown thrown = Thrown.NONE;
     private long newChildren;
 
     public Population(LoadedProgram program, Post post, FutureTable futures, Tracer tracer) {
@@ -73,6 +77,14 @@ public final class Population implements Post.Nursery {
             object.released = true;
             wake(object);
         }
+    }
+
+    /** Notes that a task has ended with this reply, which is a failure. */
+    public void taskThrew(FutureName task, int[] reply) {
+        String exception = requireNonNull(
+                program.values().readFailure(new PlainReader(reply, 0)).getMessage());
+        String caller = program.isWired(task.caller()) ? program.nameOf(task.caller()) : "";
+        thrown = thrown.plus(Thrown.byTask(task.caller(), caller, task.number(), exception));
     }
 
     public boolean isAlive(long id) {

@@ -1,5 +1,7 @@
 package idem.engine.serving;
 
+import idem.verifier.outcome.Thrown;
+import idem.engine.wire.RecordCodec;
 import static java.util.Objects.requireNonNull;
 
 import idem.engine.futures.CellWriter;
@@ -15,6 +17,7 @@ import java.util.Set;
 /** A shard's objects in its checkpoint. */
 public final class PopulationImage {
     private static final Suspended.Reason[] REASONS = Suspended.Reason.values();
+    private static final RecordCodec<Thrown> THROWN = RecordCodec.of(Thrown.class);
 
     private PopulationImage() {}
 
@@ -22,6 +25,7 @@ public final class PopulationImage {
         out.writeLong(population.retired.count());
         out.writeLong(population.retired.served());
         out.writeLong(population.retired.digest());
+        out.writeBytes(THROWN.encode(population.thrown));
         Map<String, Long> counts = population.requestsByMethod();
         out.writeInt(counts.size());
         counts.forEach((method, count) -> {
@@ -41,6 +45,7 @@ public final class PopulationImage {
     /** Reads into an empty population, whose post is already restored. */
     public static void read(Population population, Services services, ImageReader in) {
         population.retired = new Children(in.readLong(), in.readLong(), in.readLong());
+        population.thrown = THROWN.decode(in.readBytes());
         for (int left = in.readInt(); left > 0; left--) {
             population.servedEarlier.put(in.readString(), in.readLong());
         }

@@ -1,5 +1,6 @@
 package idem.engine.serving;
 
+import idem.verifier.outcome.Thrown;
 import static java.util.Objects.requireNonNull;
 
 import idem.api.RequestFailedException;
@@ -303,7 +304,7 @@ public final class Server {
                 roundTrip.replace(object);
             }
         } else if (future >= 0) {
-            WordList reply = failure == null ? encodeResult(result) : encodeFailure(failure);
+            WordList reply = failure == null ? encodeResult(object, method, result) : encodeFailure(object, method, failure);
             object.history = Fold.words(Fold.of(object.history, REPLY), reply.array(), 0, reply.size());
             post.outbox(new Channel(object.id, sender, true)).reply(future, reply);
         } else if (failure != null) {
@@ -311,16 +312,22 @@ public final class Server {
         }
     }
 
-    private WordList encodeResult(@Nullable Object future) {
+    private WordList encodeResult(ActiveObject object, int method, @Nullable Object future) {
         try {
-            return future == null ? encodeFailure(Misuse.nullFuture()) : services.encode(future);
+            if (future == null) {
+                throw Misuse.nullFuture();
+            }
+            return services.encode(future);
         } catch (Throwable thrown) {
-            return encodeFailure(thrown);
+            return encodeFailure(object, method, thrown);
         }
     }
 
-    private WordList encodeFailure(Throwable thrown) {
+    private WordList encodeFailure(ActiveObject object, int method, Throwable thrown) {
         RequestFailedException failure = describe(thrown);
+        String during = requireNonNull(object.protocol).methodName(method);
+        population.thrown = population.thrown.plus(
+                Thrown.byRequest(object.id, object.name, during, requireNonNull(failure.getMessage()), locate(thrown)));
         var words = new WordList();
         population.program().values().writeFailure(failure.type(), failure.detail(), words);
         return words;
@@ -354,7 +361,7 @@ public final class Server {
 
     private void halt(ActiveObject object, String during, Throwable thrown) {
         String exception = requireNonNull(describe(thrown).getMessage());
-        object.failure = new Failure(object.id, object.name, during, exception, Exceptions.location(thrown));
+        object.failure = new Failure(object.id, object.name, during, exception, locate(thrown));
         object.state = null;
         object.suspended = null;
         object.heldBy = null;
@@ -367,6 +374,15 @@ public final class Server {
         }
         if (halted.merge != null) {
             halted.merge.discard();
+        }
+    }
+
+    private String locate(Throwable thrown) {
+        strand.pin();
+        try {
+            return Exceptions.location(thrown);
+        } finally {
+            strand.unpin();
         }
     }
 

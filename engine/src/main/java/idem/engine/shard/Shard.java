@@ -138,7 +138,7 @@ public final class Shard {
         post.tell(population);
         int incarnation = outlook.owners().get(index).incarnation();
         results = new Results(index, incarnation, world, driver, tracer);
-        tasks = new TaskQueue(futures);
+        tasks = new TaskQueue(futures, population::taskThrew);
         taskRunner = world.newTaskRunner(tasks, this::isSliceOver);
         services = new Services(population, tasks, results::add);
         server = new Server(

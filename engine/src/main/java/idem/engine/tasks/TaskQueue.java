@@ -1,5 +1,7 @@
 package idem.engine.tasks;
 
+import idem.engine.calls.Values;
+import java.util.function.BiConsumer;
 import static java.util.Objects.requireNonNull;
 
 import idem.engine.futures.Cell;
@@ -26,6 +28,7 @@ public final class TaskQueue extends TaskSource {
     private static final long MOST_WORDS_KEPT_PER_WORD = 4;
 
     private final FutureTable futures;
+    private final BiConsumer<FutureName, int[]> failures;
     private final ArrayDeque<OwnTask> awaited = new ArrayDeque<>();
     private final TreeSet<OwnTask> background = new TreeSet<>();
     private final SequencedMap<FutureName, OwnTask> lent = new LinkedHashMap<>();
@@ -33,8 +36,10 @@ public final class TaskQueue extends TaskSource {
     private int size;
     private long finished;
 
-    public TaskQueue(FutureTable futures) {
+    /** Makes a queue that tells {@code failures} of each task that throws, once, with its reply. */
+    public TaskQueue(FutureTable futures, BiConsumer<FutureName, int[]> failures) {
         this.futures = futures;
+        this.failures = failures;
     }
 
     /** Adds a task, given the class of a function that captures nothing, and returns its future. */
@@ -99,7 +104,7 @@ public final class TaskQueue extends TaskSource {
         for (TaskLoan.Result result : loan.results()) {
             OwnTask task = lent.get(result.name());
             if (task != null) {
-                finish(task, result.reply());
+                conclude(task, result.reply());
             }
         }
     }
@@ -128,7 +133,7 @@ public final class TaskQueue extends TaskSource {
     void finishFirst(int[] reply) {
         OwnTask task = requireNonNull(first());
         costs.observe(task.spentNs, task.argumentWords + reply.length);
-        finish(task, reply);
+        conclude(task, reply);
     }
 
     @Override
@@ -169,6 +174,15 @@ public final class TaskQueue extends TaskSource {
         tasks.addAll(background);
         lent.values().stream().filter(task -> !task.awaited).forEach(tasks::add);
         return tasks;
+    }
+
+    private void conclude(OwnTask task, int[] reply) {
+        if (reply[0] == Values.FAILURE) {
+            // No checkpoint that has counted it may hold it as not begun.
+            task.recipe = null;
+            failures.accept(task.name, reply);
+        }
+        finish(task, reply);
     }
 
     private List<TaskLoan.Call> take(Iterator<OwnTask> tasks, long most) {

@@ -33,6 +33,7 @@ public record SameAnswer(Subject subject) implements Checker {
         compare("list of results", names, List.copyOf(subject.results().keySet()), breach);
         compare("receipt", outcome.receipt(), expected.receipt(), breach);
         compare("report", outcome.report(), expected.report(), breach);
+        compare("record of what threw", outcome.thrown(), expected.thrown(), breach);
         compare("count of requests", outcome.requestsByMethod(), expected.requestsByMethod(), breach);
     }
 

@@ -21,7 +21,18 @@ public record Outcome(
         Children children,
         Map<String, Long> requestsByMethod,
         List<Failure> failures,
-        List<Wait> waits) {
+        List<Wait> waits,
+        Thrown thrown) {
+    /** Makes an outcome in which nothing is known to have thrown into a future. */
+    public Outcome(
+            List<History> histories,
+            Children children,
+            Map<String, Long> requestsByMethod,
+            List<Failure> failures,
+            List<Wait> waits) {
+        this(histories, children, requestsByMethod, failures, waits, Thrown.NONE);
+    }
+
     public Outcome {
         requestsByMethod = new TreeMap<>(requestsByMethod);
         failures =
