@@ -1,5 +1,6 @@
 package idem.cluster.leader;
 
+import idem.cluster.transport.RunTag;
 import idem.cluster.ledger.Entry;
 import idem.cluster.ledger.Ledger;
 import idem.cluster.ledger.NodeRecord;
@@ -36,6 +37,8 @@ final class Coordinators {
 
     private record Facts(Ledger ledger, List<Address> voters) {}
 
+    private record Tagged(long tag, Coordinator coordinator) {}
+
     private final Term term;
     private final RunPorts ports;
     private final Loop loop;
@@ -44,7 +47,7 @@ final class Coordinators {
     private final AtomicReference<@Nullable Facts> pending = new AtomicReference<>();
 
     private final Map<Long, Progress> progress = new ConcurrentHashMap<>();
-    private final Map<Long, Coordinator> byRun = new HashMap<>();
+    private final Map<Long, Tagged> byRun = new HashMap<>();
     private final Set<Long> stopping = new HashSet<>();
     private long updatedVersion;
     private long updatedAtMs;
@@ -69,11 +72,12 @@ final class Coordinators {
     }
 
     /** May be called from any thread. */
-    void receive(long run, int fromNode, byte[] packet) {
+    void receive(long runTag, int fromNode, byte[] packet) {
+        long run = RunTag.numberIn(runTag);
         execute(() -> {
-            Coordinator coordinator = byRun.get(run);
-            if (coordinator != null) {
-                guarded(run, () -> coordinator.receive(fromNode, packet));
+            Tagged tagged = byRun.get(run);
+            if (tagged != null && tagged.tag() == runTag) {
+                guarded(run, () -> tagged.coordinator().receive(fromNode, packet));
             }
         });
     }
@@ -81,7 +85,7 @@ final class Coordinators {
     /** May be called from any thread. */
     void accused(Set<Integer> nodes) {
         execute(() -> List.copyOf(byRun.entrySet())
-                .forEach(run -> guarded(run.getKey(), () -> run.getValue().accused(nodes))));
+                .forEach(run -> guarded(run.getKey(), () -> run.getValue().coordinator().accused(nodes))));
     }
 
     Progress progress(long run) {
@@ -125,10 +129,10 @@ final class Coordinators {
                 continue;
             }
             guarded(run.id(), () -> {
-                Coordinator coordinator = byRun.computeIfAbsent(run.id(), this::create);
-                if (coordinator != null) {
-                    coordinator.update(run.state(), live);
-                    progress.put(run.id(), coordinator.progress());
+                Tagged tagged = byRun.computeIfAbsent(run.id(), id -> create(id, run.identity()));
+                if (tagged != null) {
+                    tagged.coordinator().update(run.state(), live);
+                    progress.put(run.id(), tagged.coordinator().progress());
                 }
             });
         }
@@ -156,10 +160,11 @@ final class Coordinators {
         }
     }
 
-    private @Nullable Coordinator create(long run) {
-        return ports.forRun(run)
+    private @Nullable Tagged create(long run, String identity) {
+        return ports.forRun(run, identity)
                 .map(given -> new Coordinator(
                         given.network(), given.blobs(), command -> advance(run, command), loop::nanoTime))
+                .map(coordinator -> new Tagged(RunTag.of(run, identity), coordinator))
                 .orElse(null);
     }
 

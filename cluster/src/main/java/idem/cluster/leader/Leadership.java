@@ -106,8 +106,8 @@ public final class Leadership implements Catalogue {
     }
 
     /** Hands a packet to a run's coordinator. May be called from any thread. */
-    public void receive(long run, int fromNode, byte[] packet) {
-        coordinators.receive(run, fromNode, packet);
+    public void receive(long runTag, int fromNode, byte[] packet) {
+        coordinators.receive(runTag, fromNode, packet);
     }
 
     @Override

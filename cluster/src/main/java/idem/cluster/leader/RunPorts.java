@@ -9,5 +9,5 @@ public interface RunPorts {
     record Ports(Network network, Blobs blobs) {}
 
     /** Returns nothing until this node has joined, which it may do only after it has begun to lead. */
-    Optional<Ports> forRun(long run);
+    Optional<Ports> forRun(long run, String identity);
 }

@@ -211,8 +211,8 @@ public final class ClusterMember implements AutoCloseable {
         }
 
         @Override
-        public Optional<Ports> forRun(long run) {
-            return hosts().map(joined -> joined.ports(run));
+        public Optional<Ports> forRun(long run, String identity) {
+            return hosts().map(joined -> joined.ports(run, identity));
         }
     }
 }

@@ -1,5 +1,6 @@
 package idem.cluster.node;
 
+import idem.cluster.transport.RunTag;
 import idem.cluster.leader.RunPorts;
 import idem.cluster.ledger.NodeRecord;
 import idem.cluster.membership.Membership;
@@ -28,12 +29,14 @@ final class Hosts implements AutoCloseable {
 
     private record Early(Label label, byte[] packet) {}
 
+    private record Tagged(long tag, Hosted hosted) {}
+
     private final int node;
     private final Transport transport;
     private final Membership membership;
     private final BlobStore store;
     private final Machine machine;
-    private final Map<Long, Hosted> byRun = new ConcurrentHashMap<>();
+    private final Map<Long, Tagged> byRun = new ConcurrentHashMap<>();
     private final List<Early> early = new ArrayList<>();
     private long earlyBytes;
     private long lastRun;
@@ -51,16 +54,16 @@ final class Hosts implements AutoCloseable {
         return node;
     }
 
-    RunPorts.Ports ports(long run) {
-        return new RunPorts.Ports(
-                new RunNetwork(run, node, transport, membership.directory(), membership::lastLeader),
-                store.forRun(run));
+    RunPorts.Ports ports(long run, String identity) {
+        return ports(RunTag.of(run, identity));
     }
 
     /** Starts and stops hosts to match the leader's view. */
     synchronized void follow(View view) {
+        Map<Long, Long> tags = new HashMap<>();
+        view.identities().forEach((run, identity) -> tags.put(run, RunTag.of(run, identity)));
         for (long run : List.copyOf(byRun.keySet())) {
-            if (!view.plans().containsKey(run)) {
+            if (!view.plans().containsKey(run) || hostOf(Objects.requireNonNull(tags.get(run))) == null) {
                 stop(run);
                 store.endRun(run);
             }
@@ -72,7 +75,7 @@ final class Hosts implements AutoCloseable {
             connectionReset(view.leader().address());
         }
         view.identities().forEach(store::identify);
-        view.plans().forEach((run, plan) -> byRun.computeIfAbsent(run, _ -> start(run, plan)));
+        view.plans().forEach((run, plan) -> byRun.computeIfAbsent(run, _ -> start(Objects.requireNonNull(tags.get(run)), plan)));
         lastRun = view.lastRun();
         List<Early> waiting = List.copyOf(early);
         early.clear();
@@ -82,7 +85,7 @@ final class Hosts implements AutoCloseable {
 
     void receive(Label label, byte[] packet) {
         if (label.toNode() == node) {
-            Hosted hosted = byRun.get(label.run());
+            Hosted hosted = hostOf(label.run());
             if (hosted != null) {
                 hosted.host().receive(label.fromNode(), packet);
                 if (hosted.host().isSpent()) {
@@ -103,9 +106,9 @@ final class Hosts implements AutoCloseable {
     /** Describes those of {@code runs} that are hosted here. It blocks for up to a second. */
     Map<Long, HostView> inspect(List<Long> runs) {
         Map<Long, CompletableFuture<HostView>> asked = new HashMap<>();
-        byRun.forEach((run, hosted) -> {
+        byRun.forEach((run, tagged) -> {
             if (runs.contains(run)) {
-                asked.put(run, hosted.host().inspect());
+                asked.put(run, tagged.hosted().host().inspect());
             }
         });
         Map<Long, HostView> views = new HashMap<>();
@@ -114,8 +117,8 @@ final class Hosts implements AutoCloseable {
     }
 
     Map<String, Long> counters(long run) {
-        Hosted hosted = byRun.get(run);
-        return hosted == null ? Map.of() : hosted.host().counters();
+        Tagged tagged = byRun.get(run);
+        return tagged == null ? Map.of() : tagged.hosted().host().counters();
     }
 
     @Override
@@ -125,35 +128,47 @@ final class Hosts implements AutoCloseable {
 
     /** A run's first packets can outrun the news of the run itself. */
     private synchronized void receiveEarly(Label label, byte[] packet) {
-        if (byRun.containsKey(label.run())) {
+        if (hostOf(label.run()) != null) {
             receive(label, packet);
-        } else if (label.run() > lastRun && earlyBytes + packet.length <= MOST_EARLY_BYTES) {
+        } else if (RunTag.numberIn(label.run()) > lastRun && earlyBytes + packet.length <= MOST_EARLY_BYTES) {
             early.add(new Early(label, packet));
             earlyBytes += packet.length;
         }
     }
 
     private void connectionReset(int peer) {
-        byRun.values().forEach(hosted -> hosted.host().connectionReset(peer));
+        byRun.values().forEach(tagged -> tagged.hosted().host().connectionReset(peer));
     }
 
-    private Hosted start(long run, BlobRef plan) {
+    private @Nullable Hosted hostOf(long tag) {
+        Tagged tagged = byRun.get(RunTag.numberIn(tag));
+        return tagged != null && tagged.tag() == tag ? tagged.hosted() : null;
+    }
+
+    private RunPorts.Ports ports(long tag) {
+        return new RunPorts.Ports(
+                new RunNetwork(tag, node, transport, membership.directory(), membership::lastLeader),
+                store.forRun(RunTag.numberIn(tag)));
+    }
+
+    private Tagged start(long tag, BlobRef plan) {
         store.spread(plan);
-        RunPorts.Ports ports = ports(run);
-        return machine.host(run, node, plan, ports.network(), ports.blobs());
+        RunPorts.Ports ports = ports(tag);
+        return new Tagged(tag, machine.host(RunTag.numberIn(tag), node, plan, ports.network(), ports.blobs()));
     }
 
-    private synchronized void renew(long run, Hosted spent) {
-        if (spent.equals(byRun.get(run))) {
+    private synchronized void renew(long tag, Hosted spent) {
+        if (spent.equals(hostOf(tag))) {
+            long run = RunTag.numberIn(tag);
             stop(run);
-            Hosted fresh = start(run, spent.host().plan());
-            fresh.host().succeed(spent.host());
+            Tagged fresh = start(tag, spent.host().plan());
+            fresh.hosted().host().succeed(spent.host());
             byRun.put(run, fresh);
         }
     }
 
     private void stop(long run) {
-        Hosted hosted = Objects.requireNonNull(byRun.remove(run));
+        Hosted hosted = Objects.requireNonNull(byRun.remove(run)).hosted();
         hosted.host().close();
         hosted.release().run();
     }

@@ -15,15 +15,15 @@ import org.jspecify.annotations.Nullable;
 
 /** One run's packets, from one node. They go straight to the transport, with a label beside them. */
 final class RunNetwork implements Network {
-    private final long run;
+    private final long runTag;
     private final int self;
 
     private final Transport transport;
     private final Directory directory;
     private final Supplier<@Nullable Leader> lastLeader;
 
-    RunNetwork(long run, int self, Transport transport, Directory directory, Supplier<@Nullable Leader> lastLeader) {
-        this.run = run;
+    RunNetwork(long runTag, int self, Transport transport, Directory directory, Supplier<@Nullable Leader> lastLeader) {
+        this.runTag = runTag;
         this.self = self;
 
         this.transport = transport;
@@ -49,7 +49,7 @@ final class RunNetwork implements Network {
     private void send(int node, byte[] head, @Nullable SharedBytes rest, long lingerNs) {
         Address address = directory.addressOf(node);
         if (address != null) {
-            transport.send(address, Service.HOST, new Label(run, self, node), head, rest, Linger.upTo(lingerNs));
+            transport.send(address, Service.HOST, new Label(runTag, self, node), head, rest, Linger.upTo(lingerNs));
         }
     }
 
@@ -74,7 +74,7 @@ final class RunNetwork implements Network {
     public void toCoordinator(byte[] packet) {
         Leader leader = lastLeader.get();
         if (leader != null) {
-            transport.send(leader.address(), Service.COORDINATOR, new Label(run, self, 0), packet);
+            transport.send(leader.address(), Service.COORDINATOR, new Label(runTag, self, 0), packet);
         }
     }
 }

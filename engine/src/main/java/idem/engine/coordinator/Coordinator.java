@@ -344,8 +344,7 @@ public final class Coordinator {
     }
 
     private void startAfresh(Known now, Report.CheckpointLost lost) {
-        List<ShardRecord> shards = now.state.course().shards();
-        if (!admitted().isEmpty() && shards.get(lost.shard()).owner().incarnation() == lost.incarnation()) {
+        if (!admitted().isEmpty() && now.state.course().isCurrent(lost.shard(), lost.incarnation())) {
             move(now.state.course(), movesOf(now.rebalancer.deal(admitted()), RunCommand.Cause.LOST_CHECKPOINT));
         }
     }

@@ -38,6 +38,11 @@ public record Course(
         return shards.stream().mapToInt(shard -> shard.owner().node()).toArray();
     }
 
+    /** Says whether there is such a shard, and that copy of it is not fenced off. */
+    public boolean isCurrent(int shard, int incarnation) {
+        return shard >= 0 && shard < shards.size() && shards.get(shard).owner().incarnation() == incarnation;
+    }
+
     Course reassign(RunCommand.Reassign command) {
         boolean afresh = command.cause() == RunCommand.Cause.LOST_CHECKPOINT;
         if (command.epoch() != epoch || (afresh && command.moves().size() != shards.size())) {

@@ -66,19 +66,20 @@ public record RunState(
                 error);
     }
 
-    /** Returns the state after {@code command}. Nothing changes a run that has stopped. */
+    /**
+     * Returns the state after {@code command}. Nothing changes a run that has stopped. It never throws, since every voter
+     * would do so, at every replay of the log.
+     */
     public RunState apply(RunCommand command) {
         if (phase != Phase.RUNNING) {
             return this;
         }
-        return switch (command) {
-            case RunCommand.Reassign reassign -> with(course.reassign(reassign), results);
-            case RunCommand.Commit commit -> with(course.commit(commit), results);
-            case RunCommand.Save save -> save(save);
-            case RunCommand.Finish finish -> stop(Phase.FINISHED, finish.outcome(), "");
-            case RunCommand.Fail fail -> stop(Phase.FAILED, null, fail.why());
-            case RunCommand.Cancel _ -> stop(Phase.CANCELLED, null, "");
-        };
+        try {
+            return after(command);
+        } catch (RuntimeException _) {
+            String kind = command.getClass().getSimpleName();
+            return stop(Phase.FAILED, null, "its log has a " + kind + " that does not fit it, which is a bug in Idem");
+        }
     }
 
     public int recoveries() {
@@ -110,8 +111,19 @@ public record RunState(
         return blobs;
     }
 
+    private RunState after(RunCommand command) {
+        return switch (command) {
+            case RunCommand.Reassign reassign -> with(course.reassign(reassign), results);
+            case RunCommand.Commit commit -> with(course.commit(commit), results);
+            case RunCommand.Save save -> save(save);
+            case RunCommand.Finish finish -> stop(Phase.FINISHED, finish.outcome(), "");
+            case RunCommand.Fail fail -> stop(Phase.FAILED, null, fail.why());
+            case RunCommand.Cancel _ -> stop(Phase.CANCELLED, null, "");
+        };
+    }
+
     private RunState save(RunCommand.Save command) {
-        if (course.shards().get(command.shard()).owner().incarnation() != command.incarnation()) {
+        if (!course.isCurrent(command.shard(), command.incarnation())) {
             return this;
         }
         Map<String, SavedResult> offered = new HashMap<>();
