@@ -1,6 +1,7 @@
 package idem.api;
 
 import java.util.Objects;
+
 /**
  * Thrown by {@link Future#get} when the request threw. Exceptions are not values, so only the class name and message of
  * the original travel. If this exception escapes a request in turn, they are passed on unchanged.

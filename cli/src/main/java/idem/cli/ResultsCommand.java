@@ -1,6 +1,5 @@
 package idem.cli;
 
-import idem.engine.run.StoredOutcome;
 import idem.cli.manifest.Manifest;
 import idem.cli.report.RecoveryReport;
 import idem.cli.report.ResultsReport;
@@ -13,7 +12,7 @@ import idem.cluster.protocol.RunStatus;
 import idem.cluster.recovery.FoundRun;
 import idem.engine.ports.BlobRef;
 import idem.engine.run.SavedResult;
-import idem.engine.wire.RecordCodec;
+import idem.engine.run.StoredOutcome;
 import idem.verifier.outcome.Outcome;
 import java.io.IOException;
 import java.nio.file.Path;

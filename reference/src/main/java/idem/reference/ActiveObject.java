@@ -1,6 +1,5 @@
 package idem.reference;
 
-import idem.verifier.outcome.Thrown;
 import idem.api.Future;
 import idem.api.Merged;
 import idem.api.RequestFailedException;
@@ -12,6 +11,7 @@ import idem.api.spi.NamedFuture;
 import idem.api.spi.Ready;
 import idem.verifier.outcome.Failure;
 import idem.verifier.outcome.History;
+import idem.verifier.outcome.Thrown;
 import idem.verifier.outcome.Wait;
 import idem.verifier.program.ObjectIds;
 import idem.verifier.program.WiredActivity;

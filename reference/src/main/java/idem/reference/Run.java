@@ -1,11 +1,10 @@
 package idem.reference;
 
-import idem.verifier.outcome.Thrown;
-import java.util.concurrent.atomic.AtomicReference;
 import idem.api.spi.NamedFuture;
 import idem.reference.Reference.ResultSink;
 import idem.reference.Reference.Served;
 import idem.verifier.outcome.Outcome;
+import idem.verifier.outcome.Thrown;
 import idem.verifier.program.CheckedProgram;
 import idem.verifier.program.ObjectIds;
 import idem.verifier.program.WiredObject;
@@ -24,6 +23,7 @@ import java.util.Objects;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.stream.Stream;

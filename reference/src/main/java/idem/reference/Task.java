@@ -1,10 +1,10 @@
 package idem.reference;
 
-import idem.verifier.outcome.Thrown;
-import idem.api.RequestFailedException;
 import idem.api.Future;
+import idem.api.RequestFailedException;
 import idem.api.spi.Activity;
 import idem.api.spi.TaskActivity;
+import idem.verifier.outcome.Thrown;
 import idem.verifier.runtime.Exceptions;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -30,7 +30,8 @@ record Task(Function<@Nullable Object, ?> function, Words argument, Promise<?> p
             return Encoder.value(Future.of(function.apply(new Decoder(argument).value())));
         } catch (Throwable thrown) {
             RequestFailedException failed = Exceptions.summary(thrown);
-            run.threw(Thrown.byTask(promise.caller(), callerName, promise.number(), String.valueOf(failed.getMessage())));
+            run.threw(
+                    Thrown.byTask(promise.caller(), callerName, promise.number(), String.valueOf(failed.getMessage())));
             return Encoder.failure(failed);
         }
     }

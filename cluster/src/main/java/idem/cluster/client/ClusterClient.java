@@ -1,6 +1,5 @@
 package idem.cluster.client;
 
-import idem.engine.run.StoredOutcome;
 import idem.cluster.ledger.InputHashes;
 import idem.cluster.ledger.NodeRecord;
 import idem.cluster.ledger.Origin;
@@ -20,8 +19,8 @@ import idem.engine.ports.BlobRef;
 import idem.engine.run.Phase;
 import idem.engine.run.RunState;
 import idem.engine.run.SavedResult;
+import idem.engine.run.StoredOutcome;
 import idem.engine.trace.RunTrace;
-import idem.engine.wire.RecordCodec;
 import idem.verifier.outcome.Outcome;
 import idem.verifier.program.CheckedProgram;
 import java.io.IOException;

@@ -1,6 +1,5 @@
 package idem.cluster.leader;
 
-import idem.cluster.transport.RunTag;
 import idem.cluster.ledger.Entry;
 import idem.cluster.ledger.Ledger;
 import idem.cluster.ledger.NodeRecord;
@@ -8,6 +7,7 @@ import idem.cluster.ledger.RunRecord;
 import idem.cluster.time.Loop;
 import idem.cluster.transport.Address;
 import idem.cluster.transport.Build;
+import idem.cluster.transport.RunTag;
 import idem.engine.coordinator.Coordinator;
 import idem.engine.ports.Member;
 import idem.engine.run.Progress;
@@ -85,7 +85,8 @@ final class Coordinators {
     /** May be called from any thread. */
     void accused(Set<Integer> nodes) {
         execute(() -> List.copyOf(byRun.entrySet())
-                .forEach(run -> guarded(run.getKey(), () -> run.getValue().coordinator().accused(nodes))));
+                .forEach(run ->
+                        guarded(run.getKey(), () -> run.getValue().coordinator().accused(nodes))));
     }
 
     Progress progress(long run) {

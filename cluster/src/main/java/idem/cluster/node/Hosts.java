@@ -1,6 +1,5 @@
 package idem.cluster.node;
 
-import idem.cluster.transport.RunTag;
 import idem.cluster.leader.RunPorts;
 import idem.cluster.ledger.NodeRecord;
 import idem.cluster.membership.Membership;
@@ -10,6 +9,7 @@ import idem.cluster.protocol.View;
 import idem.cluster.store.BlobStore;
 import idem.cluster.transport.Address;
 import idem.cluster.transport.Label;
+import idem.cluster.transport.RunTag;
 import idem.cluster.transport.Transport;
 import idem.engine.insight.HostView;
 import idem.engine.ports.BlobRef;
@@ -75,7 +75,9 @@ final class Hosts implements AutoCloseable {
             connectionReset(view.leader().address());
         }
         view.identities().forEach(store::identify);
-        view.plans().forEach((run, plan) -> byRun.computeIfAbsent(run, _ -> start(Objects.requireNonNull(tags.get(run)), plan)));
+        view.plans()
+                .forEach((run, plan) ->
+                        byRun.computeIfAbsent(run, _ -> start(Objects.requireNonNull(tags.get(run)), plan)));
         lastRun = view.lastRun();
         List<Early> waiting = List.copyOf(early);
         early.clear();

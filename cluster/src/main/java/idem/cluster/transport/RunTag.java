@@ -15,7 +15,8 @@ public final class RunTag {
     private RunTag() {}
 
     public static long of(long run, String identity) {
-        long hash = UUID.nameUUIDFromBytes(identity.getBytes(StandardCharsets.UTF_8)).getLeastSignificantBits();
+        long hash = UUID.nameUUIDFromBytes(identity.getBytes(StandardCharsets.UTF_8))
+                .getLeastSignificantBits();
         return hash << Integer.SIZE | run;
     }
 

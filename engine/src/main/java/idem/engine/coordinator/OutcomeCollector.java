@@ -1,6 +1,5 @@
 package idem.engine.coordinator;
 
-import idem.verifier.outcome.Thrown;
 import idem.engine.ports.Network;
 import idem.engine.protocol.Direction;
 import idem.engine.protocol.Report;
@@ -9,6 +8,7 @@ import idem.verifier.outcome.Children;
 import idem.verifier.outcome.Failure;
 import idem.verifier.outcome.History;
 import idem.verifier.outcome.Outcome;
+import idem.verifier.outcome.Thrown;
 import idem.verifier.outcome.Wait;
 import java.util.ArrayList;
 import java.util.Comparator;

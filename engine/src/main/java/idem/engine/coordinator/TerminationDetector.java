@@ -1,11 +1,11 @@
 package idem.engine.coordinator;
 
-import org.jspecify.annotations.Nullable;
-import java.util.List;
-import idem.engine.run.SavedResult;
-import idem.engine.protocol.Publications;
 import idem.engine.protocol.Census;
+import idem.engine.protocol.Publications;
 import idem.engine.run.RunCommand;
+import idem.engine.run.SavedResult;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Decides from consecutive epochs whether a run has stopped moving.

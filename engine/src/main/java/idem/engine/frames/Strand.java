@@ -1,7 +1,7 @@
 package idem.engine.frames;
 
-import idem.verifier.runtime.MachineFailures;
 import idem.verifier.program.Stacks;
+import idem.verifier.runtime.MachineFailures;
 import java.util.Objects;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;

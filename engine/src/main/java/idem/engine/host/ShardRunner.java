@@ -436,7 +436,10 @@ final class ShardRunner implements Driver, Contention.Contender {
     }
 
     private boolean keepsWorkerForTasks(Shard running) {
-        return workers.work() == Work.TASKS && successor == null && !dismissed && workers.isStillOldest(running.demand(!paused));
+        return workers.work() == Work.TASKS
+                && successor == null
+                && !dismissed
+                && workers.isStillOldest(running.demand(!paused));
     }
 
     private static long extraSlices(Shard running) {

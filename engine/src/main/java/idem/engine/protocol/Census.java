@@ -15,6 +15,11 @@ public record Census(long activity, long busy, long held, long imbalance, Public
     public static final Census IN_FLIGHT = new Census(0, 1, 0, 0, Publications.NONE);
 
     public Census plus(Census other) {
-        return new Census(activity + other.activity, busy + other.busy, held + other.held, imbalance + other.imbalance, published.plus(other.published));
+        return new Census(
+                activity + other.activity,
+                busy + other.busy,
+                held + other.held,
+                imbalance + other.imbalance,
+                published.plus(other.published));
     }
 }

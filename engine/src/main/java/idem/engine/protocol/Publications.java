@@ -22,7 +22,9 @@ public record Publications(long count, long digest) {
     }
 
     public static Publications of(List<SavedResult> saved) {
-        return saved.stream().map(result -> of(result.name(), result.blob().sha256())).reduce(NONE, Publications::plus);
+        return saved.stream()
+                .map(result -> of(result.name(), result.blob().sha256()))
+                .reduce(NONE, Publications::plus);
     }
 
     public Publications plus(Publications other) {
@@ -30,7 +32,9 @@ public record Publications(long count, long digest) {
     }
 
     private static Publications of(String name, String contentSha256) {
-        return new Publications(1, ByteBuffer.wrap(sha256((contentSha256 + name).getBytes(UTF_8))).getLong());
+        return new Publications(
+                1,
+                ByteBuffer.wrap(sha256((contentSha256 + name).getBytes(UTF_8))).getLong());
     }
 
     private static byte[] sha256(byte[] bytes) {

@@ -42,7 +42,9 @@ public final class Findings {
                 .mapToInt(object -> (int) object.id)
                 .toArray();
         return new Report.Ended(
-                shard, ids, new Outcome(histories, children, population.requestsByMethod(), failures, waits, population.thrown));
+                shard,
+                ids,
+                new Outcome(histories, children, population.requestsByMethod(), failures, waits, population.thrown));
     }
 
     static @Nullable Wait waitOf(ActiveObject object, LoadedProgram program) {

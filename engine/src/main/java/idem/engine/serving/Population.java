@@ -1,7 +1,7 @@
 package idem.engine.serving;
 
-import idem.verifier.outcome.Thrown;
 import static java.util.Objects.requireNonNull;
+
 import idem.engine.calls.PlainReader;
 import idem.engine.calls.Protocol;
 import idem.engine.channels.Channel;
@@ -13,6 +13,7 @@ import idem.engine.futures.FutureTable;
 import idem.engine.plan.LoadedProgram;
 import idem.engine.trace.Tracer;
 import idem.verifier.outcome.Children;
+import idem.verifier.outcome.Thrown;
 import idem.verifier.program.ObjectIds;
 import java.util.ArrayDeque;
 import java.util.Collection;

@@ -1,15 +1,15 @@
 package idem.engine.serving;
 
-import idem.verifier.outcome.Thrown;
-import idem.engine.wire.RecordCodec;
 import static java.util.Objects.requireNonNull;
 
 import idem.engine.futures.CellWriter;
 import idem.engine.snapshot.Externals;
 import idem.engine.snapshot.ImageReader;
 import idem.engine.snapshot.ImageWriter;
+import idem.engine.wire.RecordCodec;
 import idem.verifier.outcome.Children;
 import idem.verifier.outcome.Failure;
+import idem.verifier.outcome.Thrown;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;

@@ -1,6 +1,5 @@
 package idem.engine.serving;
 
-import idem.verifier.outcome.Thrown;
 import static java.util.Objects.requireNonNull;
 
 import idem.api.RequestFailedException;
@@ -16,6 +15,7 @@ import idem.engine.channels.Post;
 import idem.engine.frames.Strand;
 import idem.verifier.heap.RawFields;
 import idem.verifier.outcome.Failure;
+import idem.verifier.outcome.Thrown;
 import idem.verifier.runtime.Exceptions;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
@@ -304,7 +304,8 @@ public final class Server {
                 roundTrip.replace(object);
             }
         } else if (future >= 0) {
-            WordList reply = failure == null ? encodeResult(object, method, result) : encodeFailure(object, method, failure);
+            WordList reply =
+                    failure == null ? encodeResult(object, method, result) : encodeFailure(object, method, failure);
             object.history = Fold.words(Fold.of(object.history, REPLY), reply.array(), 0, reply.size());
             post.outbox(new Channel(object.id, sender, true)).reply(future, reply);
         } else if (failure != null) {

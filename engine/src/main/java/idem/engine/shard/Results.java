@@ -1,7 +1,7 @@
 package idem.engine.shard;
 
-import idem.engine.protocol.Publications;
 import idem.engine.ports.BlobRef;
+import idem.engine.protocol.Publications;
 import idem.engine.protocol.Report;
 import idem.engine.run.SavedResult;
 import idem.engine.snapshot.ImageReader;

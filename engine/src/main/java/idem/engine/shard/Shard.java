@@ -546,7 +546,11 @@ public final class Shard {
         sweeper.checkpoint(population::isAlive);
 
         var census = new Census(
-                activity(), population.awake() + tasks.size() + results.unsaved(), population.held(), post.imbalance(), results.published());
+                activity(),
+                population.awake() + tasks.size() + results.unsaved(),
+                population.held(),
+                post.imbalance(),
+                results.published());
         long endNs = world.nanoClock().getAsLong();
         Report.Usage usage = meter.checkpoint(endNs, endNs - startNs, image.heapBytes(), remotePackets());
         enteredNs = endNs;

@@ -1,9 +1,8 @@
 package idem.engine.tasks;
 
-import idem.engine.calls.Values;
-import java.util.function.BiConsumer;
 import static java.util.Objects.requireNonNull;
 
+import idem.engine.calls.Values;
 import idem.engine.futures.Cell;
 import idem.engine.futures.FutureName;
 import idem.engine.futures.FutureTable;
@@ -14,6 +13,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.SequencedMap;
 import java.util.TreeSet;
+import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**

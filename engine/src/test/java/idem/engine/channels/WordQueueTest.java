@@ -101,6 +101,47 @@ class WordQueueTest {
         assertThat(savedAfter(0)).isEqualTo(queued);
     }
 
+    @Test
+    void requestsAreCountedWhereTheyLie() {
+        var random = new Random(2);
+        long expected = 0;
+        for (int piece = 1; piece <= 200; piece++) {
+            var words = new WordBuffer();
+            for (int group = random.nextInt(6); group >= 0; group--) {
+                expected += putEntries(words, random);
+            }
+            var out = new ByteSink();
+            EntryCodec.pack(words.array(), words.size(), out);
+            queue.append(new Piece(new SharedBytes(out.toArray(), 0, out.size(), readers), words.size(), 0));
+
+            assertThat(queue.countRequests()).isEqualTo(expected);
+            assertThat(readers).as("pieces that are still packed").hasValue(piece);
+        }
+        assertThat(queue.load()).isTrue();
+        assertThat(queue.countRequests()).isEqualTo(expected);
+    }
+
+    /** Puts a run, or some entries that are alike, and returns how many requests that is. */
+    private static int putEntries(WordBuffer words, Random random) {
+        int count = 1 + random.nextInt(random.nextBoolean() ? 4 : 300);
+        int stride = 1 + random.nextInt(40);
+        int kind = random.nextInt(5);
+        if (kind < 2) {
+            words.putInt(Entry.runHeader(1, stride, kind == 1)).putInt(count * stride + 2 * kind);
+            random.ints(count * stride + 2L * kind).forEach(words::putInt);
+            return count;
+        }
+        for (int i = 0; i < count; i++) {
+            if (kind == 2) {
+                words.putInt(Entry.LONG << 16 | 1).putInt(stride);
+            } else {
+                words.putInt(stride << 16 | (kind == 3 ? 1 : Entry.MARK));
+            }
+            random.ints(stride, 0, 1000).forEach(words::putInt);
+        }
+        return kind == 4 ? 0 : count;
+    }
+
     private int[] run(int method, int count) {
         int[] run = new int[2 + count];
         run[0] = Entry.runHeader(method, 1, false);

@@ -1,11 +1,19 @@
 package idem.engine.futures;
 
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import idem.engine.calls.Values;
+import idem.engine.calls.WordList;
+import idem.engine.snapshot.ImageReader;
+import idem.engine.snapshot.ImageWriter;
 import idem.engine.wire.WordBuffer;
 import idem.engine.wire.WordCursor;
+import idem.verifier.heap.StaticObjects;
+import java.util.Arrays;
 import java.util.List;
+import java.util.Set;
+import java.util.TreeMap;
 import org.junit.jupiter.api.Test;
 
 class FutureTableTest {
@@ -26,6 +34,41 @@ class FutureTableTest {
 
         assertThat(read).containsExactly(known);
         assertThat(known.origin()).isEqualTo(origin);
+    }
+
+    /** A paged graph names an array that its object has dropped until it is next swept, which may be just after a restore. */
+    @Test
+    void theHolderOfABlankArrayRunsThoughAnImageNoLongerNamesIt() {
+        FutureTable home = table(true);
+        var reply = new WordList();
+        home.values().write(new int[1000], reply);
+        home.keepForOthers(NAME, Arrays.copyOf(reply.array(), reply.size()));
+        Cell filled = requireNonNull(home.settled(NAME));
+        var statics = StaticObjects.of(new TreeMap<>(), FutureTableTest.class.getClassLoader());
+        var image = new ImageWriter(statics);
+        image.writeLong(NAME.caller());
+        image.writeLong(NAME.number());
+        image.writeInt(0);
+        FutureTable before = table(false);
+        CellWriter held = CellWriter.forCheckpointOf(before);
+        held.add(take(before, filled));
+        before.save(image, held, null);
+
+        FutureTable restored = table(false);
+        var in = new ImageReader(statics, List.of(image.finish().blob()));
+        var _ = restored.borrowed().read(1, int.class, 1000, in);
+        restored.restore(in);
+        Set<FutureName> pinned = restored.save(new ImageWriter(statics), CellWriter.forCheckpointOf(restored), null);
+        assertThat(restored.borrowed().areFilled(1, () -> {})).isFalse();
+        var _ = take(restored, filled);
+
+        assertThat(restored.borrowed().areFilled(1, () -> {})).isTrue();
+        assertThat(pinned).containsExactly(NAME);
+    }
+
+    private static Cell take(FutureTable table, Cell large) {
+        Parcel parcel = Parcel.ofLarge(large, 0, new byte[0]);
+        return table.absorb(new WordCursor(parcel.contents()), parcel.largeValue())[0];
     }
 
     private static FutureTable table(boolean home) {

@@ -5,7 +5,9 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /** The simulated machines and all that joins them, with one run submitted. */
 final class Cluster {
@@ -31,6 +33,10 @@ final class Cluster {
 
     /** Whether a worker that is woken gets the core at once, before whoever woke it goes on. */
     boolean eager;
+
+    /** What befalls a worker when it next reads its clock, if anything does. */
+    @Nullable
+    Consumer<Node> midSlice;
 
     private int disks;
 

@@ -11,6 +11,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Deque;
 import java.util.List;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** One life of one process: a production host, with the clock, workers and network that it is handed. */
@@ -89,6 +90,15 @@ final class Node implements Network, Threads {
     }
 
     long nanoTime() {
+        Consumer<Node> mishap = cluster.midSlice;
+        if (working && mishap != null) {
+            working = false;
+            try {
+                mishap.accept(this);
+            } finally {
+                working = true;
+            }
+        }
         clockNs = Math.max(clockNs, timeline.nowNs()) + (working ? dice.upTo(cluster.conditions.clockStepNs()) : 1);
         return originNs + clockNs;
     }

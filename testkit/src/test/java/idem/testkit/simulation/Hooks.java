@@ -33,6 +33,14 @@ public final class Hooks {
         return word > 1_000 && word < 100_000 ? 0 : word;
     }
 
+    /** Fails an allocation, if it is made on behalf of an operator who is looking at the run. */
+    public static void noMemoryForLooking() {
+        if (StackWalker.getInstance()
+                .walk(frames -> frames.anyMatch(frame -> frame.getMethodName().equals("glance")))) {
+            throw new OutOfMemoryError("simulated");
+        }
+    }
+
     public static Map<Integer, List<Long>> noLayers() {
         return Map.of();
     }

@@ -1,6 +1,5 @@
 package idem.verifier.code;
 
-import idem.verifier.rewrite.UnknownLines;
 import idem.verifier.classes.Findings;
 import idem.verifier.classes.Hierarchy;
 import idem.verifier.classes.Libraries;
@@ -15,6 +14,7 @@ import idem.verifier.rewrite.KernelCall;
 import idem.verifier.rewrite.Rewriter;
 import idem.verifier.rewrite.SharedReads;
 import idem.verifier.rewrite.StaticAccess;
+import idem.verifier.rewrite.UnknownLines;
 import idem.verifier.rewrite.WaitGuards;
 import java.util.List;
 import java.util.SortedMap;

@@ -1,0 +1,102 @@
+package idem.engine.coordinator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import idem.engine.ports.BlobRef;
+import idem.engine.ports.Blobs;
+import idem.engine.ports.Member;
+import idem.engine.ports.Network;
+import idem.engine.protocol.Direction;
+import idem.engine.protocol.Report;
+import idem.engine.run.Course;
+import idem.engine.run.Phase;
+import idem.engine.run.RunCommand;
+import idem.engine.run.RunState;
+import idem.engine.run.SavedResult;
+import idem.engine.wire.PacketKind;
+import java.lang.reflect.Proxy;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+class SavingTest {
+    private static final BlobRef BLOB = new BlobRef("ab", 1, List.of(0));
+    private static final List<SavedResult> RESULTS = List.of(new SavedResult("sum", BLOB));
+    private static final Blobs UNUSED =
+            (Blobs) Proxy.newProxyInstance(Blobs.class.getClassLoader(), new Class<?>[] {Blobs.class}, (_, _, _) -> {
+                throw new AssertionError("nothing here is stored");
+            });
+
+    private final List<Direction> told = new ArrayList<>();
+    private final Coordinator coordinator = new Coordinator(new Listening(), UNUSED, this::apply, () -> 0);
+    private RunState state = RunState.submitted(BLOB, List.of(), 1);
+
+    @BeforeEach
+    void place() {
+        moveTo(0);
+    }
+
+    @Test
+    void theOwnerIsToldOnceItsResultsAreSaved() {
+        publish(0, Course.FIRST_INCARNATION);
+        assertThat(state.results()).isEqualTo(RESULTS);
+        assertThat(told).containsExactly(new Direction.Saved(0, Course.FIRST_INCARNATION, "sum"));
+    }
+
+    /** It would drop them, and its successor may yet start from a checkpoint that it takes after that. */
+    @Test
+    void anOwnerThatIsFencedOffIsNotToldSo() {
+        moveTo(1);
+        publish(0, Course.FIRST_INCARNATION);
+        assertThat(state.results()).isEmpty();
+        assertThat(told).isEmpty();
+    }
+
+    @Test
+    void resultsOfAShardThatTheRunLacksAreIgnored() {
+        publish(7, Course.FIRST_INCARNATION);
+        assertThat(state.phase()).isEqualTo(Phase.RUNNING);
+        assertThat(state.results()).isEmpty();
+        assertThat(told).isEmpty();
+    }
+
+    @Test
+    void aCommandThatDoesNotFitFailsItsRunAndNotTheVoters() {
+        var empty = new RunCommand.Commit(state.course().epoch(), List.of(), RunCommand.Verdict.MOVING);
+        assertThat(state.apply(empty).phase()).isEqualTo(Phase.FAILED);
+    }
+
+    private void moveTo(int node) {
+        var move = new RunCommand.Move(0, node, RunCommand.Cause.PLACEMENT);
+        state = state.apply(new RunCommand.Reassign(state.course().epoch(), List.of(move)));
+        update();
+    }
+
+    private void publish(int shard, int incarnation) {
+        coordinator.receive(0, new Report.Published(shard, incarnation, RESULTS, List.of()).toPacket());
+        update();
+    }
+
+    private void update() {
+        coordinator.update(state, List.of(new Member(0, 0, 0, 1, true, false), new Member(1, 1, 1, 1, true, false)));
+    }
+
+    private CompletableFuture<?> apply(RunCommand command) {
+        state = state.apply(command);
+        return CompletableFuture.completedFuture(null);
+    }
+
+    private final class Listening implements Network {
+        @Override
+        public void toHost(int node, byte[] packet) {
+            if (Direction.CODEC.decode(PacketKind.body(packet)) instanceof Direction.Saved saved) {
+                told.add(saved);
+            }
+        }
+
+        @Override
+        public void toCoordinator(byte[] packet) {}
+    }
+}
