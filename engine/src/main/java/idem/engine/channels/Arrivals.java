@@ -1,5 +1,6 @@
 package idem.engine.channels;
 
+import idem.engine.futures.Sightings;
 import idem.engine.futures.Cell;
 import idem.engine.futures.Pin;
 import idem.engine.futures.Subscriptions;
@@ -81,6 +82,7 @@ public final class Arrivals {
                 case Dispatch.CREDIT -> post.credited(Channel.read(in), in.getLong());
                 case Dispatch.FORGET -> post.forgetInbox(Channel.read(in));
                 case Dispatch.PIN -> pin(fromShard, in);
+                case Dispatch.SIGHTING -> post.futures().hear(Sightings.Sighting.read(in));
                 default -> throw new MalformedException("a batch holds an unknown note");
             }
         }

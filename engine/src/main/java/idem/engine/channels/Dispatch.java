@@ -1,5 +1,6 @@
 package idem.engine.channels;
 
+import idem.engine.futures.Sightings;
 import idem.engine.futures.Cell;
 import idem.engine.futures.FutureName;
 import idem.engine.futures.Pin;
@@ -20,6 +21,7 @@ import org.jspecify.annotations.Nullable;
  * CREDIT   channel, limit
  * FORGET   channel
  * PIN      as Pin writes it
+ * SIGHTING name, hash
  * </pre>
  *
  * {@link Arrivals} applies them. Applying any item twice is harmless.
@@ -28,6 +30,7 @@ public final class Dispatch {
     static final int CREDIT = 1;
     static final int FORGET = 2;
     static final int PIN = 3;
+    static final int SIGHTING = 4;
 
     private static final int BATCH_BYTES = 128 << 10;
 
@@ -109,6 +112,10 @@ public final class Dispatch {
 
     public void pin(int home, Pin pin) {
         pin.write(to(home).note(PIN));
+    }
+
+    public void sighting(int home, Sightings.Sighting sighting) {
+        sighting.write(to(home).note(SIGHTING));
     }
 
     public boolean isEmpty() {

@@ -125,6 +125,10 @@ public final class Cell extends NamedFuture<Object> {
         large = reply.length > MOST_INLINE_WORDS;
     }
 
+    ValueDivergence divergence() {
+        return new ValueDivergence(method.isEmpty() ? "a future" : origin());
+    }
+
     void hurry() {
         if (producer != null) {
             producer.hurry();

@@ -1,5 +1,6 @@
 package idem.engine.futures;
 
+import java.util.Arrays;
 import idem.engine.calls.Values;
 import idem.engine.snapshot.ImageReader;
 import idem.engine.snapshot.ImageWriter;
@@ -27,6 +28,7 @@ public final class FutureTable {
     private final Map<FutureName, Cell> cells = new HashMap<>();
     private final RecentCells recent = new RecentCells();
     private final BorrowedArrays borrowed = new BorrowedArrays(this);
+    private final Sightings sightings = new Sightings();
 
     /** Hears of changes that other shards may care about. */
     public interface Listener {
@@ -89,6 +91,7 @@ public final class FutureTable {
                 earlier.escaped = true;
                 settle(earlier, cell.words, cell.nested, cell.forward);
             }
+            sightings.compare(cell);
             listener.available(cell);
         }
     }
@@ -158,6 +161,16 @@ public final class FutureTable {
         return borrowed;
     }
 
+    public Sightings sightings() {
+        return sightings;
+    }
+
+    /** Takes what another shard saw of one of this shard's futures, before this copy started. */
+    public void hear(Sightings.Sighting sighting) {
+        sightings.hear(sighting);
+        sightings.compare(settled(sighting.name()));
+    }
+
     public boolean isWanted(FutureName name) {
         Cell cell = cells.get(name);
         return cell != null && !isHomeOf(cell) && !cell.isSettled() && !cell.dormant;
@@ -175,6 +188,7 @@ public final class FutureTable {
      * @return the large values that this shard may still read or pass on, and that their homes must therefore keep
      */
     public Set<FutureName> save(ImageWriter out, CellWriter held, @Nullable DeferredValues deferred) {
+        sightings.compareAll(this::settled);
         var flags = new WordBuffer();
         List<Cell> fresh = new ArrayList<>();
         cells.forEach((name, cell) -> {
@@ -207,6 +221,7 @@ public final class FutureTable {
         // Each is an array by itself, so that its chunks stay the same whatever comes before it.
         held.attached().forEach(words -> out.writeInts(words, 0, words.length));
         out.writeInts(flags.array(), 0, flags.size());
+        sightings.write(out, deferred == null);
         releaseAllBut(held.largeInUse());
         return held.largeInUse();
     }
@@ -228,6 +243,7 @@ public final class FutureTable {
             cells.put(cell.name(), cell);
         }
         cells.values().removeIf(FutureTable::isDone);
+        sightings.read(in);
     }
 
     /** Returns this shard's own future of that name, if it is settled and still kept. */
@@ -346,6 +362,10 @@ public final class FutureTable {
     @SuppressWarnings("ReferenceEquality") // Two cells may have one name.
     private void settle(Cell cell, int @Nullable [] words, Cell[] nested, @Nullable Cell forward) {
         if (cell.isSettled()) {
+            int[] known = words == null ? null : cell.end().words;
+            if (known != null && !Arrays.equals(known, words)) {
+                throw cell.divergence();
+            }
             return;
         }
         cell.forward = forward == null ? null : forward.end();
@@ -355,8 +375,12 @@ public final class FutureTable {
         }
         cell.wakeWaiters();
         if (isHome.test(cell.caller())) {
+            sightings.compare(cell);
             listener.available(cell);
             return;
+        }
+        if (words != null) {
+            sightings.see(cell.name(), words);
         }
         recent.offer(cell);
         if (cells.get(cell.name()) == cell) {

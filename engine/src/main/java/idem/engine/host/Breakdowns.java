@@ -1,5 +1,6 @@
 package idem.engine.host;
 
+import idem.engine.futures.ValueDivergence;
 import idem.verifier.runtime.Exceptions;
 import java.lang.System.Logger.Level;
 
@@ -24,6 +25,10 @@ final class Breakdowns {
         }
         if (thrown instanceof StackOverflowError) {
             return "a node ran out of stack" + where + "; recurse less deeply, or hand the work to children";
+        }
+        if (thrown instanceof ValueDivergence) {
+            return thrown.getMessage()
+                    + "; the program or a machine is not deterministic, and nothing more will be published";
         }
         LOG.log(Level.ERROR, "a shard broke down", thrown);
         return "a shard broke down" + where + ": " + thrown + "; the node's log has the details";

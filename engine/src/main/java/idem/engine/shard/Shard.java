@@ -1,5 +1,8 @@
 package idem.engine.shard;
 
+import idem.engine.run.Owner;
+import java.util.function.IntPredicate;
+import java.util.BitSet;
 import static java.util.function.Predicate.not;
 
 import idem.engine.channels.Arrivals;
@@ -96,6 +99,7 @@ public final class Shard {
     private volatile Occupation.Stage stage = Occupation.Stage.MESSAGES;
     private volatile long moveStallNs;
     private Direction.Standing standing;
+    private List<Owner> owners;
     private boolean inTasks;
     private long enteredNs;
     /** In all, the time that went on what had come, before a slice or without one. */
@@ -117,6 +121,7 @@ public final class Shard {
         this.driver = driver;
         LoadedProgram program = world.program();
         standing = outlook.standing();
+        owners = outlook.owners();
         tracer = new Tracer(world.trace(), program, driver.birth(), this::latestObject);
         links = new Links(
                 index,
@@ -181,6 +186,8 @@ public final class Shard {
         interims.observe(0, layers.get(in.chain().length() - 1).lengthBytes());
         meter.inherit(replayNs);
         begin();
+        // Any home may have gone back with it.
+        tellOfSightings(_ -> true);
     }
 
     public void enter() {
@@ -225,6 +232,7 @@ public final class Shard {
             if (checkpoints.close(next.committed())) {
                 links.commit();
                 subscriptions.commit(next.committed(), futures);
+                futures.sightings().commit();
                 sweeper.commit();
                 population.commit();
                 meter.commit();
@@ -232,6 +240,10 @@ public final class Shard {
             }
             links.follow(outlook.owners());
             post.allowSlack(next.slackWords());
+            if (!outlook.owners().equals(owners)) {
+                tellOfSightings(home -> !outlook.owners().get(home).equals(owners.get(home)));
+                owners = outlook.owners();
+            }
         }
         standing = next;
     }
@@ -532,6 +544,8 @@ public final class Shard {
     private void checkpoint(int epoch) {
         long startNs = world.nanoClock().getAsLong();
         tracer.begin(WaitKind.CHECKPOINT, startNs);
+        tellOfSightings(_ -> false);
+        futures.sightings().checkpoint();
         dispatch.flush();
         links.flush();
         subscriptions.checkpoint(futures);
@@ -615,6 +629,12 @@ public final class Shard {
         List<FutureName> own =
                 links.unsettledInFlight(epoch).stream().filter(this::isHomeOf).toList();
         Pin.covering(own, epoch, _ -> false).forEach(subscriptions::pin);
+    }
+
+    private void tellOfSightings(IntPredicate hasRestarted) {
+        var homes = new BitSet();
+        IntStream.range(0, owners.size()).filter(hasRestarted).forEach(homes::set);
+        futures.sightings().tell(homes, world.program()::shardOf, dispatch::sighting);
     }
 
     private boolean isHomeOf(FutureName name) {

@@ -10,6 +10,9 @@ import java.util.Map;
 
 /** What patched code calls. Each patched copy of Idem has a copy of this class, and so of its fields. */
 public final class Hooks {
+    /** A number that nothing but a test's program sends. */
+    static final long MARK = 0x1234_5678_9ABCL;
+
     static final Coverage REACHED = new Coverage();
     static volatile int skew;
 
@@ -26,6 +29,14 @@ public final class Hooks {
 
     public static long skewed(long x) {
         return x + skew;
+    }
+
+    public static long skewedMark(long x) {
+        return x == MARK ? skewed(x) : x;
+    }
+
+    public static String skewedName(String name) {
+        return name + "x".repeat(skew);
     }
 
     /** Puts a loop's counter back once it has got some way. */
