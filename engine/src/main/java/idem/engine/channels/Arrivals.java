@@ -1,8 +1,8 @@
 package idem.engine.channels;
 
-import idem.engine.futures.Sightings;
 import idem.engine.futures.Cell;
 import idem.engine.futures.Pin;
+import idem.engine.futures.Sightings;
 import idem.engine.futures.Subscriptions;
 import idem.engine.links.Header;
 import idem.engine.links.Links;

@@ -1,9 +1,9 @@
 package idem.engine.channels;
 
-import idem.engine.futures.Sightings;
 import idem.engine.futures.Cell;
 import idem.engine.futures.FutureName;
 import idem.engine.futures.Pin;
+import idem.engine.futures.Sightings;
 import idem.engine.links.Links;
 import idem.engine.trace.Cause;
 import idem.engine.trace.Tracer;

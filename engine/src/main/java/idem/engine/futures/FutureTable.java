@@ -1,12 +1,12 @@
 package idem.engine.futures;
 
-import java.util.Arrays;
 import idem.engine.calls.Values;
 import idem.engine.snapshot.ImageReader;
 import idem.engine.snapshot.ImageWriter;
 import idem.engine.wire.WordBuffer;
 import idem.engine.wire.WordCursor;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;

@@ -18,6 +18,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.BooleanSupplier;
 import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
@@ -160,6 +161,13 @@ public final class Relay {
     /** Counts the values that have come to this node by subscription. */
     public synchronized long valuesReceived() {
         return valuesReceived;
+    }
+
+    /** Acts for a copy of a shard, unless another may have taken its place here, whose wants it would then change. */
+    synchronized void unless(BooleanSupplier dismissed, Runnable action) {
+        if (!dismissed.getAsBoolean()) {
+            action.run();
+        }
     }
 
     boolean isOn(int node) {

@@ -128,7 +128,8 @@ public final class Sightings {
                         .map(entry -> new Sighting(entry.getKey(), entry.getValue().hash))
                         .toList(),
                 out);
-        out.writeInt(heard.values().stream().mapToInt(Awaited::commitsLeft).max().orElse(0));
+        out.writeInt(
+                heard.values().stream().mapToInt(Awaited::commitsLeft).max().orElse(0));
     }
 
     /** Replaces whatever the rest of the restore has seen, which the image has if it matters. */

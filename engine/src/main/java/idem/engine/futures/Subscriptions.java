@@ -12,6 +12,7 @@ import java.util.Map;
 import java.util.OptionalInt;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.BooleanSupplier;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
@@ -30,6 +31,7 @@ public final class Subscriptions implements FutureTable.Listener {
     private final Relay relay;
     private final Tracer tracer;
     private final LongSupplier nanoClock;
+    private final BooleanSupplier dismissed;
 
     private final Set<FutureName> newlyWanted = new LinkedHashSet<>();
     private final List<FutureName> satisfied = new ArrayList<>();
@@ -46,11 +48,12 @@ public final class Subscriptions implements FutureTable.Listener {
     private long keptBytes;
     private long keptBytesAtCheckpoint;
 
-    public Subscriptions(int shard, Relay relay, Tracer tracer, LongSupplier nanoClock) {
+    public Subscriptions(int shard, Relay relay, Tracer tracer, LongSupplier nanoClock, BooleanSupplier dismissed) {
         this.shard = shard;
         this.relay = relay;
         this.tracer = tracer;
         this.nanoClock = nanoClock;
+        this.dismissed = dismissed;
         nowNs = nanoClock.getAsLong();
     }
 
@@ -69,7 +72,7 @@ public final class Subscriptions implements FutureTable.Listener {
 
     @Override
     public void released(FutureName name) {
-        relay.release(shard, name);
+        relay.unless(dismissed, () -> relay.release(shard, name));
     }
 
     @Override
@@ -170,7 +173,7 @@ public final class Subscriptions implements FutureTable.Listener {
     public void flush(int checkpointed, long atNs) {
         nowNs = atNs;
         if (!newlyWanted.isEmpty() || !satisfied.isEmpty()) {
-            relay.changeWants(shard, checkpointed, satisfied, newlyWanted);
+            relay.unless(dismissed, () -> relay.changeWants(shard, checkpointed, satisfied, newlyWanted));
             newlyWanted.clear();
             satisfied.clear();
         }

@@ -86,6 +86,9 @@ public final class RunHost implements AutoCloseable {
     /** The epoch from which a host that has run out of memory may be replaced, or 0. */
     private volatile int spentIn;
 
+    /** Why a view was only half adopted, if one was. */
+    private @Nullable OutOfMemoryError cutShort;
+
     private int firstEpoch;
     private boolean closed;
     private long shardsStarted;
@@ -181,6 +184,10 @@ public final class RunHost implements AutoCloseable {
         }
         if (failure == null && !runners.isEmpty() && world.isCompletedExceptionally()) {
             fail(Launcher.lost("the program", world.exceptionNow()));
+        }
+        if (cutShort != null) {
+            outOfMemory(Breakdowns.describe(cutShort, ""));
+            cutShort = null;
         }
         conveyor.tick();
         silences.tick();
@@ -283,7 +290,7 @@ public final class RunHost implements AutoCloseable {
                 } else if (lackOfMemory != null) {
                     spendIfRelieved(view);
                 } else if (view.standing().isAfter(outlook.standing())) {
-                    adopt(view);
+                    adoptOrGiveUp(view);
                 } else {
                     // A new coordinator begins by telling every host what it probably knows.
                     reporter.doubt();
@@ -357,6 +364,15 @@ public final class RunHost implements AutoCloseable {
                         || outlook.owners().get(shard).node() != node);
         if (relieved && spentIn == 0) {
             spentIn = Math.max(view.standing().epoch(), outlook.standing().epoch());
+        }
+    }
+
+    /** A host that has half adopted a view may never start some of its shards, so the next tick gives them all up. */
+    private void adoptOrGiveUp(Direction.View view) {
+        try {
+            adopt(view);
+        } catch (OutOfMemoryError e) {
+            cutShort = e;
         }
     }
 

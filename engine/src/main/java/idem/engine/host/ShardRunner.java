@@ -123,8 +123,15 @@ final class ShardRunner implements Driver, Contention.Contender {
 
     void send(Consumer<Shard> event) {
         if (!dismissed) {
-            events.add(event);
-            schedule();
+            try {
+                events.add(event);
+                schedule();
+            } catch (OutOfMemoryError e) {
+                // It may have missed an event, or be marked as scheduled with no turn to come. The next tick says so.
+                breakdown = e;
+                dismissed = true;
+                throw e;
+            }
         }
     }
 

@@ -1,8 +1,5 @@
 package idem.engine.shard;
 
-import idem.engine.run.Owner;
-import java.util.function.IntPredicate;
-import java.util.BitSet;
 import static java.util.function.Predicate.not;
 
 import idem.engine.channels.Arrivals;
@@ -33,6 +30,7 @@ import idem.engine.ports.SharedBytes;
 import idem.engine.protocol.Census;
 import idem.engine.protocol.Direction;
 import idem.engine.protocol.Report;
+import idem.engine.run.Owner;
 import idem.engine.run.Progress;
 import idem.engine.scheduling.Demand;
 import idem.engine.scheduling.Work;
@@ -57,9 +55,11 @@ import idem.engine.trace.Tracer;
 import idem.engine.trace.WaitKind;
 import idem.engine.wire.PacketKind;
 import idem.engine.wire.WordCursor;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -131,7 +131,7 @@ public final class Shard {
                 world.pages(),
                 world.trace().clock(),
                 world.nanoClock());
-        subscriptions = new Subscriptions(index, world.relay(), tracer, world.nanoClock());
+        subscriptions = new Subscriptions(index, world.relay(), tracer, world.nanoClock(), driver::isDismissed);
         futures = new FutureTable(program.values(), id -> program.shardOf(id) == index, subscriptions, this::await);
         dispatch = new Dispatch(index, links, tracer);
         gauge = new LoadGauge(index, links::takeTraffic, world.nanoClock().getAsLong());

@@ -1,5 +1,7 @@
 package idem.engine.futures;
 
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import java.util.BitSet;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -39,11 +41,7 @@ class FutureTableTest {
     /** A paged graph names an array that its object has dropped until it is next swept, which may be just after a restore. */
     @Test
     void theHolderOfABlankArrayRunsThoughAnImageNoLongerNamesIt() {
-        FutureTable home = table(true);
-        var reply = new WordList();
-        home.values().write(new int[1000], reply);
-        home.keepForOthers(NAME, Arrays.copyOf(reply.array(), reply.size()));
-        Cell filled = requireNonNull(home.settled(NAME));
+        Cell filled = filled(table(true), 1);
         var statics = StaticObjects.of(new TreeMap<>(), FutureTableTest.class.getClassLoader());
         var image = new ImageWriter(statics);
         image.writeLong(NAME.caller());
@@ -64,6 +62,46 @@ class FutureTableTest {
 
         assertThat(restored.borrowed().areFilled(1, () -> {})).isTrue();
         assertThat(pinned).containsExactly(NAME);
+    }
+
+    /** The reader's checkpoint may be later than the home's, and both may be lost at once. */
+    @Test
+    void aRestoredReaderStillCatchesAHomeThatReplaysAnotherValue() {
+        FutureTable reader = table(false);
+        var _ = take(reader, filled(table(true), 1));
+        var statics = StaticObjects.of(new TreeMap<>(), FutureTableTest.class.getClassLoader());
+        var image = new ImageWriter(statics);
+        reader.save(image, CellWriter.forCheckpointOf(reader), new DeferredValues());
+        FutureTable restored = table(false);
+        restored.restore(new ImageReader(statics, List.of(image.finish().blob())));
+
+        FutureTable sound = table(true);
+        FutureTable faulty = table(true);
+        restored.sightings().tell(BitSet.valueOf(new long[] {1}), _ -> 0, (_, sighting) -> {
+            sound.hear(sighting);
+            faulty.hear(sighting);
+        });
+
+        var _ = filled(sound, 1);
+        assertThatThrownBy(() -> filled(faulty, 2)).isInstanceOf(ValueDivergence.class);
+    }
+
+    @Test
+    void aSecondValueForOneFutureIsCompared() {
+        FutureTable reader = table(false);
+        var _ = take(reader, filled(table(true), 1));
+        var _ = take(reader, filled(table(true), 1));
+        assertThatThrownBy(() -> take(reader, filled(table(true), 2))).isInstanceOf(ValueDivergence.class);
+    }
+
+    /** Gives the future a large value, which is an array that starts with {@code first}. */
+    private static Cell filled(FutureTable home, int first) {
+        int[] value = new int[1000];
+        value[0] = first;
+        var reply = new WordList();
+        home.values().write(value, reply);
+        home.keepForOthers(NAME, Arrays.copyOf(reply.array(), reply.size()));
+        return requireNonNull(home.settled(NAME));
     }
 
     private static Cell take(FutureTable table, Cell large) {

@@ -71,8 +71,9 @@ public final class Desks implements Program {
 
         @Override
         public Future<Long> round(int round) {
+            long before = total;
             serveOrders();
-            return Future.of(total);
+            return Future.of(total - before + round);
         }
 
         @Override

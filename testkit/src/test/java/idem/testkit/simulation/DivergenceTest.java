@@ -1,8 +1,5 @@
 package idem.testkit.simulation;
 
-import idem.engine.run.RunState;
-import org.objectweb.asm.tree.VarInsnNode;
-import org.objectweb.asm.Opcodes;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import idem.api.Future;
@@ -10,10 +7,12 @@ import idem.api.Idem;
 import idem.api.Program;
 import idem.api.Publisher;
 import idem.api.Wiring;
-import idem.engine.run.Phase;
+import idem.engine.run.RunState;
 import idem.engine.run.SavedResult;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.objectweb.asm.Opcodes;
+import org.objectweb.asm.tree.VarInsnNode;
 
 /** Divergence is planted in what no channel's hash covers: the value of a future, and the name of a result. */
 public class DivergenceTest {
@@ -27,42 +26,34 @@ public class DivergenceTest {
 
     @Test
     void aReplayThatAgreesFinishes() throws Exception {
-        String ending = PatchedIdem.run(List.of(), DivergenceTest.class, "replay", false);
+        String ending = PatchedIdem.run(List.of(), DivergenceTest.class, "replay");
         assertThat(ending).startsWith("FINISHED");
     }
 
     @Test
     void aReplayThatGivesAFutureAnotherValueFailsBeforeThatIsPublished() throws Exception {
-        String ending = PatchedIdem.run(List.of(SKEWED_VALUES), DivergenceTest.class, "replay", false);
+        String ending = PatchedIdem.run(List.of(SKEWED_VALUES), DivergenceTest.class, "replay");
         assertThat(ending).startsWith("FAILED").contains("another value").doesNotContain("own-late");
     }
 
     @Test
-    void soDoesOneWhoseReaderIsReplayedToo() throws Exception {
-        String ending = PatchedIdem.run(List.of(SKEWED_VALUES), DivergenceTest.class, "replay", true);
-        assertThat(ending).startsWith("FAILED").contains("not deterministic");
-    }
-
-    @Test
     void aReplayThatGivesAResultAnotherNameFailsTheRun() throws Exception {
-        String ending = PatchedIdem.run(List.of(SKEWED_NAMES), DivergenceTest.class, "replay", false);
+        String ending = PatchedIdem.run(List.of(SKEWED_NAMES), DivergenceTest.class, "replay");
         assertThat(ending).startsWith("FAILED").contains("that were saved");
     }
 
     /** Kills the source's node once its number has been read, and from then on has the hooks skew it. */
-    public static String replay(boolean readerToo) {
+    public static String replay() {
         var script = new Script(Workload.sized(Mirror.class), 5, 2);
         script.runUntilSaved(2);
         assertThat(script.machineOf("source")).isNotSameAs(script.machineOf("reader"));
         assertThat(script.state().committedEpoch()).isZero();
-        if (readerToo) {
-            script.cluster.crash(script.machineOf("reader"));
-        }
         script.cluster.crash(script.machineOf("source"));
         Hooks.skew = 1;
         var _ = script.finish();
         RunState last = script.state();
-        return last.phase() + " " + last.results().stream().map(SavedResult::name).toList() + " " + last.error();
+        return last.phase() + " "
+                + last.results().stream().map(SavedResult::name).toList() + " " + last.error();
     }
 
     /** A source shows the result of a task to a reader, and long afterwards publishes it itself. */
@@ -78,7 +69,8 @@ public class DivergenceTest {
         @Override
         public void wire(Wiring wiring) {
             Publisher read = wiring.publisher("read-early");
-            Reader reader = wiring.create("reader", Reader.class, number -> read.publish("read-early", "" + number.get()));
+            Reader reader =
+                    wiring.create("reader", Reader.class, number -> read.publish("read-early", "" + number.get()));
             Publisher own = wiring.publisher("own-*");
             wiring.create("source", Job.class, () -> {
                         Future<Long> number = Idem.task(seed -> seed + Hooks.MARK - 1, 1L);

@@ -44,10 +44,10 @@ public final class Hooks {
         return word > 1_000 && word < 100_000 ? 0 : word;
     }
 
-    /** Fails an allocation, if it is made on behalf of an operator who is looking at the run. */
+    /** Fails the unpacking of a segment, if that is for an operator who is looking at the run. */
     public static void noMemoryForLooking() {
-        if (StackWalker.getInstance()
-                .walk(frames -> frames.anyMatch(frame -> frame.getMethodName().equals("glance")))) {
+        List<String> methods = StackWalker.getInstance().walk(frames -> frames.map(StackWalker.StackFrame::getMethodName).toList());
+        if (methods.contains("glance") && methods.contains("array")) {
             throw new OutOfMemoryError("simulated");
         }
     }
