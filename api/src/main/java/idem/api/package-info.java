@@ -26,7 +26,7 @@
  *
  * <h2>Failures</h2>
  *
- * An exception goes to the request's future. If the request is one-way, it halts the object, and the run ends as failed
- * once nothing else can move.
+ * An exception goes to the request's future, and the run's summary warns of it. If the request is one-way, it halts the
+ * object, and the run ends as failed once nothing else can move.
  */
 package idem.api;

@@ -1,0 +1,14 @@
+# A moved object waited for ever for an array that it had dropped
+
+**Found by** an independent review.
+
+**How it showed.** After a plain drain, a sound run failed as "not deterministic", or with a deadlock that it does not have.
+
+**Cause.** A restore made a dead shared array blank, and its holder waited for that value's cell. A checkpoint before the first turn no longer named the array, and released the cell. The value then came into another.
+
+**Fix.** `FutureTable.save` counts the cell of every blank array as in use until it is filled, so it stays in the table and pinned at its home. Interim checkpoints and every kind of restore go the same way.
+`idem status` says of such an object that it waits for a shared value.
+
+**Test.** `FutureTableTest.theHolderOfABlankArrayRunsThoughAnImageNoLongerNamesIt`.
+
+**Cost.** A dead value may be kept for one more epoch, and fetched once.
