@@ -17,7 +17,10 @@ import org.jspecify.annotations.Nullable;
 public final class Strand {
     private static final int DEFAULT_QUANTUM = 256;
     private static final int REFUSAL_BACKOFF = 16;
-    private static final BooleanSupplier NEVER = () -> false;
+
+    /** It is linked in advance, since {@link #endSlice} must not allocate. */
+    private static final BooleanSupplier NEVER = Boolean.FALSE::booleanValue;
+
     private static final ThreadLocal<Strand> OF_OTHER_THREADS = ThreadLocal.withInitial(Strand::new);
 
     private boolean suspending;

@@ -1,9 +1,8 @@
 package idem.engine.futures;
 
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import java.util.BitSet;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import idem.engine.calls.Values;
 import idem.engine.calls.WordList;
@@ -13,6 +12,7 @@ import idem.engine.wire.WordBuffer;
 import idem.engine.wire.WordCursor;
 import idem.verifier.heap.StaticObjects;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeMap;

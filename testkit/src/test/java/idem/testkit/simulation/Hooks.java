@@ -46,7 +46,9 @@ public final class Hooks {
 
     /** Fails the unpacking of a segment, if that is for an operator who is looking at the run. */
     public static void noMemoryForLooking() {
-        List<String> methods = StackWalker.getInstance().walk(frames -> frames.map(StackWalker.StackFrame::getMethodName).toList());
+        List<String> methods = StackWalker.getInstance()
+                .walk(frames ->
+                        frames.map(StackWalker.StackFrame::getMethodName).toList());
         if (methods.contains("glance") && methods.contains("array")) {
             throw new OutOfMemoryError("simulated");
         }
