@@ -64,7 +64,7 @@ class SavingTest {
 
     @Test
     void aCommandThatDoesNotFitFailsItsRunAndNotTheVoters() {
-        var empty = new RunCommand.Commit(state.course().epoch(), List.of(), RunCommand.Verdict.MOVING);
+        var empty = new RunCommand.Commit(state.course().epoch(), List.of(), RunCommand.Verdict.MOVING, 0);
         assertThat(state.apply(empty).phase()).isEqualTo(Phase.FAILED);
     }
 
