@@ -12,7 +12,7 @@ import idem.cluster.protocol.RunStatus;
 import idem.cluster.recovery.FoundRun;
 import idem.engine.ports.BlobRef;
 import idem.engine.run.SavedResult;
-import idem.engine.wire.RecordCodec;
+import idem.engine.run.StoredOutcome;
 import idem.verifier.outcome.Outcome;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -134,7 +134,7 @@ final class ResultsCommand extends Subcommand {
         manifest.save(() -> {
             Optional<InputHashes> inputs = source.apply(origin.inputs()).map(InputHashes.CODEC::decode);
             Optional<Outcome> account =
-                    Optional.ofNullable(outcome).flatMap(source).map(RecordCodec.of(Outcome.class)::decode);
+                    Optional.ofNullable(outcome).flatMap(source).map(StoredOutcome::decode);
             if (inputs.isEmpty()) {
                 stderr().println("warning: the hashes of the run's input were not found, so the manifest lacks them");
             }

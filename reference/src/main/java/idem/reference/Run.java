@@ -4,6 +4,7 @@ import idem.api.spi.NamedFuture;
 import idem.reference.Reference.ResultSink;
 import idem.reference.Reference.Served;
 import idem.verifier.outcome.Outcome;
+import idem.verifier.outcome.Thrown;
 import idem.verifier.program.CheckedProgram;
 import idem.verifier.program.ObjectIds;
 import idem.verifier.program.WiredObject;
@@ -22,6 +23,7 @@ import java.util.Objects;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.stream.Stream;
@@ -47,6 +49,7 @@ final class Run {
     private final Map<Long, Promise<?>> wiringPromises = new HashMap<>();
     private final Set<String> published = new HashSet<>();
     private final Chronicle.ChildSums childSums = new Chronicle.ChildSums();
+    private final AtomicReference<Thrown> thrown = new AtomicReference<>(Thrown.NONE);
 
     Run(CheckedProgram program, ResultSink results, OptionalLong perturbation, Map<Long, Consumer<Served>> tracers) {
         this.program = program;
@@ -74,7 +77,12 @@ final class Run {
                 childSums.total(),
                 requestTypes.servedByName(),
                 all.stream().flatMap(object -> object.failure().stream()).toList(),
-                all.stream().flatMap(object -> object.unfinished().stream()).toList());
+                all.stream().flatMap(object -> object.unfinished().stream()).toList(),
+                Objects.requireNonNull(thrown.get()));
+    }
+
+    void threw(Thrown one) {
+        var _ = thrown.accumulateAndGet(one, Thrown::plus);
     }
 
     private void create(WiredObject object) {

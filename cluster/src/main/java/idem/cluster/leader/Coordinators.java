@@ -9,6 +9,7 @@ import idem.cluster.ledger.Standing;
 import idem.cluster.time.Loop;
 import idem.cluster.transport.Address;
 import idem.cluster.transport.Build;
+import idem.cluster.transport.RunTag;
 import idem.engine.coordinator.Coordinator;
 import idem.engine.ports.Member;
 import idem.engine.run.Holdup;
@@ -42,6 +43,8 @@ final class Coordinators {
 
     private record Facts(Ledger ledger, List<Address> voters) {}
 
+    private record Tagged(long tag, Coordinator coordinator) {}
+
     private final Term term;
     private final RunPorts ports;
     private final Loop loop;
@@ -51,7 +54,7 @@ final class Coordinators {
 
     private final Map<Long, Progress> progress = new ConcurrentHashMap<>();
     private final Map<Long, String> holdups = new ConcurrentHashMap<>();
-    private final Map<Long, Coordinator> byRun = new HashMap<>();
+    private final Map<Long, Tagged> byRun = new HashMap<>();
     private final Set<Long> stopping = new HashSet<>();
     private long updatedVersion;
     private long updatedAtMs;
@@ -76,11 +79,12 @@ final class Coordinators {
     }
 
     /** May be called from any thread. */
-    void receive(long run, int fromNode, byte[] packet) {
+    void receive(long runTag, int fromNode, byte[] packet) {
+        long run = RunTag.numberIn(runTag);
         execute(() -> {
-            Coordinator coordinator = byRun.get(run);
-            if (coordinator != null) {
-                guarded(run, () -> coordinator.receive(fromNode, packet));
+            Tagged tagged = byRun.get(run);
+            if (tagged != null && tagged.tag() == runTag) {
+                guarded(run, () -> tagged.coordinator().receive(fromNode, packet));
             }
         });
     }
@@ -88,7 +92,8 @@ final class Coordinators {
     /** May be called from any thread. */
     void accused(Set<Integer> nodes) {
         execute(() -> List.copyOf(byRun.entrySet())
-                .forEach(run -> guarded(run.getKey(), () -> run.getValue().accused(nodes))));
+                .forEach(run ->
+                        guarded(run.getKey(), () -> run.getValue().coordinator().accused(nodes))));
     }
 
     Progress progress(long run) {
@@ -130,8 +135,9 @@ final class Coordinators {
                 continue;
             }
             guarded(run.id(), () -> {
-                Coordinator coordinator = byRun.computeIfAbsent(run.id(), this::create);
-                if (coordinator != null) {
+                Tagged tagged = byRun.computeIfAbsent(run.id(), id -> create(id, run.identity()));
+                if (tagged != null) {
+                    Coordinator coordinator = tagged.coordinator();
                     coordinator.update(run.state(), live, suspected);
                     progress.put(run.id(), coordinator.progress());
                     note(
@@ -202,10 +208,11 @@ final class Coordinators {
         }
     }
 
-    private @Nullable Coordinator create(long run) {
-        return ports.forRun(run)
+    private @Nullable Tagged create(long run, String identity) {
+        return ports.forRun(run, identity)
                 .map(given -> new Coordinator(
                         given.network(), given.blobs(), command -> advance(run, command), loop::nanoTime))
+                .map(coordinator -> new Tagged(RunTag.of(run, identity), coordinator))
                 .orElse(null);
     }
 

@@ -8,6 +8,7 @@ import idem.verifier.outcome.Children;
 import idem.verifier.outcome.Failure;
 import idem.verifier.outcome.History;
 import idem.verifier.outcome.Outcome;
+import idem.verifier.outcome.Thrown;
 import idem.verifier.outcome.Wait;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -63,6 +64,7 @@ final class OutcomeCollector {
         Map<String, Long> requests = new HashMap<>();
         List<Failure> failures = new ArrayList<>();
         List<Wait> waits = new ArrayList<>();
+        Thrown thrown = Thrown.NONE;
         for (Report.Ended ended : parts.values()) {
             Outcome part = ended.part();
             for (int i = 0; i < ended.ids().length; i++) {
@@ -72,7 +74,8 @@ final class OutcomeCollector {
             part.requestsByMethod().forEach((method, count) -> requests.merge(method, count, Long::sum));
             failures.addAll(part.failures());
             waits.addAll(part.waits());
+            thrown = thrown.plus(part.thrown());
         }
-        return new Outcome(List.copyOf(histories.values()), children, requests, failures, waits);
+        return new Outcome(List.copyOf(histories.values()), children, requests, failures, waits, thrown);
     }
 }

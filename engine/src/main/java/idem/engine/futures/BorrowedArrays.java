@@ -65,6 +65,16 @@ public final class BorrowedArrays {
         return blanks.isEmpty() || fill(holder, waiter);
     }
 
+    /** Says whether an object has yet to be given the values that it had before a restore. */
+    public boolean holdsBlanks(long holder) {
+        return blanks.values().stream().anyMatch(parts -> parts.holders.contains(holder));
+    }
+
+    /** An image may no longer name a blank array that its holder had dropped, but the holder still waits for that very cell. */
+    void holdBlanks(CellWriter held) {
+        blanks.values().forEach(parts -> held.add(parts.cell));
+    }
+
     private boolean fill(long holder, Runnable waiter) {
         blanks.values().removeIf(this::tryToFill);
         for (Blanks parts : blanks.values()) {

@@ -14,6 +14,7 @@ import idem.verifier.rewrite.KernelCall;
 import idem.verifier.rewrite.Rewriter;
 import idem.verifier.rewrite.SharedReads;
 import idem.verifier.rewrite.StaticAccess;
+import idem.verifier.rewrite.UnknownLines;
 import idem.verifier.rewrite.WaitGuards;
 import java.util.List;
 import java.util.SortedMap;
@@ -83,6 +84,7 @@ public final class CodeCheck {
         List<KernelCall> kernelCalls = KernelCall.in(reachability.methods(), hierarchy, findings);
 
         outline.prune(findings.offenders());
+        outline.classes().forEach(UnknownLines::mark);
         FailedInitializers.defer(outline.classes(), traps.leftOut(), libraries, hierarchy);
         List<MethodInsnNode> sharedReads = SharedReads.in(outline.classes(), hierarchy);
         rewritten.put(FieldNote.CLASS, StaticAccess.redirect(outline.classes(), hierarchy));
