@@ -41,8 +41,6 @@ public final class NodeJvm {
             "-XX:CompileCommand=quiet",
             "-XX:CompileCommand=CompileThresholdScaling,sun.security.provider.SHA2::implCompress,0.01",
             "-XX:CompileCommand=CompileThresholdScaling,sun.security.provider.DigestBase::implCompressMultiBlock0,0.01",
-            // This one hashes every snapshot, and is ten times as slow until it is optimized.
-            "-XX:CompileCommand=CompileThresholdScaling,com.dynatrace.hash4j.*::*,0.02",
             // A program's kernel allocates every one of its vectors until it is optimized.
             "-XX:CompileCommand=CompileThresholdScaling,jdk.incubator.vector.Kernel*::run,0.01",
             // Compiled together with all that they call, these would hold up hotter methods for seconds.

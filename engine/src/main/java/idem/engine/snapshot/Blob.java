@@ -10,8 +10,8 @@ import org.jspecify.annotations.Nullable;
  * The stored form of one image. Numbers are big-endian, except inside chunks.
  *
  * <pre>
- * blob     = chunk bytes | manifest | manifest's length:4 | seal:8 | "IMG1"
- * manifest = count:4 (name:16 length:4)*    this blob's chunks, in order
+ * blob     = chunk bytes | manifest | manifest's length:4 | seal:8 | "IMG2"
+ * manifest = count:4 (name:32 length:4)*    this blob's chunks, in order
  *            count:4 (seal:8)*              the earlier blobs that it needs, oldest first
  *            count:4 (place:4)*             the chunks of the stream
  *            count:4 (place:4)*             the chunks of the large arrays, and sealed bytes
@@ -22,9 +22,9 @@ import org.jspecify.annotations.Nullable;
  */
 final class Blob {
 
-    private static final int MAGIC = 0x494D4731;
+    private static final int MAGIC = 0x494D4732;
     private static final int TRAILER_BYTES = 16;
-    private static final int ENTRY_BYTES = 20;
+    private static final int ENTRY_BYTES = ChunkName.BYTES + Integer.BYTES;
     private static final int NUMBER_BITS = 24;
     private static final int MAX_BYTES = Integer.MAX_VALUE - 16;
 
@@ -52,7 +52,7 @@ final class Blob {
         }
         starts = new int[in.position(manifest).getInt() + 1];
         for (int i = 1; i < starts.length; i++) {
-            names.add(new ChunkName(in.getLong(), in.getLong()));
+            names.add(ChunkName.read(in));
             starts[i] = starts[i - 1] + in.getInt();
         }
         if (starts[names.size()] != manifest) {
@@ -88,7 +88,8 @@ final class Blob {
         }
         ByteBuffer out = ByteBuffer.wrap(bytes).position(manifest).putInt(fresh.size());
         for (Chunk chunk : fresh) {
-            out.putLong(chunk.name.high()).putLong(chunk.name.low()).putInt(chunk.length);
+            chunk.name.write(out);
+            out.putInt(chunk.length);
         }
         out.putInt(kept.length());
         for (BlobIndex blob : kept.oldestFirst()) {
@@ -141,7 +142,7 @@ final class Blob {
     }
 
     private static long sealOf(byte[] bytes, int manifest, int manifestBytes) {
-        return ChunkName.of(bytes, manifest, manifestBytes).low();
+        return ChunkName.of(bytes, manifest, manifestBytes).first();
     }
 
     private static int[] placesOf(List<? extends @Nullable Chunk> chunks) {

@@ -1,6 +1,7 @@
 package idem.engine.snapshot;
 
 import java.lang.reflect.Array;
+import java.nio.ByteBuffer;
 import java.util.Arrays;
 
 /**
@@ -13,7 +14,7 @@ import java.util.Arrays;
  */
 final class PrimitiveArrayPage extends Page {
     private final IntList changed = new IntList();
-    private long[] hashes = {};
+    private byte[] hashes = {};
     private byte[] window = {};
 
     PrimitiveArrayPage(ObjectTable table, int index, Shape shape) {
@@ -27,7 +28,7 @@ final class PrimitiveArrayPage extends Page {
 
     @Override
     void resize(int slots) {
-        hashes = Arrays.copyOf(hashes, 2 * slots);
+        hashes = Arrays.copyOf(hashes, ChunkName.BYTES * slots);
     }
 
     @Override
@@ -109,9 +110,10 @@ final class PrimitiveArrayPage extends Page {
         }
         ArrayBytes.copy(get(slot), 0, window, 0, length);
         ChunkName name = ChunkName.of(window, 0, length);
-        boolean differs = hashes[2 * slot] != name.high() || hashes[2 * slot + 1] != name.low();
-        hashes[2 * slot] = name.high();
-        hashes[2 * slot + 1] = name.low();
+        ByteBuffer twin =
+                ByteBuffer.wrap(hashes, ChunkName.BYTES * slot, ChunkName.BYTES).mark();
+        boolean differs = !ChunkName.read(twin).equals(name);
+        name.write(twin.reset());
         return differs;
     }
 }
