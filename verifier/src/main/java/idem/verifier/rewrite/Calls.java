@@ -44,6 +44,7 @@ final class Calls {
     static final String HASH = "(Ljava/lang/Object;)I";
     static final String TEXT = "(Ljava/lang/Object;)Ljava/lang/String;";
 
+    private static final String BASE_STREAM = "java/util/stream/BaseStream";
     private static final Set<String> PRINT_THEIR_LAST_ARGUMENT = Set.of(
             "java/lang/StringBuilder.append",
             "java/lang/StringBuilder.insert",
@@ -90,8 +91,13 @@ final class Calls {
             String charset = "Ljava/nio/charset/Charset;";
             before(call, new FieldInsnNode(Opcodes.GETSTATIC, "java/nio/charset/StandardCharsets", "UTF_8", charset));
             call.desc = call.desc.replace(")", charset + ")");
-        } else if (member.equals("java/util/Collection.parallelStream")) {
-            call.name = "stream";
+        } else if (!called.isProgram() && call.name.equals("parallelStream")) {
+            // The call stays, since the receiver may override it. It only makes a stream, and runs none of it.
+            InsnList sequential = new InsnList();
+            sequential.add(
+                    new MethodInsnNode(Opcodes.INVOKEINTERFACE, BASE_STREAM, "sequential", "()L" + BASE_STREAM + ";"));
+            sequential.add(new TypeInsnNode(Opcodes.CHECKCAST, "java/util/stream/Stream"));
+            method.instructions.insert(call, sequential);
         } else if (member.startsWith("java/util/stream/") && call.name.equals("parallel")) {
             call.name = "sequential";
         } else if (member.startsWith("java/util/stream/StreamSupport.")) {

@@ -24,6 +24,7 @@ public final class Rewriter {
         }
         if ((type.access & Opcodes.ACC_INTERFACE) == 0 && Hierarchy.isPlatform(type.superName)) {
             StableIdentity.addTo(type, hierarchy);
+            Substitutes.inherit(type, hierarchy);
         }
         if (type.superName.equals("java/lang/Record")) {
             RawConstructor.addToRecord(type);

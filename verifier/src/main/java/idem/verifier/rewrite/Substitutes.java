@@ -8,13 +8,18 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 import org.objectweb.asm.Opcodes;
+import org.objectweb.asm.commons.GeneratorAdapter;
+import org.objectweb.asm.tree.ClassNode;
 import org.objectweb.asm.tree.MethodInsnNode;
 import org.objectweb.asm.tree.MethodNode;
 
 /** Redirects calls of the JDK to static methods that do the same job deterministically. */
 public final class Substitutes {
     static final String RUNTIME = "idem/verifier/runtime/";
+
+    private static final String INHERITED = "inherited";
 
     private record Target(String owner, String name) {}
 
@@ -29,15 +34,57 @@ public final class Substitutes {
 
     /** Redirects the call if the table says so. */
     static void apply(Hierarchy hierarchy, Method called, MethodInsnNode call) {
+        Method substitute = find(hierarchy, called, call.getOpcode() == Opcodes.INVOKESPECIAL);
+        if (substitute != null) {
+            redirect(call, substitute.owner().name, substitute.node().name, substitute.node().desc);
+        }
+    }
+
+    /**
+     * Overrides each redirected method that a class would inherit from the JDK. A substitute can then leave the choice
+     * to any receiver of the program's, and so never skips the program's own override.
+     */
+    static void inherit(ClassNode root, Hierarchy hierarchy) {
+        for (Method method : hierarchy.platformMethods(root)) {
+            MethodNode node = method.node();
+            Method substitute = find(hierarchy, method, true);
+            if (substitute != null
+                    && substitute.node().name.startsWith(INHERITED)
+                    && method.equals(hierarchy.resolve(root.name, node.name, node.desc))) {
+                int access = Opcodes.ACC_PUBLIC | Opcodes.ACC_SYNTHETIC;
+                var code = new GeneratorAdapter(
+                        root.visitMethod(access, node.name, node.desc, null, null), access, node.name, node.desc);
+                code.loadThis();
+                code.loadArgs();
+                code.visitMethodInsn(
+                        Opcodes.INVOKESTATIC,
+                        substitute.owner().name,
+                        substitute.node().name,
+                        substitute.node().desc,
+                        false);
+                code.returnValue();
+            }
+        }
+    }
+
+    private static @Nullable Method find(Hierarchy hierarchy, Method called, boolean isInherited) {
+        MethodNode node = called.node();
         String receiver = called.is(Opcodes.ACC_STATIC) ? "" : "L" + called.owner().name + ";";
-        String parameters = "(" + receiver + call.desc.substring(1, call.desc.indexOf(')') + 1);
-        for (Target target : TARGETS.getOrDefault(called.owner().name + "." + call.name, List.of())) {
-            for (MethodNode candidate : Objects.requireNonNull(hierarchy.find(target.owner)).methods) {
-                if (candidate.name.equals(target.name) && candidate.desc.startsWith(parameters)) {
-                    redirect(call, target.owner, target.name, candidate.desc);
+        String parameters = "(" + receiver + node.desc.substring(1, node.desc.indexOf(')') + 1);
+        Method found = null;
+        for (Target target : TARGETS.getOrDefault(called.owner().name + "." + node.name, List.of())) {
+            ClassNode owner = Objects.requireNonNull(hierarchy.find(target.owner));
+            for (MethodNode candidate : owner.methods) {
+                if (!candidate.desc.startsWith(parameters)) {
+                    continue;
+                } else if (isInherited && candidate.name.equalsIgnoreCase(INHERITED + target.name)) {
+                    return new Method(owner, candidate);
+                } else if (candidate.name.equals(target.name)) {
+                    found = new Method(owner, candidate);
                 }
             }
         }
+        return found;
     }
 
     static void redirect(MethodInsnNode call, String owner, String name, String descriptor) {

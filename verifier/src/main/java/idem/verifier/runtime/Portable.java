@@ -9,9 +9,7 @@ import java.util.Arrays;
 import java.util.Locale;
 import java.util.MissingResourceException;
 import java.util.Objects;
-import java.util.Random;
 import java.util.ResourceBundle;
-import java.util.random.RandomGenerator;
 
 /** Replacements, by the same names, for methods of the JDK that depend on the host or on the JIT. */
 public final class Portable {
@@ -85,24 +83,5 @@ public final class Portable {
 
     public static ByteBuffer putFloat(ByteBuffer buffer, int index, float value) {
         return buffer.putInt(index, Float.floatToIntBits(value));
-    }
-
-    /** Only {@link Random}'s own method is strict; the others' ziggurat calls {@code Math.exp}. This is Box-Muller. */
-    public static double nextGaussian(RandomGenerator random) {
-        if (random instanceof Random strict) {
-            return strict.nextGaussian();
-        }
-        return Math.sqrt(2 * nextExponential(random)) * StrictMath.cos(2 * Math.PI * random.nextDouble());
-    }
-
-    public static double nextGaussian(RandomGenerator random, double mean, double deviation) {
-        if (deviation < 0) {
-            throw new IllegalArgumentException("standard deviation must be non-negative");
-        }
-        return mean + deviation * nextGaussian(random);
-    }
-
-    public static double nextExponential(RandomGenerator random) {
-        return -StrictMath.log1p(-random.nextDouble());
     }
 }
