@@ -27,11 +27,13 @@ import org.objectweb.asm.tree.MethodInsnNode;
 
 /** Checks and rewrites the bytecode that a program can reach. The rules are in {@code docs/determinism.md}. */
 public final class CodeCheck {
+    private final Function<String, byte @Nullable []> classBytes;
     private final Hierarchy hierarchy;
     private final Findings findings = new Findings();
     private final SortedMap<String, byte[]> rewritten = new TreeMap<>();
 
     private CodeCheck(Function<String, byte @Nullable []> classBytes) {
+        this.classBytes = classBytes;
         hierarchy = new Hierarchy(classBytes);
     }
 
@@ -83,7 +85,14 @@ public final class CodeCheck {
         List<KernelCall> kernelCalls = KernelCall.in(reachability.methods(), hierarchy, findings);
 
         outline.prune(findings.offenders());
-        FailedInitializers.defer(outline.classes(), traps.leftOut(), libraries, hierarchy);
+        byte[] failures = new FailedInitializers(traps.leftOut(), hierarchy)
+                .defer(
+                        outline.classes(),
+                        Footprints.of(outline.classes(), new Hierarchy(classBytes), libraries),
+                        libraries);
+        if (failures != null) {
+            rewritten.put(FailedInitializers.CLASS, failures);
+        }
         List<MethodInsnNode> sharedReads = SharedReads.in(outline.classes(), hierarchy);
         rewritten.put(FieldNote.CLASS, StaticAccess.redirect(outline.classes(), hierarchy));
         WaitGuards.addTo(outline.classes(), hierarchy);

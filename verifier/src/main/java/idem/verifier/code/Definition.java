@@ -6,6 +6,7 @@ import idem.verifier.rewrite.DeadCode;
 import java.util.ArrayList;
 import java.util.List;
 import org.objectweb.asm.Opcodes;
+import org.objectweb.asm.Type;
 import org.objectweb.asm.tree.AbstractInsnNode;
 import org.objectweb.asm.tree.FieldInsnNode;
 import org.objectweb.asm.tree.FieldNode;
@@ -14,11 +15,12 @@ import org.objectweb.asm.tree.IincInsnNode;
 import org.objectweb.asm.tree.InsnList;
 import org.objectweb.asm.tree.JumpInsnNode;
 import org.objectweb.asm.tree.LookupSwitchInsnNode;
+import org.objectweb.asm.tree.MethodInsnNode;
 import org.objectweb.asm.tree.TableSwitchInsnNode;
 import org.objectweb.asm.tree.VarInsnNode;
 import org.objectweb.asm.tree.analysis.Frame;
 
-/** A statement of a static initializer that only computes one constant, so that the rest can run without it. */
+/** A statement of a static initializer that computes one constant. */
 record Definition(FieldNode constant, List<AbstractInsnNode> instructions) {
     /** {@return the statements of that kind in a static initializer, apart from those in a {@code try}} */
     static List<Definition> in(Method initializer, Hierarchy hierarchy) {
@@ -45,6 +47,23 @@ record Definition(FieldNode constant, List<AbstractInsnNode> instructions) {
             }
         }
         return definitions;
+    }
+
+    /** {@return whether it can change nothing else: it runs only the JDK's code, on nothing that was there before} */
+    boolean standsAlone() {
+        for (AbstractInsnNode instruction : instructions.subList(0, instructions.size() - 1)) {
+            boolean isAlone = switch (instruction) {
+                case MethodInsnNode call -> Hierarchy.isPlatform(call.owner);
+                case FieldInsnNode access ->
+                    access.getOpcode() == Opcodes.GETSTATIC
+                            && (Hierarchy.isPlatform(access.owner) || Footprints.isValue(Type.getType(access.desc)));
+                default -> true;
+            };
+            if (!isAlone) {
+                return false;
+            }
+        }
+        return true;
     }
 
     private static boolean isStraight(AbstractInsnNode instruction) {

@@ -63,7 +63,9 @@ final class Traps {
         Ejml.adapt(method);
         findObjections(method);
         if (!objections.isEmpty() && method.node().name.equals("<clinit>")) {
-            Definition.in(method, hierarchy).forEach(definition -> leaveOutIfForbidden(definition, method));
+            Definition.in(method, hierarchy).stream()
+                    .filter(definition -> definition.standsAlone() || libraries.onlyCaches(method.owner().name))
+                    .forEach(definition -> leaveOutIfForbidden(definition, method));
         }
         if (objections.isEmpty()) {
             return;

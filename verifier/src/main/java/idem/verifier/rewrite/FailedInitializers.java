@@ -2,11 +2,14 @@ package idem.verifier.rewrite;
 
 import idem.verifier.classes.Hierarchy;
 import idem.verifier.classes.Libraries;
+import idem.verifier.classes.MalformedClassException;
 import java.util.Collection;
-import java.util.HashSet;
+import java.util.HashMap;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
+import org.objectweb.asm.ClassWriter;
 import org.objectweb.asm.Opcodes;
 import org.objectweb.asm.tree.AbstractInsnNode;
 import org.objectweb.asm.tree.ClassNode;
@@ -21,44 +24,70 @@ import org.objectweb.asm.tree.TryCatchBlockNode;
 
 /**
  * Every initializer runs before the program starts, also those of a library's classes that it will never use. If one of
- * those fails, the failure is kept in a constant, and thrown at whoever reads a static field of that class. The test
- * costs nothing once it is compiled.
+ * those fails, the failure is kept in a field of one generated class. It is thrown at whoever reads a static field of any
+ * class that the initializer may have left half done.
  */
 public final class FailedInitializers {
+    /** The binary name of the generated class. */
+    public static final String CLASS = "idem.Failures$";
+
+    private static final String FAILURES = CLASS.replace('.', '/');
     private static final String STRING = "Ljava/lang/String;";
     private static final String THROWABLE = "java/lang/Throwable";
 
     private final Map<FieldNode, String> leftOut;
     private final Hierarchy hierarchy;
-    private final Set<ClassNode> guarded = new HashSet<>();
+    private final ClassWriter failures = new ClassWriter(0);
+    /** By class, the field that holds the failure of its group. */
+    private final Map<String, String> fields = new HashMap<>();
 
-    private FailedInitializers(Map<FieldNode, String> leftOut, Hierarchy hierarchy) {
+    /** Each read of a constant in {@code leftOut} is to fail too, with the message that it has there. */
+    public FailedInitializers(Map<FieldNode, String> leftOut, Hierarchy hierarchy) {
         this.leftOut = leftOut;
         this.hierarchy = hierarchy;
     }
 
-    /** Also makes each read of a constant in {@code leftOut} fail, with the message that it has there. */
-    public static void defer(
-            Collection<ClassNode> classes, Map<FieldNode, String> leftOut, Libraries libraries, Hierarchy hierarchy) {
-        FailedInitializers failures = new FailedInitializers(leftOut, hierarchy);
+    /**
+     * Rewrites the classes, and returns the class file of {@link #CLASS}, or null if it is not needed.
+     *
+     * @param groups for each class, all those whose static state is in doubt if its initializer fails
+     */
+    public byte @Nullable [] defer(
+            Collection<ClassNode> classes, Map<String, Set<String>> groups, Libraries libraries) {
+        if (hierarchy.find(FAILURES) != null) {
+            throw new MalformedClassException(FAILURES, "its name is reserved");
+        }
+        int access = Opcodes.ACC_PUBLIC | Opcodes.ACC_FINAL | Opcodes.ACC_SUPER | Opcodes.ACC_SYNTHETIC;
+        failures.visit(Opcodes.V17, access, FAILURES, null, Hierarchy.OBJECT, null);
         for (ClassNode type : classes) {
-            // The JDK and the executors take an enum's constants without reading a field.
-            if (libraries.contains(type.name) && (type.access & Opcodes.ACC_ENUM) == 0) {
-                for (MethodNode method : type.methods) {
-                    if (method.name.equals("<clinit>") && failures.guarded.add(type)) {
-                        keepFailure(type, method);
-                    }
+            Set<String> group = Objects.requireNonNull(groups.get(type.name));
+            for (MethodNode method : type.methods) {
+                // The JDK and the executors take an enum's constants without reading a field.
+                if (method.name.equals("<clinit>")
+                        && libraries.contains(type.name)
+                        && group.stream().noneMatch(member -> hierarchy.isSubtype(member, "java/lang/Enum"))) {
+                    keepFailure(type, method, fieldOf(type, group));
                 }
             }
         }
-        if (!failures.guarded.isEmpty() || !leftOut.isEmpty()) {
-            classes.forEach(type -> type.methods.forEach(method -> failures.guardReads(type, method)));
+        if (!fields.isEmpty() || !leftOut.isEmpty()) {
+            classes.forEach(type -> type.methods.forEach(method -> guardReads(type, method)));
         }
+        return fields.isEmpty() ? null : failures.toByteArray();
     }
 
-    private static void keepFailure(ClassNode type, MethodNode initializer) {
-        int access = Opcodes.ACC_PUBLIC | Opcodes.ACC_STATIC | Opcodes.ACC_FINAL | Opcodes.ACC_SYNTHETIC;
-        type.fields.add(new FieldNode(access, failureOf(type), STRING, null, null));
+    private String fieldOf(ClassNode type, Set<String> group) {
+        String known = fields.get(type.name);
+        if (known != null) {
+            return known;
+        }
+        String field = "failure" + fields.size();
+        failures.visitField(Opcodes.ACC_PUBLIC | Opcodes.ACC_STATIC, field, STRING, null, null);
+        group.forEach(member -> fields.put(member, field));
+        return field;
+    }
+
+    private static void keepFailure(ClassNode type, MethodNode initializer, String field) {
         LabelNode start = new LabelNode();
         LabelNode handler = new LabelNode();
         initializer.instructions.insert(start);
@@ -67,12 +96,13 @@ public final class FailedInitializers {
             initializer.instructions.add(new FrameNode(Opcodes.F_NEW, 0, new Object[0], 1, new Object[] {THROWABLE}));
         }
         initializer.instructions.add(Substitutes.runtime("Constants", "describe", "(L" + THROWABLE + ";)" + STRING));
-        initializer.instructions.add(new FieldInsnNode(Opcodes.PUTSTATIC, type.name, failureOf(type), STRING));
+        initializer.instructions.add(new FieldInsnNode(Opcodes.PUTSTATIC, FAILURES, field, STRING));
         initializer.instructions.add(new InsnNode(Opcodes.RETURN));
         initializer.tryCatchBlocks.add(new TryCatchBlockNode(start, handler, handler, THROWABLE));
         initializer.maxStack = Math.max(1, initializer.maxStack);
     }
 
+    /** The test follows the read, which may be what starts the initializer. */
     private void guardReads(ClassNode type, MethodNode method) {
         int maxStack = method.maxStack;
         ClassNode initialized = method.name.equals("<clinit>") ? type : null;
@@ -81,9 +111,9 @@ public final class FailedInitializers {
                     ? loadOfFailure((FieldInsnNode) instruction, initialized)
                     : null;
             if (load != null) {
-                method.instructions.insertBefore(instruction, load);
-                method.instructions.insertBefore(
+                method.instructions.insert(
                         instruction, Substitutes.runtime("Constants", "requireNoFailure", "(" + STRING + ")V"));
+                method.instructions.insert(instruction, load);
                 method.maxStack = maxStack + 1;
             }
         }
@@ -96,13 +126,7 @@ public final class FailedInitializers {
         } else if (leftOut.containsKey(field.node())) {
             return new LdcInsnNode(leftOut.get(field.node()));
         }
-        return guarded.contains(field.owner()) && !field.owner().equals(initialized)
-                ? new FieldInsnNode(Opcodes.GETSTATIC, read.owner, failureOf(field.owner()), STRING)
-                : null;
-    }
-
-    /** A reader may have access to a class only through a subclass, so no two classes use the same name. */
-    private static String failureOf(ClassNode type) {
-        return "failure$" + type.name.replace('/', '$');
+        String failure = field.owner().equals(initialized) ? null : fields.get(field.owner().name);
+        return failure == null ? null : new FieldInsnNode(Opcodes.GETSTATIC, FAILURES, failure, STRING);
     }
 }

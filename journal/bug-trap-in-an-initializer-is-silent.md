@@ -1,0 +1,20 @@
+# A forbidden call in a library's initializer silently changed the answer
+
+**Found by.** An independent review.
+
+**How it showed.** A constant that registers itself, with a weight from a system property, was missing from the total.
+
+**Cause.** The statement that defined it was deleted with all its effects, and only reads of that one field failed. Likewise,
+an initializer that failed made only its own class unreadable, though it might have left the state of another half done.
+
+**Fix.** A statement is left out only if it calls nothing but the JDK and reads no static field that could lead to something
+changeable. Otherwise the initializer fails there. `Footprints` reads the code as it was compiled, including what lies beyond
+the trap, and groups the classes whose static state an initializer could change or share. A failure makes the static fields
+of its whole group unreadable, or stops the check if the group has an enum. Left as they were: the libraries of
+`caching.txt`, which keep only constants and caches, and a library that catches the error itself.
+
+**Test.** `InitializersTest`: seven ways to leave state half done, all of which gave an answer before, and two programs that
+must still run.
+
+**Cost.** A read of a library's static field tests a field that is no longer final. Not measured. The groups are by class, so
+a program may now fail at a field that was in fact whole.

@@ -1,0 +1,133 @@
+package idem.testkit.libraries;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import idem.corpus.Scenario;
+import idem.testkit.simulation.Simulation;
+import idem.testkit.simulation.Subject;
+import idem.verifier.MemoryInput;
+import idem.verifier.ProgramSource;
+import idem.verifier.Verifier;
+import idem.verifier.program.CheckedProgram;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.UncheckedIOException;
+import java.net.URL;
+import java.net.URLClassLoader;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
+import java.util.zip.ZipEntry;
+import java.util.zip.ZipOutputStream;
+import javax.tools.ToolProvider;
+
+/**
+ * A program that a test gives as source, for cases that need several packages, jars or a patched class. Its entry is
+ * {@code model.Main}, which is a {@link Scenario}.
+ */
+final class Compiled {
+    private static final Pattern NAME =
+            Pattern.compile("package ([\\w.]+);.*?(?:class|interface|enum|record) (\\w+)", Pattern.DOTALL);
+
+    private final Path folder;
+    /** The contents of the program's jar, by path. */
+    final Map<String, byte[]> entries;
+
+    Compiled(Path folder, String... sources) throws IOException {
+        this.folder = Files.createTempDirectory(folder, "program");
+        entries = compile(this.folder, sources);
+        for (Class<?> part : Scenario.class.getNestMembers()) {
+            String path = part.getName().replace('.', '/') + ".class";
+            try (InputStream in =
+                    Objects.requireNonNull(Scenario.class.getClassLoader().getResourceAsStream(path))) {
+                entries.put(path, in.readAllBytes());
+            }
+        }
+    }
+
+    /** {@return the source of an entry that computes {@code expression}} */
+    static String giving(String expression) {
+        return "package model; public class Main extends idem.corpus.Scenario {"
+                + " public Object compute() throws Exception { return " + expression + "; } }";
+    }
+
+    /** Moves the classes whose paths begin so into a nested jar. */
+    Compiled withLibrary(String prefix) throws IOException {
+        Map<String, byte[]> library = new TreeMap<>(entries);
+        library.keySet().removeIf(path -> !path.startsWith(prefix));
+        entries.keySet().removeAll(library.keySet());
+        entries.put("lib/library.jar", zip(library));
+        return this;
+    }
+
+    CheckedProgram check() {
+        try {
+            Path jar = Files.write(folder.resolve("program.jar"), zip(entries));
+            return Verifier.check(ProgramSource.ofJar(jar, "model.Main"), MemoryInput.EMPTY);
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    String onTheReference() {
+        return LibrariesTest.endOf(check());
+    }
+
+    String asPlainJava() throws Exception {
+        try (var loader = new URLClassLoader(
+                new URL[] {folder.resolve("classes").toUri().toURL()}, Scenario.class.getClassLoader())) {
+            return String.valueOf(loader.loadClass("model.Main")
+                    .asSubclass(Scenario.class)
+                    .getConstructor()
+                    .newInstance()
+                    .compute());
+        }
+    }
+
+    /** Also on the engine, where it is restored at every poll. */
+    void assertRunsAsPlainJava() throws Exception {
+        assertThat(onTheReference()).isEqualTo(asPlainJava());
+        assertThat(Simulation.runWithRoundTrips(new Subject(this::check)).violations())
+                .isEmpty();
+    }
+
+    static byte[] zip(Map<String, byte[]> entries) throws IOException {
+        var bytes = new ByteArrayOutputStream();
+        try (var zip = new ZipOutputStream(bytes)) {
+            for (Map.Entry<String, byte[]> entry : entries.entrySet()) {
+                zip.putNextEntry(new ZipEntry(entry.getKey()));
+                zip.write(entry.getValue());
+            }
+        }
+        return bytes.toByteArray();
+    }
+
+    private static Map<String, byte[]> compile(Path folder, String... sources) throws IOException {
+        Path classes = Files.createDirectory(folder.resolve("classes"));
+        List<String> arguments = new ArrayList<>(List.of(
+                "-proc:none", "-nowarn", "-cp", System.getProperty("java.class.path"), "-d", classes.toString()));
+        for (String source : sources) {
+            var name = NAME.matcher(source).results().findFirst().orElseThrow();
+            Path file = Files.createDirectories(folder.resolve(name.group(1))).resolve(name.group(2) + ".java");
+            arguments.add(Files.writeString(file, source).toString());
+        }
+        var errors = new ByteArrayOutputStream();
+        int exitCode = ToolProvider.getSystemJavaCompiler().run(null, errors, errors, arguments.toArray(String[]::new));
+        assertThat(exitCode).as(errors.toString(UTF_8)).isZero();
+        Map<String, byte[]> entries = new TreeMap<>();
+        try (Stream<Path> files = Files.walk(classes)) {
+            for (Path file : files.filter(Files::isRegularFile).toList()) {
+                entries.put(classes.relativize(file).toString(), Files.readAllBytes(file));
+            }
+        }
+        return entries;
+    }
+}
