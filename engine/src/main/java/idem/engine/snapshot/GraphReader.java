@@ -1,5 +1,7 @@
 package idem.engine.snapshot;
 
+import static java.lang.invoke.MethodType.methodType;
+
 import idem.verifier.heap.HashTables;
 import idem.verifier.heap.RawFields;
 import idem.verifier.heap.StaticObjects;
@@ -131,7 +133,7 @@ final class GraphReader {
             case ZONE -> ZoneId.of(in.readString());
             case CURRENCY -> Currency.getInstance(in.readString());
             case CACHE -> shape.type == SoftReference.class ? new SoftReference<>(null) : new WeakReference<>(null);
-            case CHARSET -> Charset.forName(in.readString());
+            case CHARSET -> readCharset(shape.type);
             case BOUND_TO_JVM -> throw ImageException.misread("no image holds a " + shape.type.getName());
         };
     }
@@ -145,6 +147,20 @@ final class GraphReader {
         Object array = Array.newInstance(elementType, length);
         in.readArray(array, ArrayBytes.size(array));
         return array;
+    }
+
+    /** Some decoders and encoders have helpers whose charsets the JDK does not register. */
+    private Object readCharset(Class<?> type) {
+        Charset named = Charset.forName(in.readString(), null);
+        try {
+            return named != null && named.getClass() == type
+                    ? named
+                    : RawFields.trustedLookup()
+                            .findConstructor(type, methodType(void.class))
+                            .invoke();
+        } catch (Throwable e) {
+            throw JdkInternals.failed(type.getName(), e);
+        }
     }
 
     private Object readEnum(Class<?> type) {
