@@ -7,7 +7,9 @@ import idem.verifier.heap.RawFields;
 import java.lang.reflect.Field;
 import java.time.ZoneOffset;
 import java.time.chrono.Chronology;
+import java.time.chrono.HijrahChronology;
 import java.time.format.DateTimeFormatter;
+import java.time.temporal.ChronoField;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -29,9 +31,11 @@ final class JdkStatics {
             adoptAnnouncedCurrencies();
             relocatePredefinedFormatters();
             replaceCacheOfFormatters();
-            replaceCachesOfZoneNames();
+            replaceCachesOfLocaleData();
             // The first to ask for a calendar registers them all, and another who asks meanwhile may be told of none.
             var _ = Chronology.of("ISO");
+            // This one reads its tables at its first use, without a lock, and resets the lengths of months as it does.
+            var _ = HijrahChronology.INSTANCE.range(ChronoField.DAY_OF_MONTH);
         } catch (Error e) {
             throw e;
         } catch (Throwable e) {
@@ -62,23 +66,24 @@ final class JdkStatics {
         }
     }
 
-    /** The data of each locale, which gets a {@link WithoutZoneNames} before anyone uses it. */
+    /** The data of each locale, which gets a {@link OnlyFinishedEntries} before anyone uses it. */
     private static final class DataByLocale extends ConcurrentHashMap<Locale, Object> {
         @Override
         public @Nullable Object putIfAbsent(Locale locale, Object data) {
-            set(data, "cache", new WithoutZoneNames());
+            set(data, "cache", new OnlyFinishedEntries());
             return super.putIfAbsent(locale, data);
         }
     }
 
     /**
-     * The JDK makes up a zone's missing names in the array that it has cached, and a locale then inherits what was made up
-     * for its parent. So a name would depend on which had been asked for before, by any program in the process.
+     * Keeps none of the entries that the JDK writes to after it has cached them. It makes up a zone's missing names in the
+     * cached array, and a locale then inherits what was made up for its parent. It adds a currency's code to the cached
+     * symbols of a number format, and only then its sign, so another thread could take null for that.
      */
-    private static final class WithoutZoneNames extends ConcurrentHashMap<String, Object> {
+    private static final class OnlyFinishedEntries extends ConcurrentHashMap<String, Object> {
         @Override
         public @Nullable Object put(String key, Object data) {
-            return key.startsWith("TZN.") ? null : super.put(key, data);
+            return key.startsWith("TZN.") || key.equals("DFSD") ? null : super.put(key, data);
         }
     }
 
@@ -116,13 +121,15 @@ final class JdkStatics {
                 .invoke(new LocalizedFormatters());
     }
 
-    private static void replaceCachesOfZoneNames() throws Throwable {
+    private static void replaceCachesOfLocaleData() throws Throwable {
         Class<?> adapter = Class.forName(LOCALES + "LocaleProviderAdapter");
         Class<?> source = Class.forName(LOCALES + "LocaleProviderAdapter$Type");
-        Object cldr = RawFields.trustedLookup()
-                .findStatic(adapter, "forType", methodType(adapter, source))
-                .invoke(get(source.getName(), "CLDR"));
-        set(cldr, "localeResourcesMap", new DataByLocale());
+        for (String name : List.of("CLDR", "FALLBACK")) {
+            Object provider = RawFields.trustedLookup()
+                    .findStatic(adapter, "forType", methodType(adapter, source))
+                    .invoke(get(source.getName(), name));
+            set(provider, "localeResourcesMap", new DataByLocale());
+        }
         // These hold the names that the process asked for before now.
         ((Map<?, ?>) get(LOCALES + "TimeZoneNameUtility", "cachedDisplayNames")).clear();
         ((Map<?, ?>) get(LOCALES + "TimeZoneNameUtility", "cachedZoneData")).clear();
