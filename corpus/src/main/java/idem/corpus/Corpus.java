@@ -17,7 +17,9 @@ public final class Corpus {
                 Language.class,
                 Libraries.class,
                 LookupTables.class,
+                Overrides.class,
                 Reports.class,
+                Singletons.class,
                 Waiting.class,
                 Kernels.class);
     }

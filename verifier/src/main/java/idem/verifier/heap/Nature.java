@@ -49,10 +49,8 @@ public enum Nature {
                     || type == Class.class
                     || type == Locale.class
                     || type == Currency.class
-                    || (ofJdk
-                            && (Charset.class.isAssignableFrom(type)
-                                    || ZoneId.class.isAssignableFrom(type)
-                                    || Enum.class.isAssignableFrom(type)))) {
+                    || Charset.class.isAssignableFrom(type)
+                    || (ofJdk && (ZoneId.class.isAssignableFrom(type) || Enum.class.isAssignableFrom(type)))) {
                 return ATOM;
             }
             boolean opaque = OPAQUE_FAMILIES.stream().anyMatch(family -> family.isAssignableFrom(type))

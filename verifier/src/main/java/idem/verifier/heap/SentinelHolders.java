@@ -31,19 +31,35 @@ import org.objectweb.asm.ClassReader;
 final class SentinelHolders {
     private static final int CONSTANT_CLASS = 7;
 
-    /** Classes that put their constants into objects of a program that never names them. */
+    /**
+     * Classes that put their constants into objects of a program that never names them, or compare them by identity.
+     * {@code JdkConstantsTest} searches the JDK for any that is missing here.
+     */
     private static final List<String> INDIRECT = List.of(
+            "java.io.BufferedInputStream",
             "java.lang.AbstractStringBuilder",
+            "java.lang.Character$UnicodeBlock",
             "java.lang.String",
             "java.lang.Throwable",
             "java.math.MathContext",
             "java.nio.ByteOrder",
             "java.nio.charset.CodingErrorAction",
+            "java.text.DontCareFieldPosition",
+            "java.text.NumberFormat$Field",
             "java.time.Duration",
+            "java.time.Duration$DurationUnits",
+            "java.time.LocalDate",
+            "java.time.LocalDateTime",
+            "java.time.LocalTime",
             "java.time.Period",
             "java.time.ZoneOffset",
+            "java.time.chrono.HijrahChronology",
             "java.time.chrono.IsoChronology",
+            "java.time.chrono.JapaneseChronology",
+            "java.time.chrono.MinguoChronology",
+            "java.time.chrono.ThaiBuddhistChronology",
             "java.time.format.DateTimeFormatter",
+            "java.time.format.DateTimeFormatterBuilder$OffsetIdPrinterParser",
             "java.time.temporal.TemporalQueries",
             "java.util.ArrayList",
             "java.util.Base64$Decoder",
@@ -56,6 +72,7 @@ final class SentinelHolders {
             "java.util.Collections$UnmodifiableNavigableMap",
             "java.util.Collections$UnmodifiableNavigableSet",
             "java.util.EnumMap",
+            "java.util.GregorianCalendar",
             "java.util.HashSet",
             "java.util.HexFormat",
             "java.util.IdentityHashMap",
@@ -64,6 +81,8 @@ final class SentinelHolders {
             "java.util.OptionalDouble",
             "java.util.OptionalInt",
             "java.util.OptionalLong",
+            "java.util.ResourceBundle",
+            "java.util.ResourceBundle$Control",
             "java.util.Scanner",
             "java.util.Spliterators",
             "java.util.Spliterators$EmptySpliterator$OfDouble",
@@ -74,7 +93,13 @@ final class SentinelHolders {
             "java.util.TreeSet",
             "java.util.regex.Pattern",
             "java.util.regex.Pattern$LookBehindEndNode",
-            "java.util.stream.Collectors");
+            "java.util.stream.Collectors",
+            "jdk.internal.icu.text.UnicodeSet",
+            "jdk.internal.lang.stable.StableValueImpl",
+            "sun.nio.cs.DoubleByte",
+            "sun.reflect.generics.repository.ClassRepository",
+            "sun.util.locale.provider.LocaleResources",
+            "sun.util.resources.Bundles");
 
     /** The lambdas without captures that a program can get from the JDK. Each is one object, which no field holds. */
     private static final List<Object> LAMBDAS = List.of(

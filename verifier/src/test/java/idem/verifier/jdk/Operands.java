@@ -1,5 +1,6 @@
 package idem.verifier.jdk;
 
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Stream;
@@ -27,6 +28,7 @@ final class Operands {
     private static final Type OBJECT = Type.getType(Object.class);
 
     private final MethodNode method;
+    private final List<AbstractInsnNode> parameters = new ArrayList<>();
     private final Frame<SourceValue>[] frames;
 
     Operands(String owner, MethodNode method) {
@@ -42,6 +44,11 @@ final class Operands {
     Set<AbstractInsnNode> sources(AbstractInsnNode user, int depth) {
         Frame<SourceValue> frame = frames[method.instructions.indexOf(user)];
         return frame == null ? Set.of() : frame.getStack(frame.getStackSize() - 1 - depth).insns;
+    }
+
+    /** {@return the origin that stands for a parameter; the receiver is the first} */
+    AbstractInsnNode parameter(int index) {
+        return parameters.get(index);
     }
 
     /** {@return the same, but seen through casts} */
@@ -71,7 +78,7 @@ final class Operands {
         };
     }
 
-    private static final class ThroughLocals extends SourceInterpreter {
+    private final class ThroughLocals extends SourceInterpreter {
         ThroughLocals() {
             super(Opcodes.ASM9);
         }
@@ -83,7 +90,8 @@ final class Operands {
 
         @Override
         public SourceValue newParameterValue(boolean isInstanceMethod, int local, Type type) {
-            return new SourceValue(type.getSize(), new TypeInsnNode(Opcodes.NEW, type.getInternalName()));
+            parameters.add(new TypeInsnNode(Opcodes.NEW, type.getInternalName()));
+            return new SourceValue(type.getSize(), parameters.getLast());
         }
 
         @Override

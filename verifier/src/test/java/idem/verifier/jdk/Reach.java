@@ -88,6 +88,10 @@ final class Reach {
                 .toList();
     }
 
+    List<Method> methods() {
+        return List.copyOf(callers.keySet());
+    }
+
     boolean hasNext() {
         return !unvisited.isEmpty();
     }

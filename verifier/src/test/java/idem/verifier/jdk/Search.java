@@ -61,6 +61,18 @@ final class Search {
 
     /** {@return each hazard that the members lead to, with a chain of calls that leads there} */
     static Map<Hazard, List<Method>> from(List<Method> members, Jdk jdk, Verdicts verdicts, Remedies remedies) {
+        Search search = run(members, jdk, verdicts, remedies);
+        return search.sightings.withChains(search.reach);
+    }
+
+    /** {@return the methods that a program's calls may lead to} */
+    static List<Method> reached(Jdk jdk) {
+        return run(jdk.allowed().methods(), jdk, new Verdicts(), new Remedies(jdk))
+                .reach
+                .methods();
+    }
+
+    private static Search run(List<Method> members, Jdk jdk, Verdicts verdicts, Remedies remedies) {
         Search search = new Search(jdk, verdicts, remedies);
         search.begin(members);
         while (search.reach.hasNext()) {
@@ -71,7 +83,7 @@ final class Search {
         }
         search.addresses.judge();
         search.statics.judge(search.sightings);
-        return search.sightings.withChains(search.reach);
+        return search;
     }
 
     private void begin(List<Method> members) {

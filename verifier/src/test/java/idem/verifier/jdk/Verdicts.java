@@ -13,6 +13,7 @@ import java.util.Set;
 final class Verdicts {
     final Set<Hazard> harmless = new HashSet<>();
     final Set<Hazard> rewritten = new HashSet<>();
+    final Set<String> writersOfCaches = new HashSet<>();
     private final List<String> outside = new ArrayList<>();
     private final List<String> created = new ArrayList<>();
     private final Set<String> neverCalled = new HashSet<>();
@@ -24,6 +25,7 @@ final class Verdicts {
                 case "outside" -> outside.addAll(subjects(words, 1));
                 case "created" -> created.addAll(subjects(words, 1));
                 case "never" -> neverCalled.addAll(subjects(words, 1));
+                case "cached" -> writersOfCaches.addAll(subjects(words, 1));
                 case "harmless" -> harmless.addAll(hazards(words));
                 case "rewritten" -> rewritten.addAll(hazards(words));
                 default -> throw new IllegalArgumentException("there is no verdict " + words.getFirst());
