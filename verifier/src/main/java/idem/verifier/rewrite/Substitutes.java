@@ -75,11 +75,10 @@ public final class Substitutes {
         for (Target target : TARGETS.getOrDefault(called.owner().name + "." + node.name, List.of())) {
             ClassNode owner = Objects.requireNonNull(hierarchy.find(target.owner));
             for (MethodNode candidate : owner.methods) {
-                if (!candidate.desc.startsWith(parameters)) {
-                    continue;
-                } else if (isInherited && candidate.name.equalsIgnoreCase(INHERITED + target.name)) {
+                boolean fits = candidate.desc.startsWith(parameters);
+                if (fits && isInherited && candidate.name.equalsIgnoreCase(INHERITED + target.name)) {
                     return new Method(owner, candidate);
-                } else if (candidate.name.equals(target.name)) {
+                } else if (fits && candidate.name.equals(target.name)) {
                     found = new Method(owner, candidate);
                 }
             }
