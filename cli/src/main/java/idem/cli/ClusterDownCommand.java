@@ -2,6 +2,7 @@ package idem.cli;
 
 import idem.cluster.local.LocalCluster;
 import idem.cluster.transport.ClusterConfig;
+import idem.cluster.transport.Era;
 import idem.cluster.transport.Reach;
 import java.io.IOException;
 import picocli.CommandLine.Command;
@@ -27,7 +28,7 @@ final class ClusterDownCommand extends Subcommand {
     private boolean stillAnswers() throws InterruptedException {
         try {
             ClusterConfig config = cluster.load();
-            var _ = Reach.find(config, config.founders());
+            var _ = Reach.find(config.in(Era.FIRST), config.founders());
             return true;
         } catch (IOException _) {
             return false;

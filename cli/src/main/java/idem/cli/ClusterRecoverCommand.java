@@ -9,6 +9,7 @@ import idem.cluster.recovery.FoundRun;
 import idem.cluster.recovery.Recovery;
 import idem.cluster.transport.Address;
 import idem.cluster.transport.ClusterConfig;
+import idem.cluster.transport.Era;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -100,6 +101,7 @@ final class ClusterRecoverCommand extends Subcommand {
                 + " (voters: " + status.voters().size() + ", runs: "
                 + status.runs().size() + "); the next run is number "
                 + (status.lastRun() + 1));
+        noteEra(config, status.era());
         // A local cluster finds each node's folder by its place among the founders.
         if (!LocalCluster.hasBeenUp(cluster.folder())
                 && Collections.disjoint(config.founders(), done.found().nodes())) {
@@ -117,6 +119,17 @@ final class ClusterRecoverCommand extends Subcommand {
                                 .toList()),
                 recovery,
                 deeds);
+    }
+
+    private void noteEra(ClusterConfig config, Era era) {
+        try {
+            if (era.isAfter(config.era())) {
+                ClusterConfig.enter(cluster.folder(), era);
+            }
+        } catch (IOException e) {
+            stderr().println("warning: could not note the recovery in " + cluster.folder() + "; add the line era=" + era
+                    + " to its cluster.properties");
+        }
     }
 
     private int print(RecoveryReport report, Recovery recovery, List<String> deeds) {

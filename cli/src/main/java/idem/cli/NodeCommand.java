@@ -7,6 +7,7 @@ import idem.cluster.node.NodeRunner;
 import idem.cluster.node.NodeSettings;
 import idem.cluster.transport.Address;
 import idem.cluster.transport.ClusterConfig;
+import idem.cluster.transport.Era;
 import idem.cluster.transport.Reach;
 import idem.cluster.transport.TurnedAwayException;
 import java.io.IOException;
@@ -104,7 +105,7 @@ final class NodeCommand extends Subcommand {
                 .toList();
         try {
             if (!others.isEmpty()) {
-                var _ = Reach.find(config, others);
+                var _ = Reach.find(config.in(Era.FIRST), others);
             }
         } catch (TurnedAwayException e) {
             if (node.hasEverJoined()) {

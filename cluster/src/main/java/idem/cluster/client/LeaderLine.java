@@ -13,12 +13,15 @@ import idem.cluster.transport.Address;
 import idem.cluster.transport.ClusterConfig;
 import idem.cluster.transport.Era;
 import java.time.Duration;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Puts requests to whichever node leads, through failovers, until its patience runs out. It is thread-safe. */
@@ -140,14 +143,23 @@ final class LeaderLine {
     }
 
     private String noLeader() {
-        List<CompletableFuture<String>> probes = config.founders().stream()
+        Map<Address, CompletableFuture<Reply>> probes = new LinkedHashMap<>();
+        config.founders().stream()
                 .limit(MOST_NAMED)
-                .map(node -> calls.send(node, new Request.WhoLeads(), Timeouts.ANSWER)
-                        .handle((_, failure) -> failure == null ? node + " is up" : trouble(node, failure)))
-                .toList();
-        return "no leader answered in " + patience.toSeconds() + " s ("
-                + probes.stream().map(CompletableFuture::join).collect(Collectors.joining(", "))
-                + "); most voters must be up and in touch, or all of them at a cluster's first start;"
+                .forEach(node -> probes.put(node, calls.send(node, new Request.WhyNoLeader(), Timeouts.ANSWER)));
+        String nodes = probes.entrySet().stream()
+                .map(probe -> probe.getValue()
+                        .handle((_, failure) ->
+                                failure == null ? probe.getKey() + " is up" : trouble(probe.getKey(), failure))
+                        .join())
+                .collect(Collectors.joining(", "));
+        String awaited = probes.values().stream()
+                .map(probe -> probe.exceptionally(_ -> SILENCE).join())
+                .flatMap(reply -> reply instanceof Reply.NotYet(String why) ? Stream.of("; " + why) : Stream.empty())
+                .findFirst()
+                .orElse("");
+        return "no leader answered in " + patience.toSeconds() + " s (" + nodes + ")" + awaited
+                + "; most voters must be up and in touch, or all of them at a cluster's first start;"
                 + " only if some are lost for good, see `idem cluster recover`";
     }
 

@@ -65,6 +65,11 @@ public final class Fence {
         return now != null && (preVote || term > now.term()) && log.compareTo(now.log()) >= 0;
     }
 
+    /** Says whether a seat with this log may be elected in some term. */
+    public boolean admitsLog(LogPosition log) {
+        return admitsCandidate(0, log, true);
+    }
+
     public boolean mayCampaign() {
         return nanoClock.getAsLong() - openedAtNs > CAMPAIGN_DELAY.toNanos();
     }

@@ -1,19 +1,18 @@
 package idem.cluster.consensus;
 
 import idem.cluster.protocol.Calls;
+import idem.cluster.protocol.NodeReport;
 import idem.cluster.protocol.Seat;
+import idem.cluster.protocol.SeatReport;
 import idem.cluster.time.Loop;
 import idem.cluster.transport.ClusterConfig;
 import idem.cluster.transport.DistinctLog;
 import java.io.IOException;
 import java.nio.channels.OverlappingFileLockException;
 import java.time.Duration;
-import java.util.Collections;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -35,13 +34,15 @@ final class HeldSeat {
     private final Runnable onChange;
     private final DistinctLog log = new DistinctLog();
 
-    private final Set<Seat> askers = Collections.synchronizedSet(new LinkedHashSet<>());
-
     private volatile @Nullable Replica voter;
+    /** What the disk holds of a seat that is given no server yet, since Ratis would elect it whatever its fence says. */
+    private volatile @Nullable SeatReport dormant;
+
+    private volatile Fence fence;
+    private volatile boolean remade;
     private volatile boolean unreadable;
     private volatile boolean lockedOut;
     private volatile boolean retired;
-    private @Nullable Reopening reopening;
     private @Nullable Promises promised;
     private CompletableFuture<?> introduced = CompletableFuture.completedFuture(null);
     private long failedAtNs;
@@ -54,6 +55,7 @@ final class HeldSeat {
         this.loop = loop;
         this.calls = calls;
         this.onChange = onChange;
+        fence = Fence.closed(loop::nanoTime);
     }
 
     String id() {
@@ -77,8 +79,33 @@ final class HeldSeat {
         return retired;
     }
 
-    void askedBy(Seat peer) {
-        askers.add(peer);
+    /** Returns the fence of the seat's present life, which ends when its server stops. */
+    Fence fence() {
+        return fence;
+    }
+
+    /** Says whether the seat has been loaded, and may have forgotten something. */
+    boolean needsFloor() {
+        return dormant != null
+                || voter().filter(open -> !open.report().current()).isPresent();
+    }
+
+    /** Returns nothing if the seat counts as lost, and fails if it is too early to say. */
+    Optional<NodeReport.Held> report() throws IOException {
+        SeatReport found = dormant;
+        if (found != null) {
+            return Optional.of(new NodeReport.Held(id(), found, false, remade));
+        }
+        Replica open = voter;
+        if (open != null) {
+            var held = new NodeReport.Held(id(), open.report(), open.isElected(), remade);
+            if (open.diskFailure().isEmpty()) {
+                return Optional.of(held);
+            }
+        } else if (unreadable) {
+            return Optional.empty();
+        }
+        throw new IOException("seat " + id() + " is not open yet");
     }
 
     void retire() {
@@ -90,16 +117,53 @@ final class HeldSeat {
         if (closed) {
             throw new IOException("the node is stopping");
         }
-        voter = disk.create(seat, first, Fence.open(loop::nanoTime), onChange);
+        fence = Fence.open(loop::nanoTime);
+        try {
+            voter = disk.create(seat, first, fence, onChange);
+        } finally {
+            fence = voter == null ? Fence.closed(loop::nanoTime) : fence;
+        }
     }
 
-    /** Loads the seat if need be, and surveys its peers unless it is current. */
-    CompletableFuture<?> reopen() {
-        Reopening next = load();
+    /** Loads the seat if need be. */
+    void reopen() {
+        load();
         voter().filter(open -> open.report().current()).ifPresent(this::makeKnown);
-        return next != null && voter().filter(open -> !open.report().current()).isPresent()
-                ? next.attempt(List.copyOf(askers))
-                : CompletableFuture.completedFuture(null);
+    }
+
+    /** Takes the floor from a survey that began when the seat had the fence {@code surveyed}. */
+    synchronized void lower(Fence surveyed, Fence.Floor floor, List<Seat> electorate) {
+        SeatReport own = voter().map(Replica::report).orElse(dormant);
+        if (own == null || !fence.equals(surveyed) || isAwayFrom(own.seating().all()) || isAwayFrom(electorate)) {
+            return;
+        }
+        // Nobody else can have led a group of one, so it has no term to sit out.
+        boolean alone = own.seating().all().equals(List.of(seat)) && !own.log().isBefore(floor.log());
+        fence.lowerTo(alone ? Fence.NONE : floor);
+        load();
+    }
+
+    /** Says whether the seat can never vote as it is: it can't be read, or voted alone and has proved to be behind. */
+    boolean isLost(Fence.Floor floor) {
+        SeatReport found = dormant;
+        return found != null ? found.log().isBefore(floor.log()) : unreadable && !lockedOut;
+    }
+
+    /** Makes a lost seat again, empty and behind a floor. An empty disk is only the oldest of copies. */
+    synchronized void remake(Fence.Floor floor) throws IOException {
+        if (voter == null && !closed && !retired) {
+            disk.remake(id());
+            LOG.info(
+                    "{}: seat {} was lost, and is made again so that the others can elect a leader",
+                    seat.address(),
+                    id());
+            promised = null;
+            dormant = null;
+            unreadable = false;
+            fence = Fence.closed(loop::nanoTime);
+            fence.lowerTo(floor);
+            load();
+        }
     }
 
     /** A server that has stopped may have more in memory than on its disk, so it is loaded again before it is of use. */
@@ -124,19 +188,21 @@ final class HeldSeat {
         }
     }
 
-    private synchronized @Nullable Reopening load() {
+    /** The folder may be a copy. If the original runs too, one vote for their common name could elect them both. */
+    private boolean isAwayFrom(List<Seat> seats) {
+        return seats.stream().anyMatch(other -> other.id().equals(id()) && !other.equals(seat));
+    }
+
+    private synchronized void load() {
         if (voter == null && !closed && (!unreadable || loop.nanoTime() - failedAtNs > RELOAD_GAP.toNanos())) {
             try {
-                Replica loaded = disk.open(seat, foundingSeats(), Fence.closed(loop::nanoTime), onChange);
-                voter = loaded;
-                if (loaded.seating().all().equals(List.of(seat))) {
-                    // A group of one has no peer to ask, and Ratis does not wait to elect it.
-                    loaded.fence().lowerTo(Fence.NONE);
+                SeatReport found = dormant != null ? dormant : read();
+                if (found.seating().electsUnasked(id()) && !fence.admitsLog(found.log())) {
+                    dormant = found;
+                } else {
+                    voter = disk.open(seat, foundingSeats(), fence, onChange);
+                    dormant = null;
                 }
-                if (promised != null && promised.areKeptBy(loaded.report())) {
-                    loaded.fence().inherit(promised.fence());
-                }
-                reopening = new Reopening(loaded, calls, loop);
                 unreadable = false;
             } catch (IOException | RuntimeException e) {
                 if (!unreadable) {
@@ -147,26 +213,38 @@ final class HeldSeat {
                             e.toString());
                 }
                 unreadable = true;
+                dormant = null;
                 lockedOut = Stream.<Throwable>iterate(e, Objects::nonNull, Throwable::getCause)
                         .anyMatch(OverlappingFileLockException.class::isInstance);
                 failedAtNs = loop.nanoTime();
             }
         }
-        return reopening;
     }
 
-    /** Once the log has been trimmed, the first configuration must not stand in for a later one that was lost. */
-    private List<Seat> foundingSeats() {
+    private SeatReport read() throws IOException {
+        remade = disk.isRemade(id());
+        SeatReport found = disk.read(seat, foundingSeats());
+        if (promised != null) {
+            if (!promised.areKeptBy(found)) {
+                throw new IOException("its disk has lost what it had synced");
+            }
+            fence.inherit(promised.fence());
+        }
+        return found;
+    }
 
+    /** Once the log has been trimmed or lost, the first configuration must not stand in for a later one that was lost. */
+    private List<Seat> foundingSeats() {
         List<Seat> founders = Seat.founding(config);
-        return founders.contains(seat) && !disk.isTrimmed(id()) ? founders : List.of();
+        return founders.contains(seat) && !remade && !disk.isTrimmed(id()) ? founders : List.of();
     }
 
     private void stop() {
         Replica open = voter;
         voter = null;
-        reopening = null;
+        dormant = null;
         if (open != null) {
+            fence = Fence.closed(loop::nanoTime);
             promised = null;
             try {
                 open.close();

@@ -32,7 +32,11 @@ public final class Quorum {
      * leader that has been cut off goes on answering them.
      */
     public static CompletableFuture<?> confirmsLeader(Replica leader, long term, Calls calls) {
-        Seating seating = leader.seating();
+        return backs(leader, term, leader.seating(), calls);
+    }
+
+    /** Completes if a majority of some seats are up, and would follow the leader of {@code term}. */
+    public static CompletableFuture<?> backs(Replica leader, long term, Seating seating, Calls calls) {
         return leader.leadingTerm() == term
                 ? ask(leader.seat(), seating, calls, report -> report.term() <= term)
                 : CompletableFuture.failedFuture(new IOException("term " + term + " is over"));

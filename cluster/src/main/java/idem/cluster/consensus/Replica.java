@@ -3,6 +3,7 @@ package idem.cluster.consensus;
 import idem.cluster.ledger.Entry;
 import idem.cluster.ledger.Ledger;
 import idem.cluster.protocol.Leader;
+import idem.cluster.protocol.LogPosition;
 import idem.cluster.protocol.Request;
 import idem.cluster.protocol.Seat;
 import idem.cluster.protocol.SeatReport;
@@ -26,6 +27,12 @@ public interface Replica extends AutoCloseable {
     /** Returns what this seat has applied. It is up to date only on a leader, once a {@link Quorum} has confirmed it. */
     Ledger ledger();
 
+    /** Returns the position of the last entry that this seat has applied. */
+    LogPosition applied();
+
+    /** Says whether it has won its term, even if it has yet to commit in it. */
+    boolean isElected();
+
     /** Returns the term in which this seat leads, having applied all that earlier leaders committed, or else -1. */
     long leadingTerm();
 
@@ -35,7 +42,7 @@ public interface Replica extends AutoCloseable {
     /** Returns the latest configuration in this seat's log. */
     Seating seating();
 
-    /** Returns the configuration if it has been committed, and no change is under way. */
+    /** Returns the configuration if it has been committed and applied, and no change is under way. */
     Optional<Seating> committedSeating();
 
     /** Changes who votes, once any new seat is up to date. This seat must stay. */

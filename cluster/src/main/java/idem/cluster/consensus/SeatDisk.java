@@ -1,9 +1,14 @@
 package idem.cluster.consensus;
 
+import idem.cluster.protocol.Mark;
 import idem.cluster.protocol.Seat;
+import idem.cluster.protocol.SeatReport;
+import idem.cluster.transport.Address;
 import java.io.IOException;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.Executor;
+import org.jspecify.annotations.Nullable;
 
 /** The files of a node's seats, and the way to start a server on them. All but {@link #io} may block. */
 public interface SeatDisk extends AutoCloseable {
@@ -19,16 +24,39 @@ public interface SeatDisk extends AutoCloseable {
     /** Says whether a seat has dropped the start of its log. */
     boolean isTrimmed(String id);
 
+    /** Says whether a seat was lost, and has been made again. */
+    boolean isRemade(String id);
+
+    /** Sets aside whatever is left of a seat, and makes it again, empty. */
+    void remake(String id) throws IOException;
+
+    /** Says what a seat holds, as {@link #open} would find it. No server is left running, and nobody is elected. */
+    SeatReport read(Seat seat, List<Seat> first) throws IOException;
+
     /** Makes a seat, and starts its server as {@link #open} does. */
     Replica create(Seat seat, List<Seat> first, Fence fence, Runnable onChange) throws IOException;
 
     /**
-     * Starts a seat's server.
+     * Starts a seat's server. It fails if the seat is gone.
      *
      * @param first the group's first configuration, if the seat is in it and has all of its log; otherwise empty
      * @param onChange called, on any thread, when the ledger changes or the seat comes to lead
      */
     Replica open(Seat seat, List<Seat> first, Fence fence, Runnable onChange) throws IOException;
+
+    /** Returns the mark that was last synced. */
+    Mark mark();
+
+    void keepMark(Mark mark) throws IOException;
+
+    /**
+     * Names the node that was offered the second seat when this one last voted alone. That is kept apart from the node's
+     * data, so that it does not go back with them. It does not block.
+     */
+    Optional<Address> partner();
+
+    /** Syncs the partner's address, or that there is none. */
+    void keepPartner(@Nullable Address partner) throws IOException;
 
     /** Is called regularly while the node has a seat, to keep room for its log. */
     void keepRoom();

@@ -2,6 +2,8 @@ package idem.cluster.consensus;
 
 import idem.cluster.protocol.Calls;
 import idem.cluster.protocol.Leader;
+import idem.cluster.protocol.Mark;
+import idem.cluster.protocol.NodeReport;
 import idem.cluster.protocol.Reply;
 import idem.cluster.protocol.Request;
 import idem.cluster.protocol.Seat;
@@ -9,26 +11,37 @@ import idem.cluster.time.Loop;
 import idem.cluster.time.Tasks;
 import idem.cluster.transport.Address;
 import idem.cluster.transport.ClusterConfig;
+import idem.cluster.transport.DistinctLog;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
  * The seats on one node's disk: usually none, often one, and two while a new one replaces the one that a restart closed.
- * A seat's folder is deleted only when a leader says that the group has let it go.
+ * A seat's folder is deleted only when a leader says that the group has let it go, and once the disk's mark says so too.
  */
 public final class Seats implements AutoCloseable {
     /** How long a node looks for a leader before it concludes that its closed seats are needed. */
     private static final Duration LEADERLESS = Duration.ofSeconds(1);
+
+    /** How long it goes without a leader before it makes a lost seat again, or says what it is waiting for. */
+    private static final Duration PATIENCE = Duration.ofSeconds(3);
+
+    /** The gap between the surveys of a node that has no closed seat. */
+    private static final Duration SLOW_ROUND = Duration.ofMillis(500);
 
     private static final Duration ROUND = Duration.ofMillis(40);
     /** The gap between voters' bids to succeed a dead leader, which keeps them from splitting the vote. */
@@ -43,6 +56,11 @@ public final class Seats implements AutoCloseable {
     private final Calls calls;
     private final Runnable onChange;
     private final Map<String, HeldSeat> held = new ConcurrentHashMap<>();
+    private final DiskMark mark;
+    private final Reopening reopening;
+    private final Stalemate stalemate;
+    private final DistinctLog log = new DistinctLog();
+    private final AtomicBoolean surveying = new AtomicBoolean();
 
     private volatile long ledAtNs;
     private volatile boolean everLed;
@@ -56,6 +74,9 @@ public final class Seats implements AutoCloseable {
         this.calls = calls;
         this.loop = loop;
         this.onChange = onChange;
+        mark = new DiskMark(disk, loop);
+        reopening = new Reopening(address, calls, loop);
+        stalemate = new Stalemate(address, PATIENCE, loop);
         ledAtNs = loop.nanoTime();
         disk.found().forEach(id -> held.put(id, heldSeat(id)));
     }
@@ -68,6 +89,15 @@ public final class Seats implements AutoCloseable {
 
     public List<String> held() {
         return List.copyOf(held.keySet());
+    }
+
+    public DiskMark mark() {
+        return mark;
+    }
+
+    /** Says why the group has no leader, if this node's surveys have shown that. */
+    public Optional<String> stalemate() {
+        return stalemate.explanation();
     }
 
     /** Lists the seats that would follow the leader of {@code term}. */
@@ -90,7 +120,9 @@ public final class Seats implements AutoCloseable {
     }
 
     /** Takes note that a leader is at work, and that it no longer needs some of this node's seats. */
-    public void heardFromLeader(List<String> retired) {
+    public void heardFromLeader(List<String> retired, Mark committed) {
+        mark.raise(committed);
+        stalemate.end();
         ledAtNs = loop.nanoTime();
         everLed = true;
         retired.stream().map(held::get).filter(Objects::nonNull).forEach(HeldSeat::retire);
@@ -114,16 +146,24 @@ public final class Seats implements AutoCloseable {
 
     public CompletableFuture<Reply> survey(Request.Survey survey) {
         String id = survey.seat();
+        Optional.ofNullable(survey.asker()).map(Seat::address).ifPresent(this::askedBy);
         return later(() -> {
             HeldSeat seat = held.get(id);
             if (seat == null || seat.isUnreadable()) {
                 return new Reply.Surveyed(null);
             }
-            Optional.ofNullable(survey.asker()).ifPresent(seat::askedBy);
             return new Reply.Surveyed(seat.voter()
                     .orElseThrow(() -> new IOException("seat " + id + " is not open yet"))
                     .report());
         });
+    }
+
+    public CompletableFuture<Reply> survey(Request.SurveyNode survey) {
+        if (!survey.node().equals(address)) {
+            return reopening.passOn(survey);
+        }
+        askedBy(survey.asker());
+        return later(() -> new Reply.NodeSurveyed(report()));
     }
 
     public CompletableFuture<Reply> take(Seat offered) {
@@ -163,12 +203,16 @@ public final class Seats implements AutoCloseable {
             return;
         }
         if (seat.isRetired()) {
-            var _ = later(() -> forget(seat));
+            var _ = later(() -> forget(seat)).whenComplete((_, failure) -> {
+                if (failure != null) {
+                    loop.after(SLOW_ROUND, () -> tend(seat, founding, mandate));
+                }
+            });
             return;
         }
         var _ = loop.pause(ROUND)
                 .thenComposeAsync(_ -> review(seat, mandate), disk.io())
-                .thenComposeAsync(_ -> reopenIfNeeded(seat, founding), disk.io())
+                .thenRunAsync(() -> reopenIfNeeded(seat, founding), disk.io())
                 .whenComplete((_, failure) -> {
                     if (failure != null && !closed) {
                         LOG.warn("{}: could not look after seat {}, and will try again", address, seat.id(), failure);
@@ -184,15 +228,91 @@ public final class Seats implements AutoCloseable {
                 .orElse(CompletableFuture.completedFuture(null));
     }
 
-    private CompletableFuture<?> reopenIfNeeded(HeldSeat seat, boolean founding) {
-        boolean needed = (founding && !everLed) || loop.nanoTime() - ledAtNs > LEADERLESS.toNanos();
-        CompletableFuture<?> surveyed = needed ? seat.reopen() : CompletableFuture.completedFuture(null);
+    private void reopenIfNeeded(HeldSeat seat, boolean founding) {
+        if ((founding && !everLed) || isLeaderlessFor(LEADERLESS)) {
+            seat.reopen();
+            surveyIfNeeded(seat.needsFloor());
+        }
         disk.keepRoom();
-        return surveyed;
     }
 
-    private Reply forget(HeldSeat retired) {
+    private boolean isLeaderlessFor(Duration time) {
+        return loop.nanoTime() - ledAtNs > time.toNanos();
+    }
+
+    /** A node that has lost its seat learns that it had one only from those who ask. */
+    private void askedBy(Address node) {
+        reopening.askedBy(node);
+        surveyIfNeeded(false);
+    }
+
+    /** Begins a survey unless one is under way. One that no closed seat is waiting for is followed by a rest. */
+    private void surveyIfNeeded(boolean forClosedSeat) {
+        if ((forClosedSeat || isLeaderlessFor(PATIENCE)) && !closed && surveying.compareAndSet(false, true)) {
+            Map<HeldSeat, Fence> fences = new LinkedHashMap<>();
+            held.values().forEach(seat -> fences.put(seat, seat.fence()));
+            var _ = Tasks.call(this::report, disk.io())
+                    .thenCompose(own -> reopening.survey(own, disk.partner().orElse(null)))
+                    .thenAcceptAsync(survey -> conclude(survey, fences), disk.io())
+                    .whenComplete((_, _) ->
+                            loop.after(forClosedSeat ? Duration.ZERO : SLOW_ROUND, () -> surveying.set(false)));
+        }
+    }
+
+    /** The mark is read last, since it is raised before a seat is retired. */
+    private NodeReport report() throws IOException {
+        List<NodeReport.Held> seats = new ArrayList<>();
+        for (HeldSeat seat : held.values()) {
+            if (!seat.isRetired()) {
+                seat.report().ifPresent(seats::add);
+            }
+        }
+        return new NodeReport(seats, mark.get().log());
+    }
+
+    private void conclude(Survey survey, Map<HeldSeat, Fence> fences) {
+        Optional<Fence.Floor> found = survey.floor();
+        found.ifPresent(floor -> fences.forEach((seat, fence) -> seat.lower(fence, floor, survey.electorate())));
+        boolean overdue = isLeaderlessFor(PATIENCE);
+        if (!held.isEmpty()) {
+            stalemate.review(survey, overdue);
+        }
+        if (found.isPresent() && overdue && survey.showsHistory()) {
+            survey.electorate().stream()
+                    .filter(seat -> seat.address().equals(address))
+                    .forEach(seat -> remakeIfLost(seat.id(), found.get(), fences.keySet()));
+        }
+    }
+
+    /** A seat that was made or retired during the survey is not one that the survey counted as lost. */
+    private void remakeIfLost(String id, Fence.Floor floor, Set<HeldSeat> surveyed) {
+        HeldSeat seat =
+                surveyed.stream().filter(old -> old.id().equals(id)).findAny().orElse(null);
+        if (floor.log().isBefore(mark.get().log())) {
+            return;
+        }
+        if (seat == null) {
+            HeldSeat fresh = heldSeat(id);
+            if (held.putIfAbsent(id, fresh) == null) {
+                remake(fresh, floor);
+                tend(fresh, false, new Mandate(calls, loop));
+            }
+        } else if (seat.isLost(floor)) {
+            remake(seat, floor);
+        }
+    }
+
+    private void remake(HeldSeat seat, Fence.Floor floor) {
+        try {
+            seat.remake(floor);
+        } catch (IOException e) {
+            log.report(address + ": seat " + seat.id() + " is lost, and can't be made again; check the disk: " + e);
+        }
+    }
+
+    private Reply forget(HeldSeat retired) throws IOException {
         retired.close();
+        var _ = mark.sync();
         disk.delete(retired.id());
         held.remove(retired.id());
         if (held.isEmpty()) {

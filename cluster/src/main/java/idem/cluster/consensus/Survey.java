@@ -1,42 +1,47 @@
 package idem.cluster.consensus;
 
 import idem.cluster.protocol.LogPosition;
+import idem.cluster.protocol.NodeReport;
 import idem.cluster.protocol.Seat;
 import idem.cluster.protocol.SeatReport;
 import idem.cluster.protocol.Seating;
 import idem.cluster.transport.Address;
-import java.util.Collections;
 import java.util.Comparator;
-import java.util.HashMap;
-import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.Set;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * What the seats of a leaderless group have said about their logs, and whether that is enough to reopen a closed seat.
+ * What the nodes of a leaderless group have said about their disks, and whether that is enough to reopen a closed seat.
  *
- * <p>Of n seats, a majority m hold each committed entry, so r reports include at least r + m - n of its holders. One
- * such witness is enough if it can't have forgotten. Otherwise a second is needed, in case the first has a stale disk.
+ * <p>A majority of the seats hold each committed entry. If every seat's node answers, and fewer than that have a stale disk,
+ * then one of the answers shows the entry. If the seats that held it have since left the group, a mark shows that instead.
  */
 final class Survey {
-    private final Map<String, SeatReport> reports = new HashMap<>();
-    private final Set<String> lost = new HashSet<>();
+    private static final SeatReport NOTHING =
+            new SeatReport(0, LogPosition.EMPTY, new Seating(List.of(), List.of()), false);
 
-    Survey(String seat, SeatReport own) {
-        reports.put(seat, own);
+    private final Address self;
+    private final @Nullable Address partner;
+    /** A seat that answers from another address than its own may be a copy, and so is not that seat. */
+    private final Map<Seat, NodeReport.Held> reports = new LinkedHashMap<>();
+
+    private final Map<Address, LogPosition> marks = new LinkedHashMap<>();
+
+    /** @param partner see {@link SeatDisk#partner} */
+    Survey(Address self, NodeReport own, @Nullable Address partner) {
+        this.self = self;
+        this.partner = partner;
+        add(self, own);
     }
 
-    /** Records an answer. No report means that the node at the seat's address has no readable copy of it. */
-    void add(String seat, @Nullable SeatReport report) {
-        if (report == null) {
-            lost.add(seat);
-        } else {
-            reports.put(seat, report);
-        }
+    void add(Address node, NodeReport report) {
+        marks.put(node, report.mark());
+        report.seats().forEach(held -> reports.put(new Seat(held.id(), node), held));
     }
 
     /** Lists the seats that count, which are those named by the most advanced log so far. */
@@ -44,61 +49,108 @@ final class Survey {
         return mostAdvanced().seating().all();
     }
 
-    /**
-     * Returns a floor if the answers suffice.
-     *
-     * @param waited whether silent seats have had their time. Each further answer tolerates another stale disk.
-     */
-    Optional<Fence.Floor> floor(boolean waited) {
-        SeatReport best = mostAdvanced();
-        Seating seating = best.seating();
-        if (!covers(seating.seats(), waited) || (seating.isChanging() && !covers(seating.outgoing(), waited))) {
+    /** Returns a floor if the answers suffice. */
+    Optional<Fence.Floor> floor() {
+        Seating seating = mostAdvanced().seating();
+        if (awaitsPartner()
+                || !covers(seating.seats())
+                || (seating.isChanging() && !covers(seating.outgoing()))
+                || !ahead().isEmpty()) {
             return Optional.empty();
         }
-        long term = reports.values().stream().mapToLong(SeatReport::term).max().orElseThrow();
-        return Optional.of(new Fence.Floor(term, best.log()));
+        long term = reports.values().stream()
+                .mapToLong(held -> held.report().term())
+                .max()
+                .orElseThrow();
+        return Optional.of(new Fence.Floor(term, floorLog()));
+    }
+
+    boolean showsHistory() {
+        return !mostAdvanced().log().equals(LogPosition.EMPTY);
     }
 
     /** Says whether all that has been heard fits a group whose founders are still being started. */
     boolean isOfNewGroup() {
-        return lost.isEmpty() && mostAdvanced().log().equals(LogPosition.EMPTY);
+        return !showsHistory()
+                && ahead().isEmpty()
+                && electorate().stream()
+                        .allMatch(seat -> reports.containsKey(seat) || !marks.containsKey(seat.address()));
     }
 
+    List<Address> answered() {
+        return List.copyOf(marks.keySet());
+    }
+
+    /** Lists the nodes whose answers count, and are missing. */
     List<Address> silent() {
-        return electorate().stream()
-                .filter(seat -> !reports.containsKey(seat.id()) && !lost.contains(seat.id()))
-                .map(Seat::address)
+        return Stream.concat(
+                        electorate().stream().map(Seat::address), Stream.ofNullable(awaitsPartner() ? partner : null))
+                .filter(node -> !marks.containsKey(node))
+                .distinct()
                 .toList();
     }
 
-    private boolean covers(List<Seat> seats, boolean waited) {
-        List<SeatReport> heard = seats.stream()
-                .map(seat -> reports.get(seat.id()))
-                .filter(Objects::nonNull)
+    /** Lists the nodes that know of a committed entry which no voter has shown. */
+    List<Address> ahead() {
+        LogPosition floor = floorLog();
+        return marks.entrySet().stream()
+                .filter(mark -> floor.isBefore(mark.getValue()))
+                .map(Map.Entry::getKey)
                 .toList();
-        if (mostAdvanced().log().equals(LogPosition.EMPTY)) {
+    }
+
+    /** A disk from when its node voted alone can't tell whether the group has grown since. */
+    private boolean awaitsPartner() {
+        List<Seat> seats = mostAdvanced().seating().seats();
+        return partner != null
+                && !marks.containsKey(partner)
+                && seats.size() == 1
+                && seats.getFirst().address().equals(self);
+    }
+
+    /** A seat that is only being filled may be ahead of all the voters, and could not be elected for that log. */
+    private LogPosition floorLog() {
+        List<Seat> established = mostAdvanced().seating().established();
+        return reports.entrySet().stream()
+                .filter(seat ->
+                        established.contains(seat.getKey()) || seat.getValue().elected())
+                .map(seat -> seat.getValue().report().log())
+                .reduce(LogPosition.EMPTY, LogPosition::max);
+    }
+
+    private boolean covers(List<Seat> seats) {
+        List<NodeReport.Held> heard =
+                seats.stream().map(reports::get).filter(Objects::nonNull).toList();
+        if (!showsHistory()) {
             // A history begins only if every founder says that it has none.
-            return !seats.isEmpty() && heard.size() == seats.size();
+            return !seats.isEmpty()
+                    && heard.stream().filter(held -> !held.remade()).count() == seats.size();
         }
-        long current = heard.stream().filter(SeatReport::current).count();
-        long witnesses = seats.stream().filter(this::isWitness).count();
-        long missing = seats.stream().filter(seat -> lost.contains(seat.id())).count();
+        long current = heard.stream().filter(held -> held.report().current()).count();
+        long witnesses = heard.stream().filter(Survey::isWitness).count();
         int minority = (seats.size() - 1) / 2;
-        boolean nobodyLeftToAsk = heard.size() + missing == seats.size();
-        return current > minority || (nobodyLeftToAsk && witnesses > minority) || (waited && witnesses > minority + 1);
+        boolean nobodyLeftToAsk = seats.stream().allMatch(seat -> marks.containsKey(seat.address()));
+        // Half of an even group is in every majority. As many seats of an odd one elect a leader without help.
+        return (nobodyLeftToAsk && witnesses > minority) || (current > minority && seats.size() % 2 == 0);
     }
 
     /**
      * A seat that a leader made is made only once, so its empty log is merely a short one. That of a founder may be a lost
-     * disk that was formatted again.
+     * disk that was formatted again, until it has taken part in a term.
      */
-    private boolean isWitness(Seat seat) {
-        SeatReport report = reports.get(seat.id());
-        return report != null
-                && (report.current() || !report.log().equals(LogPosition.EMPTY) || Seat.termOf(seat.id()) > 0);
+    private static boolean isWitness(NodeReport.Held held) {
+        SeatReport report = held.report();
+        return report.current()
+                || !report.log().equals(LogPosition.EMPTY)
+                || report.term() > 0
+                || (Seat.termOf(held.id()) > 0 && !held.remade());
     }
 
     private SeatReport mostAdvanced() {
-        return Collections.max(reports.values(), Comparator.comparing(SeatReport::log));
+        return reports.values().stream()
+                .map(NodeReport.Held::report)
+                .filter(report -> !report.seating().all().isEmpty())
+                .max(Comparator.comparing(SeatReport::log))
+                .orElse(NOTHING);
     }
 }

@@ -2,6 +2,7 @@ package idem.cluster.leader;
 
 import idem.cluster.consensus.Quorum;
 import idem.cluster.consensus.Replica;
+import idem.cluster.consensus.SeatDisk;
 import idem.cluster.health.Health;
 import idem.cluster.ledger.Entry;
 import idem.cluster.ledger.Ledger;
@@ -15,6 +16,7 @@ import idem.cluster.protocol.Reply;
 import idem.cluster.protocol.Request;
 import idem.cluster.store.Catalogue;
 import idem.cluster.time.Loop;
+import idem.cluster.transport.Address;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -36,10 +38,12 @@ public final class Leadership implements Catalogue {
     private final RunDesk runs;
     private final NodeDesk nodes;
     private final RecoveryDesk recovery;
+    private final Latecomers latecomers;
 
     public Leadership(
             Leader self,
             Replica voter,
+            SeatDisk disk,
             Calls calls,
             RunPorts ports,
             Membership membership,
@@ -48,8 +52,13 @@ public final class Leadership implements Catalogue {
         LOG.info("{} leads in term {}", self.address(), self.term());
 
         this.term = new Term(self, voter, new Reads(() -> Quorum.confirmsLeader(voter, self.term(), calls)), loop);
+        var _ = term.commit(new Entry.TermBegun(loop.random().nextLong() | 1)).whenComplete((_, failure) -> {
+            if (failure != null && !isOver()) {
+                var _ = voter.handOver(null);
+            }
+        });
         this.clock = new AwakeClock(loop.nanoTime());
-        this.seats = new SeatKeeper(term, calls, clock);
+        this.seats = new SeatKeeper(term, disk, calls, clock);
         this.health = membership.health();
 
         this.registrar = new Registrar(term, calls, seats, membership::publish);
@@ -58,6 +67,7 @@ public final class Leadership implements Catalogue {
         this.runs = new RunDesk(term, clock, coordinators);
         this.nodes = new NodeDesk(term, seats);
         this.recovery = new RecoveryDesk(term, calls.era());
+        this.latecomers = new Latecomers(calls);
     }
 
     /** May be called from any thread. */
@@ -77,14 +87,16 @@ public final class Leadership implements Catalogue {
         registrar.tick(ledger);
         coordinators.tick(ledger, seats.addresses(), clock.millis());
         runs.tick(ledger);
+        latecomers.tick(ledger.roster(), clock.millis());
     }
 
     public CompletableFuture<Reply> answer(Request.ForLeader request) {
         if (recovery.holdsBack(request)) {
-            return CompletableFuture.completedFuture(RecoveryDesk.UNFINISHED);
+            return CompletableFuture.completedFuture(recovery.delay());
         }
         return switch (request) {
             case Request.Join join -> registrar.join(join);
+            case Request.Seated report when !report.mark().isIn(term.ledger()) -> registrar.halt(report.node());
             case Request.Seated report -> CompletableFuture.completedFuture(seats.hear(report));
             case Request.Submit submit -> runs.submit(submit);
             case Request.Watch watch -> runs.watch(watch);
@@ -96,6 +108,7 @@ public final class Leadership implements Catalogue {
             case Request.UpdateIndex update -> recovery.updateIndex(update);
             case Request.SkipRuns skip -> recovery.commit(new Entry.SkipRuns(skip.lastRun()));
             case Request.Restore restore -> recovery.commit(new Entry.Restore(restore.run()));
+            case Request.Unanswered silent -> recovery.commit(new Entry.Unanswered(silent.nodes()));
             case Request.EndRecovery _ -> recovery.end();
             case Request.Status _ -> term.read().thenApply(this::status);
             case Request.Locate locate ->
@@ -103,6 +116,11 @@ public final class Leadership implements Catalogue {
                         .thenCompose(ledger ->
                                 term.loop().offload(() -> new Reply.Located(ledger.holdersOf(locate.sha256()))));
         };
+    }
+
+    /** Takes note that a node's machine refuses connections. May be called from any thread. */
+    public void refused(Address node) {
+        seats.refused(node);
     }
 
     /** Hands a packet to a run's coordinator. May be called from any thread. */
@@ -113,7 +131,8 @@ public final class Leadership implements Catalogue {
     @Override
     public CompletableFuture<Wanted> wanted() {
         if (recovery.isUnderWay()) {
-            return CompletableFuture.failedFuture(new IllegalStateException(RecoveryDesk.UNFINISHED.why()));
+            return CompletableFuture.failedFuture(
+                    new IllegalStateException(recovery.delay().why()));
         }
         return term.read()
                 .thenCompose(ledger -> term.loop()

@@ -17,6 +17,9 @@ import java.util.stream.Stream;
 
 /** Answers an operator's requests to drain and remove nodes. */
 final class NodeDesk {
+    private static final String STILL_VOTES =
+            "it is still a voter, and stays one while too many others are down; start or remove those first";
+
     private final Term term;
     private final SeatKeeper seats;
     /** What each disk held at its latest survey. A recorded holder may have lost its copy, or never have got it. */
@@ -53,7 +56,7 @@ final class NodeDesk {
         });
     }
 
-    /** A node that is down goes at once, on the operator's word. A live one goes when nothing depends on it. */
+    /** A node that is down goes as soon as it has no seat, on the operator's word. A live one goes when nothing depends on it. */
     CompletableFuture<Reply> remove(Address address) {
         return term.read().thenCompose(ledger -> {
             NodeRecord node = ledger.roster().at(address).orElse(null);
@@ -64,7 +67,10 @@ final class NodeDesk {
             }
             seats.release(address);
             if (!node.isLive()) {
-                return commit(new Entry.Remove(node.disk()));
+                // It may be back at any moment, and the group may have come to need its seat by then.
+                return votes(node)
+                        ? CompletableFuture.completedFuture(new Reply.NotYet(STILL_VOTES))
+                        : commit(new Entry.Remove(node.disk()));
             }
             if (ledger.roster().disks().stream().filter(NodeRecord::isLive).count() == 1) {
                 return CompletableFuture.completedFuture(new Reply.Refused(address + " is the only live node"));
@@ -79,12 +85,15 @@ final class NodeDesk {
     }
 
     private Optional<String> obstacle(NodeRecord node, Ledger ledger) {
-        boolean votes = term.voter()
+        return votes(node) ? Optional.of(STILL_VOTES) : dependant(node, ledger);
+    }
+
+    private boolean votes(NodeRecord node) {
+        return term.voter()
                 .committedSeating()
                 .map(seating ->
                         seating.seats().stream().anyMatch(seat -> seat.address().equals(node.address())))
                 .orElse(true);
-        return votes ? Optional.of("it is still a voter") : dependant(node, ledger);
     }
 
     /** Names something that would be rolled back, or left short of copies, if every draining node stopped now. */

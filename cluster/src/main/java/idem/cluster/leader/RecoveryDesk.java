@@ -6,6 +6,7 @@ import idem.cluster.ledger.Ledger;
 import idem.cluster.ledger.RunRecord;
 import idem.cluster.protocol.Reply;
 import idem.cluster.protocol.Request;
+import idem.cluster.transport.Address;
 import idem.cluster.transport.Era;
 import java.util.List;
 import java.util.Set;
@@ -15,7 +16,7 @@ import java.util.stream.Collectors;
 
 /** Keeps the disks' indexes supplied with the ledger's runs, and takes the runs back from them in a recovery. */
 final class RecoveryDesk {
-    static final Reply.NotYet UNFINISHED =
+    private static final Reply.NotYet UNFINISHED =
             new Reply.NotYet("a recovery has not ended; if none is under way, run `idem cluster recover` again");
 
     private final Term term;
@@ -29,9 +30,23 @@ final class RecoveryDesk {
         this.era = era;
     }
 
+    static Reply.NotYet haltedBy(Address node) {
+        return new Reply.NotYet(
+                "the control group has halted, since the disk at " + node + " knows of entries that it lacks,"
+                        + " as when voters come back with old disks; run `idem cluster recover " + node
+                        + "` to keep the runs of both");
+    }
+
+    /** Says why requests are held back. May be called from any thread. */
+    Reply.NotYet delay() {
+        Address forkedAt = term.ledger().roster().lineage().forkedAt();
+        return forkedAt == null ? UNFINISHED : haltedBy(forkedAt);
+    }
+
     /** Says whether the ledger may still lack runs that the disks hold. May be called from any thread. */
     boolean isUnderWay() {
-        return era.isAfter(term.ledger().era());
+        return era.isAfter(term.ledger().era())
+                || term.ledger().roster().lineage().forkedAt() != null;
     }
 
     boolean holdsBack(Request.ForLeader request) {

@@ -12,6 +12,8 @@ import idem.cluster.protocol.Reply;
 import idem.cluster.protocol.Request;
 import idem.cluster.protocol.View;
 import idem.cluster.time.Timeouts;
+import idem.cluster.transport.Address;
+import idem.cluster.transport.DistinctLog;
 import idem.engine.ports.BlobRef;
 import java.time.Duration;
 import java.util.Locale;
@@ -30,12 +32,16 @@ final class Registrar {
     /** While hundreds of nodes arrive and no run needs them, each can wait this many times as long to be known. */
     private static final int ARRIVALS_FACTOR = 8;
 
+    /** A node that has missed more leaders than a view names must join again. */
+    private static final int LEADERS_NAMED = 4;
+
     private static final Logger LOG = LoggerFactory.getLogger(Registrar.class);
 
     private final Term term;
     private final Calls calls;
     private final SeatKeeper seats;
     private final Consumer<View> publish;
+    private final DistinctLog log = new DistinctLog();
     private View issued;
     private long reviewedVersion;
     private Map<Long, BlobRef> plans;
@@ -82,6 +88,9 @@ final class Registrar {
                                     "its data folder is from before this cluster was founded again;"
                                             + " to keep its runs, stop the new voters and use `idem cluster recover`, or else empty it"));
         }
+        if (!join.mark().isIn(term.ledger())) {
+            return halt(join.who().address());
+        }
         Optional<NodeRecord> twin = roster.withFolder(join.who().folder())
                 .filter(node ->
                         node.isLive() && !node.address().equals(join.who().address()));
@@ -97,7 +106,19 @@ final class Registrar {
                 return new Reply.Refused("it was removed from the cluster; give it an empty data folder to join again");
             }
             tick(ledger);
-            return new Reply.Joined(node, issued);
+            return new Reply.Joined(node, issued, term.mark());
+        });
+    }
+
+    /** Answers a node whose mark the ledger lacks. That may be only because this leader was deposed, but then it can't commit. */
+    CompletableFuture<Reply> halt(Address node) {
+        CompletableFuture<Ledger> halted = term.ledger().roster().lineage().forkedAt() != null
+                ? term.read()
+                : term.commit(new Entry.TwoHistories(node));
+        return halted.thenApply(_ -> {
+            Reply.NotYet answer = RecoveryDesk.haltedBy(node);
+            log.report(answer.why());
+            return answer;
         });
     }
 
@@ -128,7 +149,16 @@ final class Registrar {
                 ledger.roster().history(), term.leader(), term.loop().nanoTime(), ledger.version());
         Map<Long, String> identities = new TreeMap<>();
         ledger.running().forEach(run -> identities.put(run.id(), run.identity()));
-        var view = new View(stamp, 0, ledger.roster().disks(), seats.addresses(), plans, identities, ledger.lastRun());
+        var view = new View(
+                stamp,
+                0,
+                ledger.roster().disks(),
+                seats.addresses(),
+                plans,
+                identities,
+                ledger.lastRun(),
+                term.voter().applied(),
+                ledger.roster().lineage().latest(LEADERS_NAMED));
         arrivals = false;
         changes = false;
         publish.accept(view);

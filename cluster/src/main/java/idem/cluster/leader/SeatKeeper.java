@@ -1,5 +1,7 @@
 package idem.cluster.leader;
 
+import idem.cluster.consensus.Quorum;
+import idem.cluster.consensus.SeatDisk;
 import idem.cluster.ledger.Entry;
 import idem.cluster.ledger.NodeRecord;
 import idem.cluster.ledger.Roster;
@@ -7,8 +9,12 @@ import idem.cluster.protocol.Calls;
 import idem.cluster.protocol.Reply;
 import idem.cluster.protocol.Request;
 import idem.cluster.protocol.Seat;
+import idem.cluster.protocol.Seating;
+import idem.cluster.time.Tasks;
 import idem.cluster.time.Timeouts;
 import idem.cluster.transport.Address;
+import idem.cluster.transport.DistinctLog;
+import java.io.IOException;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -17,6 +23,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.IntUnaryOperator;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -27,8 +34,8 @@ import org.slf4j.LoggerFactory;
 /**
  * Keeps the control group at five serving seats on five machines, or as near as the cluster allows, one change at a time.
  *
- * <p>A lost seat with no spare to take over stays in the group. A smaller group would commit on fewer disks, and a
- * paused voter that woke could no longer help it.
+ * <p>A dead seat with no spare to take over is dropped from a group of odd size. The majority is then as large as before, but
+ * a seat that restarts need no longer hear from the dead one. A group of even size keeps it, or would commit on fewer disks.
  */
 final class SeatKeeper {
     /** How long a new leader waits for the node of a founding seat to join, before it counts that seat as lost. */
@@ -41,17 +48,28 @@ final class SeatKeeper {
     /** A seat catches up in about a second. One whose disk hangs would still say that it serves. */
     private static final long MOST_CATCH_UP_MS = 60_000;
 
+    /** A node that is only silent may be paused or cut off, and could still help the group if it woke. */
+    private static final long DEAD_AFTER_MS = 60_000;
+
     private static final long FIRST_BACK_OFF_MS = 20_000;
     private static final int MOST_DOUBLINGS = 5;
 
     private static final Logger LOG = LoggerFactory.getLogger(SeatKeeper.class);
 
     private final Term term;
+    private final SeatDisk disk;
     private final Calls calls;
     private final AwakeClock clock;
     /** What each seat's node last said of it. */
     private final Map<Seat, Boolean> serves = new HashMap<>();
 
+    private final Map<Seat, Long> absentSinceMs = new HashMap<>();
+    /** The nodes that have refused a connection, and have not been heard from since. */
+    private final Set<Address> refusing = ConcurrentHashMap.newKeySet();
+    /** The seats whose folders have turned up at other addresses. */
+    private final Set<Seat> moved = new HashSet<>();
+
+    private final DistinctLog log = new DistinctLog();
     private final Set<Address> leaving = new HashSet<>();
     private List<Seat> seats;
     private boolean changing;
@@ -60,7 +78,8 @@ final class SeatKeeper {
     private long offeredServedAtMs;
     private long retryAtMs;
 
-    SeatKeeper(Term term, Calls calls, AwakeClock clock) {
+    SeatKeeper(Term term, SeatDisk disk, Calls calls, AwakeClock clock) {
+        this.disk = disk;
         this.term = term;
         this.calls = calls;
         this.clock = clock;
@@ -73,7 +92,18 @@ final class SeatKeeper {
 
     Reply hear(Request.Seated report) {
         heard(report.node(), report.serving());
-        return new Reply.Retired(retired(report.held()));
+        refusing.remove(report.node());
+        seats.stream()
+                .filter(seat ->
+                        report.held().contains(seat.id()) && !seat.address().equals(report.node()))
+                .forEach(moved::add);
+        List<String> retired = retired(report.held());
+        return new Reply.Retired(retired, term.mark());
+    }
+
+    /** May be called from any thread. */
+    void refused(Address node) {
+        refusing.add(node);
     }
 
     private void heard(Address node, List<String> servingSeats) {
@@ -98,6 +128,7 @@ final class SeatKeeper {
         return !changing
                 && term.voter().committedSeating().isPresent()
                 && seats.stream().allMatch(seat -> serves.containsKey(seat) && !isLost(seat, roster))
+                && seats.stream().noneMatch(seat -> isSurplus(seat, seats, roster))
                 && (seats.size() >= Seat.MOST || spares(seats, roster).findAny().isEmpty());
     }
 
@@ -120,7 +151,12 @@ final class SeatKeeper {
     void tick(Roster roster) {
         seats = term.voter().seating().all();
         abandonDeadOffer(roster);
+        absentSinceMs.keySet().removeIf(seat -> !seats.contains(seat) || isLive(seat, roster));
+        seats.stream()
+                .filter(seat -> !isLive(seat, roster))
+                .forEach(seat -> absentSinceMs.putIfAbsent(seat, clock.millis()));
         if (changing
+                || roster.lineage().forkedAt() != null
                 || clock.millis() < retryAtMs
                 || term.voter().committedSeating().isEmpty()) {
             return;
@@ -142,21 +178,34 @@ final class SeatKeeper {
                 .orElse(null);
         Optional<NodeRecord> spare =
                 out != null || seats.size() < Seat.MOST ? spare(serving, roster) : Optional.empty();
-        if (spare.isPresent()) {
+        // With no spare, a draining node has a new seat in place of one that has closed.
+        Optional<NodeRecord> taker = spare.or(() -> lost.stream()
+                .filter(seat -> !isLeaving(seat, roster) && !isSurplus(seat, serving, roster))
+                .flatMap(seat -> roster.at(seat.address()).stream())
+                .filter(node -> node.isLive() && hasWaited(node))
+                .findFirst());
+        if (taker.isPresent()) {
             // A node that has lost a seat takes the new one in that seat's place, not beside it.
-            Address address = spare.get().address();
+            Address address = taker.get().address();
+            // An even group is the better for one more seat, and a silent one may yet wake.
+            boolean grows = seats.size() % 2 == 0 && out != null && lost.contains(out) && !isLeaving(out, roster);
             Seat replaced = lost.stream()
                     .filter(seat -> seat.address().equals(address))
                     .findAny()
-                    .orElse(out);
+                    .orElse(grows ? null : out);
             change(
                     replaced,
-                    Seat.create(term.leader().term(), address, term.loop().random()));
+                    Seat.create(term.leader().term(), address, term.loop().random()),
+                    serving);
+        } else if (seats.size() == 1) {
+            forgetPartner();
         } else {
-            seats.stream()
-                    .filter(seat -> !seat.equals(own) && isLeaving(seat, roster))
-                    .findAny()
-                    .ifPresent(seat -> change(seat, null));
+            Stream.concat(lost.stream(), others.stream())
+                    .filter(seat -> isLeaving(seat, roster)
+                            || isSurplus(seat, serving, roster)
+                            || (seats.size() % 2 == 1 && isDead(seat)))
+                    .findFirst()
+                    .ifPresent(seat -> change(seat, null, serving));
         }
     }
 
@@ -187,23 +236,48 @@ final class SeatKeeper {
         return roster.at(seat.address()).filter(NodeRecord::draining).isPresent();
     }
 
+    private static boolean isLive(Seat seat, Roster roster) {
+        return roster.at(seat.address()).filter(NodeRecord::isLive).isPresent();
+    }
+
     private boolean isLost(Seat seat, Roster roster) {
-        boolean absent = roster.at(seat.address()).map(node -> !node.isLive()).orElse(clock.millis() > TIME_TO_JOIN_MS);
+        boolean absent = roster.at(seat.address())
+                .map(node -> !node.isLive())
+                .orElseGet(() -> clock.millis() > TIME_TO_JOIN_MS || hasLeft(seat, roster));
         return !seat.equals(term.voter().seat()) && (absent || !serves.getOrDefault(seat, true));
     }
 
-    private boolean isMisplaced(Seat seat, List<Seat> serving, Roster roster) {
+    private boolean isDead(Seat seat) {
+        Long sinceMs = absentSinceMs.get(seat);
+        return sinceMs != null && (refusing.contains(seat.address()) || clock.millis() - sinceMs > DEAD_AFTER_MS);
+    }
+
+    private static boolean isMisplaced(Seat seat, List<Seat> serving, Roster roster) {
+        return isDraining(seat, roster) || isSurplus(seat, serving, roster);
+    }
+
+    /** Says whether a seat's machine has another, in a group that could do better than to be all on one. */
+    private static boolean isSurplus(Seat seat, List<Seat> serving, Roster roster) {
         List<Seat> others =
                 serving.stream().filter(other -> !other.equals(seat)).toList();
-        return roster.at(seat.address())
-                .filter(node -> node.draining()
-                        || machines(others, roster).contains(node.who().machine()))
-                .isPresent();
+        Set<String> taken = machines(others, roster);
+        return taken.size() > 1
+                && roster.at(seat.address())
+                        .filter(node -> taken.contains(node.who().machine()))
+                        .isPresent();
     }
 
     private boolean isLeaving(Seat seat, Roster roster) {
-        return leaving.contains(seat.address())
-                && roster.at(seat.address()).map(NodeRecord::draining).orElse(true);
+        return roster.at(seat.address())
+                .map(node -> (node.draining() || !node.isLive()) && leaving.contains(seat.address()))
+                .orElseGet(() -> hasLeft(seat, roster));
+    }
+
+    /** Says, of a seat with no node at its address, whether that was removed or has moved. If not, it has yet to join. */
+    private boolean hasLeft(Seat seat, Roster roster) {
+        return Seat.termOf(seat.id()) > 0
+                || moved.contains(seat)
+                || roster.disks().stream().anyMatch(node -> node.address().equals(seat.address()));
     }
 
     /** Draws at random, so that one node that can't take a seat does not hold the group up. */
@@ -215,12 +289,23 @@ final class SeatKeeper {
                 : Optional.of(spares.get(term.loop().random().nextInt(spares.size())));
     }
 
-    private static Stream<NodeRecord> spares(List<Seat> serving, Roster roster) {
+    /** A group that was founded with several seats on one machine is kept up there, for as long as there is no other. */
+    private Stream<NodeRecord> spares(List<Seat> serving, Roster roster) {
         Set<String> taken = machines(serving, roster);
-        return roster.disks().stream()
-                .filter(node -> node.isLive()
-                        && !node.draining()
-                        && !taken.contains(node.who().machine()));
+        List<NodeRecord> willing = roster.disks().stream()
+                .filter(node -> node.isLive() && !node.draining())
+                .toList();
+        boolean crowded = seats.size() > 1
+                && roster.disks().stream()
+                                .filter(node -> !node.standing().isRetired())
+                                .map(node -> node.who().machine())
+                                .distinct()
+                                .count()
+                        == 1;
+        return willing.stream()
+                .filter(node -> crowded
+                        ? serving.stream().noneMatch(seat -> seat.address().equals(node.address()))
+                        : !taken.contains(node.who().machine()));
     }
 
     /** A forfeit ends a term, so the wait is counted from the start of this one. */
@@ -236,20 +321,57 @@ final class SeatKeeper {
                 .collect(Collectors.toSet());
     }
 
-    private void change(@Nullable Seat out, @Nullable Seat in) {
+    /** A configuration counts as soon as it is logged, so one that lacks a working majority would end the group. */
+    private void change(@Nullable Seat out, @Nullable Seat in, List<Seat> serving) {
         List<Seat> next = new ArrayList<>(seats);
         next.remove(out);
-        CompletableFuture<?> taken = CompletableFuture.completedFuture(null);
-        if (in != null) {
-            next.add(in);
-            taken = calls.send(in.address(), new Request.TakeSeat(in), Timeouts.SLOW_ANSWER);
+        Optional.ofNullable(in).ifPresent(next::add);
+        long working = next.stream()
+                .filter(seat -> seat.equals(in)
+                        || seat.equals(term.voter().seat())
+                        || (serving.contains(seat) && serves.containsKey(seat)))
+                .count();
+        if (working <= next.size() / 2) {
+            return;
         }
+        // The roster may not know yet of a node that has just died.
+        CompletableFuture<?> taken = in == null
+                ? Quorum.backs(term.voter(), term.leader().term(), new Seating(next, List.of()), calls)
+                : offer(in);
         changing = true;
         offered = in;
         offeredAtMs = clock.millis();
         offeredServedAtMs = offeredAtMs;
         var _ = taken.thenComposeAsync(_ -> term.voter().reseat(term.leader().term(), next), term.loop())
                 .whenCompleteAsync((_, failure) -> changed(next, failure), term.loop());
+    }
+
+    private CompletableFuture<?> offer(Seat seat) {
+        CompletableFuture<?> noted =
+                seats.size() == 1 ? keepPartner(seat.address()) : CompletableFuture.completedFuture(null);
+        return noted.thenCompose(_ -> calls.send(seat.address(), new Request.TakeSeat(seat), Timeouts.SLOW_ANSWER));
+    }
+
+    private void forgetPartner() {
+        if (disk.partner().isPresent()) {
+            changing = true;
+            var _ = keepPartner(null).whenCompleteAsync((_, _) -> pause(), term.loop());
+        }
+    }
+
+    private CompletableFuture<?> keepPartner(@Nullable Address partner) {
+        return Tasks.call(
+                () -> {
+                    try {
+                        disk.keepPartner(partner);
+                    } catch (IOException e) {
+                        throw new IOException(
+                                "a lone voter notes its partner in the cluster's folder, so let it write there: " + e,
+                                e);
+                    }
+                    return true;
+                },
+                disk.io());
     }
 
     private void changed(List<Seat> next, @Nullable Throwable failure) {
@@ -261,7 +383,7 @@ final class SeatKeeper {
         if (failure != null) {
             pause();
             List<Address> addresses = next.stream().map(Seat::address).toList();
-            LOG.info("could not make {} the voters: {}", addresses, failure.toString());
+            log.report("could not make " + addresses + " the voters: " + failure);
         }
     }
 

@@ -6,6 +6,7 @@ import idem.cluster.ledger.Ledger;
 import idem.cluster.ledger.OversizedEntryException;
 import idem.cluster.ledger.Pieces;
 import idem.cluster.protocol.Leader;
+import idem.cluster.protocol.Mark;
 import idem.cluster.time.Loop;
 import java.util.concurrent.CompletableFuture;
 
@@ -17,6 +18,10 @@ import java.util.concurrent.CompletableFuture;
 record Term(Leader leader, Replica voter, Reads reads, Loop loop) {
     Ledger ledger() {
         return voter.ledger();
+    }
+
+    Mark mark() {
+        return Mark.of(voter.applied(), ledger());
     }
 
     /** Completes on the control thread, once the entry has been applied. */

@@ -1,5 +1,6 @@
 package idem.cluster.ledger;
 
+import idem.cluster.transport.Address;
 import idem.cluster.transport.Era;
 import idem.engine.run.RunCommand;
 import idem.engine.run.RunState;
@@ -33,6 +34,15 @@ public sealed interface Entry {
     record Restore(RunListing run) implements Entry {}
 
     record EndRecovery(Era era) implements Entry {}
+
+    /** Is a leader's first entry. See {@link Lineage}. */
+    record TermBegun(long draw) implements Entry {}
+
+    /** Halts the group, since a node's disk was told of committed entries that this history lacks. */
+    record TwoHistories(Address node) implements Entry {}
+
+    /** Names the nodes that did not answer a recovery. */
+    record Unanswered(List<Address> nodes) implements Entry {}
 
     /**
      * Part of an entry that is too large for the log. That takes effect with the last of its {@link Pieces}.

@@ -7,15 +7,17 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
 
 /**
  * Every disk that has ever joined, by its number.
  *
  * @param history the life of the first process to join. It tells this cluster from one founded again at its addresses.
  * @param lives how many processes have joined, which is the next one's number
+ * @param missed where nodes were that did not answer a recovery, and may yet return in an earlier era
  */
-public record Roster(long history, int lives, List<NodeRecord> disks) {
-    static final Roster EMPTY = new Roster(0, 0, List.of());
+public record Roster(long history, Lineage lineage, int lives, List<NodeRecord> disks, List<Address> missed) {
+    static final Roster EMPTY = new Roster(0, Lineage.EMPTY, 0, List.of(), List.of());
 
     public Optional<NodeRecord> withFolder(String folder) {
         return disks.stream().filter(disk -> disk.who().folder().equals(folder)).findAny();
@@ -59,7 +61,20 @@ public record Roster(long history, int lives, List<NodeRecord> disks) {
                             old.forfeits(),
                             version));
         }
-        return new Roster(lives == 0 ? who.life() : history, lives + 1, next);
+        return new Roster(lives == 0 ? who.life() : history, lineage, lives + 1, next, missed);
+    }
+
+    Roster with(Lineage next) {
+        return new Roster(history, next, lives, disks, missed);
+    }
+
+    Roster missing(List<Address> nodes) {
+        return new Roster(
+                history,
+                lineage,
+                lives,
+                disks,
+                Stream.concat(missed.stream(), nodes.stream()).distinct().toList());
     }
 
     Roster move(List<Integer> nodes, Standing from, Standing to, long version) {
@@ -84,9 +99,11 @@ public record Roster(long history, int lives, List<NodeRecord> disks) {
     private Roster change(Predicate<NodeRecord> which, UnaryOperator<NodeRecord> how) {
         return new Roster(
                 history,
+                lineage,
                 lives,
                 disks.stream()
                         .map(disk -> which.test(disk) ? how.apply(disk) : disk)
-                        .toList());
+                        .toList(),
+                missed);
     }
 }

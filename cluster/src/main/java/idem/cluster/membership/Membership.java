@@ -7,6 +7,7 @@ import idem.cluster.ledger.Applicant;
 import idem.cluster.ledger.NodeRecord;
 import idem.cluster.protocol.Calls;
 import idem.cluster.protocol.Leader;
+import idem.cluster.protocol.Mark;
 import idem.cluster.protocol.Reply;
 import idem.cluster.protocol.Request;
 import idem.cluster.protocol.View;
@@ -136,9 +137,10 @@ public final class Membership {
         loop.execute(() -> gossip.publish(whole));
     }
 
-    private void join(NodeRecord self, View whole) throws IOException {
+    private void join(NodeRecord self, View whole, Mark mark) throws IOException {
         View held = view;
         View latest = held != null && held.stamp().isAfter(whole.stamp()) ? held : whole;
+        seats.mark().raiseAndSync(mark);
         directory.update(whole.changed());
         admitted = self;
         listener.joined(self, whole.stamp().history());
@@ -192,6 +194,7 @@ public final class Membership {
 
     /** A node that the leader takes for a voter reports too if it has no seat, since that is how a wiped one is found. */
     private void reportSeats() {
+        Mark mark = seats.mark().get();
         Leader leader = lastLeader();
         List<String> held = seats.held();
         boolean seated = !held.isEmpty() || transport.grid().voters().contains(who.address());
@@ -199,11 +202,11 @@ public final class Membership {
             leaderDoubted = false;
             return;
         }
-        var report = new Request.Seated(who.address(), held, seats.serving(leader.term()));
+        var report = new Request.Seated(who.address(), held, seats.serving(leader.term()), mark);
         var _ = calls.send(leader.address(), report, SEAT_REPORT_GAP.multipliedBy(3))
                 .whenComplete((reply, _) -> {
-                    if (reply instanceof Reply.Retired(List<String> retired)) {
-                        seats.heardFromLeader(retired);
+                    if (reply instanceof Reply.Retired(List<String> retired, Mark committed)) {
+                        seats.heardFromLeader(retired, committed);
                     }
                     if (leader.equals(lastLeader())) {
                         leaderDoubted = !(reply instanceof Reply.Retired);
@@ -222,7 +225,7 @@ public final class Membership {
     private final class Events implements Joiner.Candidate, Gossip.Holder, Health.Listener {
         @Override
         public Request.Join application() {
-            return new Request.Join(who, history);
+            return new Request.Join(who, history, seats.mark().get());
         }
 
         @Override
@@ -230,9 +233,9 @@ public final class Membership {
             if (reply instanceof Reply.Refused(String why) && !refused) {
                 refused = true;
                 listener.refused(why);
-            } else if (reply instanceof Reply.Joined(NodeRecord self, View whole) && !refused) {
+            } else if (reply instanceof Reply.Joined(NodeRecord self, View whole, Mark mark) && !refused) {
                 try {
-                    join(self, whole);
+                    join(self, whole, mark);
                     return true;
                 } catch (IOException | RuntimeException e) {
                     LOG.warn("{}: could not act on having joined, and will ask again", who.address(), e);
@@ -256,9 +259,18 @@ public final class Membership {
         @Override
         public void adopt(View later) {
             View held = Objects.requireNonNull(view);
-            if (later.stamp().isAfter(held.stamp())) {
-                follow(later.after(held.stamp().version(), later.changed()));
+            if (!later.stamp().isAfter(held.stamp())) {
+                return;
             }
+            Mark mark = seats.mark().get();
+            if (later.includes(mark)) {
+                seats.mark().raise(later.mark());
+            } else if (later.stamp().version() >= mark.version()) {
+                // The view is of another history, or this node has missed many leaders. Only the leader can tell.
+                joiner.seek();
+                return;
+            }
+            follow(later.after(held.stamp().version(), later.changed()));
         }
 
         @Override

@@ -122,9 +122,12 @@ public final class ClusterMember implements AutoCloseable {
             case Request.ForLeader asked when leadership != null -> control.answer(leadership, asked);
             case Request.ForLeader _, Request.WhoLeads _ ->
                 now(new Reply.Redirect(leadership != null ? leadership.leader() : membership.currentLeader()));
+            case Request.WhyNoLeader _ ->
+                now(seats().stalemate().<Reply>map(Reply.NotYet::new).orElseGet(Reply.Done::new));
             case Request.Identify _ -> now(new Reply.Identified(who));
             case Request.Raft call -> seats().deliver(call);
             case Request.Survey survey -> seats().survey(survey);
+            case Request.SurveyNode survey -> seats().survey(survey);
             case Request.TakeSeat take -> seats().take(take.seat());
             case Request.FoundGroup found ->
                 found.era().equals(transport.era())
@@ -208,6 +211,7 @@ public final class ClusterMember implements AutoCloseable {
         @Override
         public void refused(Address peer) {
             seats().died(peer);
+            Optional.ofNullable(control.leadership()).ifPresent(leadership -> leadership.refused(peer));
         }
 
         @Override

@@ -1,6 +1,7 @@
 package idem.cluster.node;
 
 import idem.cluster.consensus.Replica;
+import idem.cluster.consensus.SeatDisk;
 import idem.cluster.consensus.Seats;
 import idem.cluster.leader.Leadership;
 import idem.cluster.leader.RunPorts;
@@ -37,6 +38,7 @@ final class ControlLoop implements AutoCloseable {
     private final AtomicBoolean woken = new AtomicBoolean();
     private final Address address;
     private final Calls calls;
+    private final SeatDisk disk;
     private final Seats seats;
     private final Transport transport;
     private final RunPorts ports;
@@ -60,7 +62,8 @@ final class ControlLoop implements AutoCloseable {
         loop = machine.newLoop("control");
         coordinating = machine.newLoop("coordinator");
         repairing = machine.newLoop("repair");
-        seats = new Seats(machine.seats(), config, address, calls, loop, this::wake);
+        disk = machine.seats();
+        seats = new Seats(disk, config, address, calls, loop, this::wake);
     }
 
     Seats seats() {
@@ -132,11 +135,12 @@ final class ControlLoop implements AutoCloseable {
         }
     }
 
+    /** A seat that was elected on its way out of the group serves nobody. Ratis ends the change, and it steps down. */
     private void lead(Replica voter) {
         long term = voter.leadingTerm();
-        if (term >= 0) {
+        if (term >= 0 && voter.seating().seats().contains(voter.seat())) {
             Leadership begun = new Leadership(
-                    new Leader(term, address), voter, calls, ports, membership.get(), loop, coordinating);
+                    new Leader(term, address), voter, disk, calls, ports, membership.get(), loop, coordinating);
             leadership = begun;
             repairer = new Repairer(transport, membership.get().directory(), begun, repairing);
         }

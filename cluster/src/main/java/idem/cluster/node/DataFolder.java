@@ -17,6 +17,7 @@ import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
 import java.util.Optional;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -30,6 +31,7 @@ import org.slf4j.LoggerFactory;
  * identity   which disk this is, and of which cluster; mirrored
  * probe      written now and then, to see that the disk answers
  * era        which recovery it has followed, if any; mirrored
+ * mark       how far it was told that the control group had committed; mirrored
  * index      the runs, and their results' names and hashes
  * control/   a folder for each seat, and the reserve
  * fenced-N/  the seats of an earlier era, which never open again
@@ -95,8 +97,19 @@ final class DataFolder implements AutoCloseable {
         return controlIn(root);
     }
 
+    Path mark() {
+        return root.resolve("mark");
+    }
+
     Path probe() {
         return root.resolve("probe");
+    }
+
+    /** Says whether the folder has been emptied, moved or unmounted under the node. It may block. */
+    boolean hasVanished() {
+        return Stream.of("identity", "identity.mirror", "lock")
+                .map(root::resolve)
+                .allMatch(Files::notExists);
     }
 
     Path blobs() {
@@ -122,6 +135,7 @@ final class DataFolder implements AutoCloseable {
             Files.move(control(), root.resolve("fenced-" + Secrets.draw()), StandardCopyOption.ATOMIC_MOVE);
             SealedFile.sync(root);
         }
+        MirroredFile.delete(mark());
         joined(0);
         MirroredFile.write(root.resolve("era"), ERAS.encode(later));
     }

@@ -1,6 +1,7 @@
 package idem.cluster.node;
 
 import idem.cluster.consensus.SeatDisk;
+import idem.cluster.consensus.ratis.PartnerFile;
 import idem.cluster.consensus.ratis.SeatFolders;
 import idem.cluster.index.ResultIndex;
 import idem.cluster.ledger.Applicant;
@@ -96,10 +97,11 @@ public final class Node implements AutoCloseable {
                 settings.address(),
                 settings.machine(),
                 settings.cores());
-        var machine = new RealMachine(new SeatFolders(data.control(), settings.config(), new Calls(transport)));
+        var partner = new PartnerFile(settings.clusterFolder(), settings.address(), transport.era());
+        var machine = new RealMachine(
+                new SeatFolders(data.control(), data.mark(), settings.config(), new Calls(transport), partner));
         member = new ClusterMember(settings.config(), who, transport, machine);
-        watchdog =
-                new Watchdog(settings, data.probe(), transport, this::breakdown, workers.suspects(), System::nanoTime);
+        watchdog = new Watchdog(settings, data, transport, this::breakdown, workers.suspects(), System::nanoTime);
         warmUp = new WarmUp(settings.config(), member, this::newHost);
 
         transport.addListener(machine);

@@ -3,6 +3,7 @@ package idem.cluster.node;
 import idem.cluster.transport.Address;
 import idem.cluster.transport.ClusterConfig;
 import java.nio.file.Path;
+import java.util.Objects;
 
 /**
  * How to start a node.
@@ -25,5 +26,10 @@ public record NodeSettings(
         if (cores < 1) {
             throw new IllegalArgumentException("a node needs at least one core, not " + cores);
         }
+    }
+
+    /** Returns where the node keeps what must not go back with its data. A cluster that has no folder uses the one above. */
+    Path clusterFolder() {
+        return Objects.requireNonNullElse(config.folder(), data.resolve(".."));
     }
 }

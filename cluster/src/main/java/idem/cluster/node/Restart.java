@@ -40,6 +40,9 @@ final class Restart {
     private static final String NOTE_OPTION = "-D" + NOTE_PROPERTY + "=";
     private static final int NOTE_DIGITS = 19;
 
+    /** Is for a node's first start alone. It would format a data folder that has vanished. */
+    private static final String FOUND_OPTION = "--found";
+
     /** An option for the next JVM, with room for a sign and the digits. It is made before the command that points to it. */
     private final MemorySegment noteOption = Arena.global().allocateFrom(NOTE_OPTION + "+" + "0".repeat(NOTE_DIGITS));
 
@@ -124,10 +127,14 @@ final class Restart {
         pointers.setAtIndex(ADDRESS, 1, noteOption);
         int count = 2;
         for (int i = 1; i < commandLine.length; i++) {
-            if (commandLine[i - 1] == 0 && !words.getString(i).startsWith(NOTE_OPTION)) {
+            if (commandLine[i - 1] == 0 && isRepeated(words.getString(i))) {
                 pointers.setAtIndex(ADDRESS, count++, words.asSlice(i));
             }
         }
         return pointers;
+    }
+
+    static boolean isRepeated(String word) {
+        return !word.startsWith(NOTE_OPTION) && !word.equals(FOUND_OPTION) && !word.startsWith(FOUND_OPTION + "=");
     }
 }

@@ -1,7 +1,6 @@
 package idem.cluster.node;
 
 import idem.cluster.transport.Transport;
-import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Optional;
 import java.util.function.LongSupplier;
@@ -12,7 +11,7 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Turns the ways in which a node can half work into the two failures that the cluster knows. While its disk hangs, the
- * node is cut off. When it has lost a core, its heap or a lock for good, it restarts.
+ * node is cut off. When it has lost a core, its heap, a lock or its data folder for good, it restarts.
  */
 final class Watchdog implements AutoCloseable {
     private static final Duration TICK = Duration.ofMillis(250);
@@ -33,12 +32,13 @@ final class Watchdog implements AutoCloseable {
     /** Prepared before there is any run, since a heap can fill between two ticks. */
     private final @Nullable Restart restart;
 
+    private volatile boolean vanished;
     private boolean isolated;
 
     /** @param breakdown says what is wrong, once only a restart can mend it */
     Watchdog(
             NodeSettings settings,
-            Path probe,
+            DataFolder data,
             Transport transport,
             Supplier<Optional<String>> breakdown,
             Suspects suspects,
@@ -49,7 +49,13 @@ final class Watchdog implements AutoCloseable {
         this.breakdown = breakdown;
         this.thrashing = new Thrashing(nanoClock);
         this.restart = settings.ownsProcess() ? new Restart() : null;
-        this.disk = new DiskProbe(probe, TICKS_BETWEEN_PROBES, this::aside);
+        this.disk = new DiskProbe(
+                data.probe(),
+                TICKS_BETWEEN_PROBES,
+                write -> aside(() -> {
+                    vanished = data.hasVanished();
+                    write.run();
+                }));
     }
 
     void start() {
@@ -67,7 +73,11 @@ final class Watchdog implements AutoCloseable {
                 Thread.sleep(TICK);
                 // On a full heap each allocation costs a whole collection, so the other checks wait.
                 if (!thrashing.tick()) {
-                    breakdown.get().ifPresent(why -> restart(Restart.lastWords(why), 0));
+                    breakdown
+                            .get()
+                            .or(() ->
+                                    Optional.of("its data folder has vanished").filter(_ -> vanished))
+                            .ifPresent(why -> restart(Restart.lastWords(why), 0));
                     watchDisk();
                 } else if (thrashing.hasLasted()) {
                     restart(outOfHeap, suspects.noteForNextLife());

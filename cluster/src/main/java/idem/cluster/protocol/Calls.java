@@ -72,9 +72,13 @@ public final class Calls {
     private static Service serviceOf(Request request) {
         return switch (request) {
             case Request.Raft raft -> raft.kind() == Request.Raft.Kind.SNAPSHOT ? Service.BULK_RAFT : Service.RAFT;
-            case Request.Survey _, Request.TakeSeat _ -> Service.RAFT;
-            case Request.Join _, Request.Seated _, Request.Announce _, Request.WhoLeads _, Request.Identify _ ->
-                Service.MEMBERSHIP;
+            case Request.Survey _, Request.SurveyNode _, Request.TakeSeat _ -> Service.RAFT;
+            case Request.Join _,
+                    Request.Seated _,
+                    Request.Announce _,
+                    Request.WhoLeads _,
+                    Request.WhyNoLeader _,
+                    Request.Identify _ -> Service.MEMBERSHIP;
             case Request.Locate _, Request.UpdateIndex _ -> Service.LOOKUPS;
             case Request.ForLeader _, Request.ForMachine _, Request.FoundGroup _ -> Service.CLIENT;
         };

@@ -8,6 +8,14 @@ public record LogPosition(long term, long index) implements Comparable<LogPositi
         return a.compareTo(b) <= 0 ? a : b;
     }
 
+    public static LogPosition max(LogPosition a, LogPosition b) {
+        return a.isBefore(b) ? b : a;
+    }
+
+    public boolean isBefore(LogPosition other) {
+        return compareTo(other) < 0;
+    }
+
     @Override
     public int compareTo(LogPosition other) {
         return term != other.term ? Long.compare(term, other.term) : Long.compare(index, other.index);

@@ -29,6 +29,8 @@ public sealed interface Reply {
     /** The report is null if the node has no readable copy of the seat. */
     record Surveyed(@Nullable SeatReport report) implements Reply {}
 
+    record NodeSurveyed(NodeReport report) implements Reply {}
+
     record Counters(Map<String, Long> counters) implements Reply {}
 
     /** A run that the node has not heard of, or that has stopped, is left out. */
@@ -37,10 +39,10 @@ public sealed interface Reply {
     record Identified(Applicant who) implements Reply {}
 
     /** The view is the leader's latest, and whole. It may be from just before the node joined. */
-    record Joined(NodeRecord self, View view) implements Reply {}
+    record Joined(NodeRecord self, View view, Mark mark) implements Reply {}
 
-    /** Names those of the node's seats that have left the group for good. */
-    record Retired(List<String> seats) implements Reply {}
+    /** Names those of the node's seats that have left the group for good. The mark is past their leaving. */
+    record Retired(List<String> seats, Mark mark) implements Reply {}
 
     record Submitted(long run) implements Reply {}
 

@@ -17,6 +17,8 @@ public sealed interface Request {
     record Raft(String seat, Kind kind, byte[] body) implements Request {
         public enum Kind {
             VOTE,
+            /** Is from a candidate that is {@link Seating#established} by its own log. */
+            VOTE_FOR_ESTABLISHED,
             APPEND,
             SNAPSHOT,
             ELECTION
@@ -26,10 +28,16 @@ public sealed interface Request {
     /** Asks what a seat's disk holds. A seat that asks names itself, so that one with an empty log knows whom to ask in turn. */
     record Survey(String seat, @Nullable Seat asker) implements Request {}
 
+    /** Asks what a node's whole disk holds. Any other node passes it on, for an asker that can't reach that one. */
+    record SurveyNode(Address node, Address asker) implements Request {}
+
     /** Asks a node to make an empty seat, which the leader will then fill and add to the group. */
     record TakeSeat(Seat seat) implements Request {}
 
     record WhoLeads() implements Request {}
+
+    /** Is answered with {@link Reply.NotYet} by a node that knows what the control group is waiting for. */
+    record WhyNoLeader() implements Request {}
 
     /** Names the leader to a node that may know of nobody who could. */
     record Announce(Leader leader) implements Request {}
@@ -59,7 +67,7 @@ public sealed interface Request {
     sealed interface ForLeader extends Request {}
 
     /** Names the {@link idem.cluster.ledger.Roster#history} that the disk has been part of, or 0 if none. */
-    record Join(Applicant who, long history) implements ForLeader {}
+    record Join(Applicant who, long history, Mark mark) implements ForLeader {}
 
     /**
      * Is sent regularly by each node that has a seat, or is said to.
@@ -67,7 +75,7 @@ public sealed interface Request {
      * @param held the seats on its disk
      * @param serving those of them that accept this leader
      */
-    record Seated(Address node, List<String> held, List<String> serving) implements ForLeader {}
+    record Seated(Address node, List<String> held, List<String> serving, Mark mark) implements ForLeader {}
 
     record Submit(String identity, Origin origin, RunState state) implements ForLeader {}
 
@@ -98,6 +106,9 @@ public sealed interface Request {
 
     /** Adds what a recovery found of a run. */
     record Restore(RunListing run) implements ForLeader {}
+
+    /** Names the nodes that did not answer a recovery, so that they are told of it if they return. */
+    record Unanswered(List<Address> nodes) implements ForLeader {}
 
     /** Says that all runs have been restored, so that the group may serve clients and collect garbage. */
     record EndRecovery() implements ForLeader {}

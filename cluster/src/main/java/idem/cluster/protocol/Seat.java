@@ -33,7 +33,7 @@ public record Seat(String id, Address address) {
         return new Seat("0-" + MOST, address);
     }
 
-    /** Returns the seats that a cluster begins with, on as many hosts as there are. */
+    /** Returns the seats that a cluster begins with: one on each host, unless all the founders share one. */
     public static List<Seat> founding(ClusterConfig config) {
         Set<String> hosts = new HashSet<>();
         Set<Address> preferred = new LinkedHashSet<>();
@@ -42,8 +42,7 @@ public record Seat(String id, Address address) {
                 preferred.add(founder);
             }
         }
-        preferred.addAll(config.founders());
-        List<Address> chosen = List.copyOf(preferred);
+        List<Address> chosen = hosts.size() == 1 ? config.founders() : List.copyOf(preferred);
         return IntStream.range(0, Math.min(MOST, chosen.size()))
                 .mapToObj(i -> new Seat("0-" + i, chosen.get(i)))
                 .toList();

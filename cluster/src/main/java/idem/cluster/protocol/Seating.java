@@ -13,6 +13,16 @@ public record Seating(List<Seat> seats, List<Seat> outgoing) {
         return !outgoing.isEmpty();
     }
 
+    /** Lists the seats that vote, and not only as the incoming ones of a change. */
+    public List<Seat> established() {
+        return isChanging() ? outgoing : seats;
+    }
+
+    /** Says whether Ratis elects a seat whatever the others answer, as it does while a group of one is or becomes a pair. */
+    public boolean electsUnasked(String id) {
+        return established().size() == 1 && established().getFirst().id().equals(id);
+    }
+
     public List<Seat> all() {
         return Stream.concat(seats.stream(), outgoing.stream()).distinct().toList();
     }

@@ -1,5 +1,6 @@
 package idem.cluster.protocol;
 
+import idem.cluster.ledger.Lineage;
 import idem.cluster.ledger.NodeRecord;
 import idem.cluster.transport.Address;
 import idem.engine.ports.BlobRef;
@@ -15,6 +16,8 @@ import java.util.Map;
  * @param plans the plan of each running run
  * @param identities of those runs
  * @param lastRun the highest number that a run has had
+ * @param applied a position in the log that has been committed
+ * @param lineage the latest of the leaders that wrote the ledger
  */
 public record View(
         Stamp stamp,
@@ -23,7 +26,9 @@ public record View(
         List<Address> voters,
         Map<Long, BlobRef> plans,
         Map<Long, String> identities,
-        long lastRun) {
+        long lastRun,
+        LogPosition applied,
+        Lineage lineage) {
     /**
      * Names a view.
      *
@@ -45,10 +50,19 @@ public record View(
         return stamp.leader();
     }
 
+    public Mark mark() {
+        return new Mark(applied, lineage.latestDraw(), stamp.version());
+    }
+
+    /** Says whether this view's history is sure to have passed through a mark. */
+    public boolean includes(Mark mark) {
+        return lineage.includes(mark.draw(), mark.version(), stamp.version());
+    }
+
     /** Returns this view for a node that is at {@code version}, given records that include all that it lacks. */
     public View after(long version, Collection<NodeRecord> records) {
         List<NodeRecord> news =
                 records.stream().filter(node -> node.changedAt() > version).toList();
-        return new View(stamp, version, news, voters, plans, identities, lastRun);
+        return new View(stamp, version, news, voters, plans, identities, lastRun, applied, lineage);
     }
 }

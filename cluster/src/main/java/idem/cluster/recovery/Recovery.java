@@ -52,6 +52,9 @@ public final class Recovery implements AutoCloseable {
     private final Transport transport;
     private final Calls calls;
     private final Survivors survivors;
+    /** The latest that a node or the cluster's folder knows of. */
+    private final Era latestEra;
+
     private final @Nullable Leader workingLeader;
 
     /**
@@ -62,7 +65,7 @@ public final class Recovery implements AutoCloseable {
      */
     public record Report(Survivors found, ClusterStatus status) {}
 
-    private Recovery(Transport transport, List<Address> nodes) throws IOException, InterruptedException {
+    private Recovery(Transport transport, List<Address> nodes, Era noted) throws IOException, InterruptedException {
         this.transport = transport;
         this.calls = new Calls(transport);
         this.survivors = Survivors.find(calls, nodes, _ -> true);
@@ -70,21 +73,23 @@ public final class Recovery implements AutoCloseable {
             throw new IOException("no node answers; start `idem node` on each disk that survives, without --found,"
                     + " and name any that is not among the cluster's first");
         }
+        this.latestEra = noted.isAfter(survivors.latestEra()) ? noted : survivors.latestEra();
         this.workingLeader = poll(
                         ELECTION_PATIENCE,
                         () -> status(survivors.nodes())
-                                .filter(status -> status.era().equals(survivors.latestEra())))
+                                .filter(status -> status.era().equals(latestEra)))
                 .map(ClusterStatus::leader)
                 .orElse(null);
     }
 
     /** Finds out what survives, starting from the founders and {@code others}. It changes nothing. */
     public static Recovery survey(ClusterConfig config, List<Address> others) throws IOException, InterruptedException {
-        Transport transport = Transport.client(config);
+        Transport transport = Transport.client(config.in(Era.FIRST));
         try {
             return new Recovery(
                     transport,
-                    Stream.concat(config.founders().stream(), others.stream()).toList());
+                    Stream.concat(config.founders().stream(), others.stream()).toList(),
+                    config.era());
         } catch (IOException | InterruptedException | RuntimeException e) {
             transport.close();
             throw e;
@@ -101,7 +106,7 @@ public final class Recovery implements AutoCloseable {
 
     /** Recovers, given the highest number that the caller knows a run to have had, or 0. */
     public Report carryOut(long lastKnownRun) throws IOException, InterruptedException {
-        Era era = needsNewGroup() ? survivors.latestEra().next() : survivors.latestEra();
+        Era era = needsNewGroup() ? latestEra.next() : latestEra;
         List<Address> nodes = survivors.nodes();
         awaitEach(
                 nodes, List.of(new Request.EnterEra(era)), where -> where.era().equals(era), "enter the new era");
@@ -117,6 +122,7 @@ public final class Recovery implements AutoCloseable {
                 joined);
         long lastRun = NUMBERS_SKIPPED
                 + found.runs().stream().mapToLong(run -> run.listing().number()).reduce(lastKnownRun, Math::max);
+        commit(nodes, new Request.Unanswered(found.silent()));
         commit(nodes, new Request.SkipRuns(lastRun));
         for (FoundRun run : found.runs()) {
             restore(nodes, run.listing());

@@ -19,10 +19,16 @@ import org.jspecify.annotations.Nullable;
  * @param founders the nodes that the cluster began with, and through which others find it
  * @param credentials for mutual TLS, or null if the cluster is confined to loopback
  * @param directUpTo the most nodes that all connect to each other; more than that talk through a {@link Grid}
- * @param era the one that a node's data folder is in. A client reaches nodes of any.
+ * @param era the one that a node's data folder is in. A client reaches nodes of that era, or of a later one.
+ * @param folder where it is kept, or null if nowhere
  */
 public record ClusterConfig(
-        String id, List<Address> founders, @Nullable Credentials credentials, int directUpTo, Era era) {
+        String id,
+        List<Address> founders,
+        @Nullable Credentials credentials,
+        int directUpTo,
+        Era era,
+        @Nullable Path folder) {
     public static final int USUAL_DIRECT_UP_TO = 48;
 
     private static final String FILE = "cluster.properties";
@@ -35,7 +41,7 @@ public record ClusterConfig(
     }
 
     public ClusterConfig(String id, List<Address> founders, @Nullable Credentials credentials, int directUpTo) {
-        this(id, founders, credentials, directUpTo, Era.FIRST);
+        this(id, founders, credentials, directUpTo, Era.FIRST, null);
     }
 
     public ClusterConfig(String id, List<Address> founders, @Nullable Credentials credentials) {
@@ -60,10 +66,8 @@ public record ClusterConfig(
         ClusterConfig config = new ClusterConfig(Secrets.draw(), founders, null, directUpTo);
         Files.createDirectories(folder);
         boolean secured = tls || !founders.stream().allMatch(Address::isLoopback);
-        if (secured) {
-            config = new ClusterConfig(config.id, founders, Credentials.create(folder), directUpTo);
-        }
-
+        config = new ClusterConfig(
+                config.id, founders, secured ? Credentials.create(folder) : null, directUpTo, Era.FIRST, folder);
         Secrets.write(
                 folder.resolve(FILE),
                 "id=" + config.id + "\nfounders=" + listOf(founders) + "\ntls=" + secured + "\ndirectUpTo=" + directUpTo
@@ -76,11 +80,12 @@ public record ClusterConfig(
         List<Address> all = Stream.concat(more.stream(), load(folder).founders.stream())
                 .distinct()
                 .toList();
-        Files.writeString(
-                folder.resolve(FILE),
-                "\nfounders=" + listOf(all) + "\n",
-                StandardOpenOption.APPEND,
-                StandardOpenOption.SYNC);
+        append(folder, "founders=" + listOf(all));
+    }
+
+    /** Notes a recovery, so that clients pass over the nodes that have not followed it. */
+    public static void enter(Path folder, Era era) throws IOException {
+        append(folder, "era=" + era);
     }
 
     public static boolean existsIn(Path folder) {
@@ -101,7 +106,9 @@ public record ClusterConfig(
                             .toList(),
                     required(values, "tls").equals("false") ? null : Credentials.load(folder),
                     Integer.parseInt(values.getProperty("directUpTo", "" + USUAL_DIRECT_UP_TO)
-                            .strip()));
+                            .strip()),
+                    Era.parse(values.getProperty("era", Era.FIRST.toString()).strip()),
+                    folder);
         } catch (IllegalArgumentException e) {
             throw new IOException(
                     folder.resolve(FILE) + " is damaged (" + e.getMessage() + "); copy it again from another machine",
@@ -110,7 +117,7 @@ public record ClusterConfig(
     }
 
     public ClusterConfig in(Era other) {
-        return new ClusterConfig(id, founders, credentials, directUpTo, other);
+        return new ClusterConfig(id, founders, credentials, directUpTo, other, folder);
     }
 
     /** Says whether the cluster is too large for all to connect to all, when it has, or was founded with, so many. */
@@ -124,6 +131,10 @@ public record ClusterConfig(
             throw new TurnedAwayException(address + " is not on loopback, and this cluster has no credentials;"
                     + " make one that has with `idem cluster init --tls`");
         }
+    }
+
+    private static void append(Path folder, String line) throws IOException {
+        Files.writeString(folder.resolve(FILE), "\n" + line + "\n", StandardOpenOption.APPEND, StandardOpenOption.SYNC);
     }
 
     private static String listOf(List<Address> addresses) {

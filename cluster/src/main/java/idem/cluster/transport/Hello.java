@@ -61,6 +61,10 @@ record Hello(String cluster, String jdk, String build, Lane lane, Peer peer, Era
             return "it runs Idem " + build + ", not " + other.build
                     + "; use the same build everywhere (see `idem --version`)";
         }
+        if (peer.address() != null && other.peer.address() == null && other.era.isAfter(era)) {
+            return "it has not followed the recovery that the cluster's folder names; start the recovered nodes, or if"
+                    + " they are lost, see `idem cluster recover`";
+        }
         return null;
     }
 }

@@ -3,6 +3,7 @@ package idem.cluster.consensus;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import idem.cluster.protocol.LogPosition;
+import idem.cluster.protocol.NodeReport;
 import idem.cluster.protocol.Seat;
 import idem.cluster.protocol.SeatReport;
 import idem.cluster.protocol.Seating;
@@ -19,6 +20,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 class SurveyTest {
     private static final LogPosition OLD = new LogPosition(1, 10);
     private static final LogPosition COMMITTED = new LogPosition(2, 11);
+    private static final NodeReport NO_SEAT = new NodeReport(List.of(), LogPosition.EMPTY);
 
     /** What became of one seat. */
     private enum Fate {
@@ -34,20 +36,20 @@ class SurveyTest {
         Seating seating = new Seating(seats(0, 3), List.of());
         List<Seat> seats = seating.all();
         SeatReport blank = new SeatReport(0, LogPosition.EMPTY, seating, false);
-        Survey survey = new Survey(seats.get(0).id(), blank);
+        Survey survey = surveyBy(seats.get(0), blank);
         assertThat(survey.isOfNewGroup()).isTrue();
-        survey.add(seats.get(1).id(), new SeatReport(1, OLD, seating, false));
+        add(survey, seats.get(1), new SeatReport(1, OLD, seating, false));
         assertThat(survey.isOfNewGroup()).isFalse();
 
-        Survey bereft = new Survey(seats.get(0).id(), blank);
-        bereft.add(seats.get(1).id(), null);
+        Survey bereft = surveyBy(seats.get(0), blank);
+        bereft.add(seats.get(1).address(), NO_SEAT);
         assertThat(bereft.isOfNewGroup()).isFalse();
     }
 
     /** Tries every quorum that could hold an entry, against every fate of every seat. */
     @ParameterizedTest
     @ValueSource(ints = {2, 3, 4, 5})
-    void aFloorCoversEveryCommittedEntryIfAtMostOneDiskIsStaleOrWiped(int size) {
+    void aFloorCoversEveryCommittedEntryIfNoMajorityOfTheDisksIsStaleOrWiped(int size) {
         Seating seating = new Seating(seats(0, size), List.of());
         int floors = 0;
         for (int holders = 0; holders < 1 << size; holders++) {
@@ -56,9 +58,9 @@ class SurveyTest {
                         .filter(fate -> fate == Fate.STALE || fate == Fate.WIPED)
                         .count();
                 boolean surveys = fates.getFirst() == Fate.RESTARTED || fates.getFirst() == Fate.STALE;
-                if (Integer.bitCount(holders) > size / 2 && damaged <= 1 && surveys) {
+                if (Integer.bitCount(holders) > size / 2 && damaged <= size / 2 && surveys) {
                     Optional<Fence.Floor> floor =
-                            survey(seating, holders, fates).floor(true);
+                            survey(seating, holders, fates).floor();
                     floor.ifPresent(
                             found -> assertThat(found).as("%s", fates).isEqualTo(new Fence.Floor(2, COMMITTED)));
                     assertThat(floor.isPresent() || fates.contains(Fate.SILENT))
@@ -72,29 +74,58 @@ class SurveyTest {
     }
 
     @Test
-    void anEmptyLogIsAWitnessUnlessItsSeatCouldHaveBeenFormattedAgain() {
-        assertThat(floorWithOneLostSeatAndAnEmpty("1-a")).contains(new Fence.Floor(2, COMMITTED));
-        assertThat(floorWithOneLostSeatAndAnEmpty("0-2")).isEmpty();
+    void anEmptyLogIsAWitnessUnlessItsSeatCouldHaveBeenFormattedOrMadeAgain() {
+        assertThat(floorWithOneLostSeatAndAnEmpty("1-a", 0, false)).contains(new Fence.Floor(2, COMMITTED));
+        assertThat(floorWithOneLostSeatAndAnEmpty("0-2", 0, false)).isEmpty();
+        assertThat(floorWithOneLostSeatAndAnEmpty("1-a", 0, true)).isEmpty();
     }
 
     @Test
-    void fourOfFiveSufficeOnlyAfterTheFifthHasHadItsTime() {
+    void aFounderThatHasVotedIsAWitness() {
+        assertThat(floorWithOneLostSeatAndAnEmpty("0-2", 1, false)).contains(new Fence.Floor(2, COMMITTED));
+    }
+
+    @Test
+    void fourOfFiveNeverSuffice() {
         Seating seating = new Seating(seats(0, 5), List.of());
         Survey survey = survey(
                 seating, 0b111, List.of(Fate.STALE, Fate.RESTARTED, Fate.SILENT, Fate.RESTARTED, Fate.RESTARTED));
-        assertThat(survey.floor(false)).isEmpty();
-        assertThat(survey.floor(true)).isPresent();
+        assertThat(survey.floor()).isEmpty();
+        survey.add(seating.seats().get(2).address(), NO_SEAT);
+        assertThat(survey.floor()).isPresent();
     }
 
     @Test
     void aLaterConfigurationInAPeersLogMustBeSurveyedToo() {
         Seating old = new Seating(seats(0, 3), List.of());
         Seating changing = new Seating(seats(2, 5), seats(0, 3));
-        Survey survey = new Survey("0-0", new SeatReport(1, OLD, old, false));
-        survey.add("0-1", new SeatReport(1, OLD, old, false));
-        survey.add("0-2", new SeatReport(2, COMMITTED, changing, false));
-        assertThat(survey.floor(true)).isEmpty();
+        Survey survey = surveyBy(old.seats().get(0), new SeatReport(1, OLD, old, false));
+        add(survey, old.seats().get(1), new SeatReport(1, OLD, old, false));
+        add(survey, old.seats().get(2), new SeatReport(2, COMMITTED, changing, false));
+        assertThat(survey.floor()).isEmpty();
         assertThat(survey.silent()).hasSize(2);
+    }
+
+    @Test
+    void aMarkBeyondEveryLogKeepsTheGroupClosedThoughItsDiskHasNoSeat() {
+        Seating old = new Seating(seats(0, 3), List.of());
+        Survey survey = surveyBy(old.seats().get(0), new SeatReport(1, OLD, old, false));
+        add(survey, old.seats().get(1), new SeatReport(1, OLD, old, false));
+        survey.add(old.seats().get(2).address(), new NodeReport(List.of(), COMMITTED));
+        assertThat(survey.floor()).isEmpty();
+        assertThat(survey.ahead()).containsExactly(old.seats().get(2).address());
+    }
+
+    @Test
+    void aSeatThatIsOnlyBeingFilledRaisesTheFloorOnlyIfItLeads() {
+        Seating old = new Seating(seats(0, 3), List.of());
+        Seat incoming = seats(3, 4).getFirst();
+        for (boolean elected : List.of(false, true)) {
+            Survey survey = survey(old, 0, List.of(Fate.RESTARTED, Fate.RESTARTED, Fate.RESTARTED));
+            var report = new SeatReport(2, COMMITTED, new Seating(seats(0, 4), old.seats()), true);
+            survey.add(incoming.address(), holding(new NodeReport.Held(incoming.id(), report, elected, false)));
+            assertThat(survey.floor()).contains(new Fence.Floor(2, elected ? COMMITTED : OLD));
+        }
     }
 
     @Test
@@ -113,13 +144,26 @@ class SurveyTest {
         assertThat(fence.isCurrent(new LogPosition(3, 12))).isTrue();
     }
 
-    private static Optional<Fence.Floor> floorWithOneLostSeatAndAnEmpty(String id) {
+    private static Optional<Fence.Floor> floorWithOneLostSeatAndAnEmpty(String id, long term, boolean remade) {
         List<Seat> seats = Stream.concat(seats(0, 2).stream(), Stream.of(new Seat(id, Address.loopback(2000))))
                 .toList();
-        Survey survey = new Survey("0-0", new SeatReport(2, COMMITTED, new Seating(seats, List.of()), false));
-        survey.add("0-1", null);
-        survey.add(id, new SeatReport(0, LogPosition.EMPTY, new Seating(List.of(), List.of()), false));
-        return survey.floor(true);
+        Survey survey = surveyBy(seats.get(0), new SeatReport(2, COMMITTED, new Seating(seats, List.of()), false));
+        survey.add(seats.get(1).address(), NO_SEAT);
+        var empty = new SeatReport(term, LogPosition.EMPTY, new Seating(List.of(), List.of()), false);
+        survey.add(seats.get(2).address(), holding(new NodeReport.Held(id, empty, false, remade)));
+        return survey.floor();
+    }
+
+    private static NodeReport holding(NodeReport.Held seat) {
+        return new NodeReport(List.of(seat), LogPosition.EMPTY);
+    }
+
+    private static Survey surveyBy(Seat seat, SeatReport report) {
+        return new Survey(seat.address(), holding(new NodeReport.Held(seat.id(), report, false, false)), null);
+    }
+
+    private static void add(Survey survey, Seat seat, SeatReport report) {
+        survey.add(seat.address(), holding(new NodeReport.Held(seat.id(), report, false, false)));
     }
 
     private static Survey survey(Seating seating, int holders, List<Fate> fates) {
@@ -127,10 +171,13 @@ class SurveyTest {
             LogPosition log = (holders >> i & 1) == 1 && fates.get(i) != Fate.STALE ? COMMITTED : OLD;
             return new SeatReport(log.term(), log, seating, fates.get(i) == Fate.RUNNING);
         };
-        Survey survey = new Survey("0-0", report.apply(0));
+        Survey survey = surveyBy(seating.seats().getFirst(), report.apply(0));
         for (int i = 1; i < fates.size(); i++) {
-            if (fates.get(i) != Fate.SILENT) {
-                survey.add("0-" + i, fates.get(i) == Fate.WIPED ? null : report.apply(i));
+            Seat seat = seating.seats().get(i);
+            if (fates.get(i) == Fate.WIPED) {
+                survey.add(seat.address(), NO_SEAT);
+            } else if (fates.get(i) != Fate.SILENT) {
+                add(survey, seat, report.apply(i));
             }
         }
         return survey;

@@ -88,16 +88,20 @@ class UntrustedDisksTest {
     }
 
     @Test
-    void fourOfFiveRecoverThoughOneIsStaleAndTwoMissedTheEntry() throws IOException {
+    void fiveWaitForTheLastAndRecoverThoughTwoAreStaleAndTwoMissedTheEntry() throws IOException {
         try (var cluster = new InProcessCluster(root, 5)) {
             List<Address> nodes = leaderFirst(cluster);
             Path backup = cluster.backUp(nodes.get(2));
+            Path otherBackup = cluster.backUp(nodes.get(1));
             cluster.kill(nodes.subList(3, 5));
             cluster.record("saved");
             cluster.kill(nodes.subList(0, 3));
             cluster.restore(nodes.get(2), backup);
+            cluster.restore(nodes.get(1), otherBackup);
 
             cluster.start(nodes.subList(1, 5));
+            assertThat(cluster.answersWithin(LONG_ENOUGH_TO_GO_WRONG)).isFalse();
+            cluster.start(nodes.subList(0, 1));
             assertThat(cluster.recorded()).containsExactly("saved");
         }
     }

@@ -1,11 +1,14 @@
 package idem.testkit.cluster;
 
 import idem.cluster.index.RecordLog;
+import idem.cluster.protocol.Mark;
 import idem.cluster.store.Shelf;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 
 /** What one disk has synced. A write that its process did not live to finish has left nothing here. */
 final class ModelDisk implements RecordLog {
@@ -15,7 +18,10 @@ final class ModelDisk implements RecordLog {
     final Map<Copy, byte[]> blobs = new LinkedHashMap<>();
     final Map<String, SeatState> seats = new LinkedHashMap<>();
     private final List<byte[]> index = new ArrayList<>();
+    final Set<String> remade = new HashSet<>();
+    final Set<String> spoilt = new HashSet<>();
     long history;
+    Mark mark = Mark.NONE;
 
     ModelDisk(String folder) {
         this.folder = folder;
@@ -28,6 +34,9 @@ final class ModelDisk implements RecordLog {
         copy.seats.putAll(seats);
         copy.index.addAll(index);
         copy.history = history;
+        copy.mark = mark;
+        copy.remade.addAll(remade);
+        copy.spoilt.addAll(spoilt);
         return copy;
     }
 

@@ -145,6 +145,8 @@ final class ModelLeader {
         Seating seating = last.seating;
         if (seating.isChanging()) {
             configure(new Seating(seating.seats(), List.of()));
+        } else if (!seating.seats().contains(replica.seat())) {
+            replica.stepDown();
         } else if (wanted.equals(seating.seats())) {
             wanted = List.of();
             reseated.complete(null);

@@ -9,6 +9,7 @@ import idem.cluster.ledger.Ledger;
 import idem.cluster.ledger.OversizedEntryException;
 import idem.cluster.protocol.Calls;
 import idem.cluster.protocol.Leader;
+import idem.cluster.protocol.LogPosition;
 import idem.cluster.protocol.Reply;
 import idem.cluster.protocol.Request;
 import idem.cluster.protocol.Seat;
@@ -32,7 +33,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * A model of Ratis: Raft with trial votes and joint configurations, whose calls cross the real transport and pass the real
- * fence. Like a Ratis that is kept busy, a leader neither steps down nor gives up on a new seat by itself.
+ * fence. Like a Ratis that is kept busy, a leader neither steps down nor gives up on a new seat by itself. It votes for
+ * a seat that its log does not name only if that is established, and elects a lone seat whatever its fence says.
  */
 final class ModelReplica implements Replica {
     private static final long FIRST_TIMEOUT_MS = 100;
@@ -52,6 +54,7 @@ final class ModelReplica implements Replica {
     private @Nullable Leader followed;
     private Loop.Timer timeout = () -> {};
     private Ledger ledger = Ledger.EMPTY;
+    private LogPosition applied = LogPosition.EMPTY;
     private long heardNs;
     private boolean everLed;
     private boolean closed;
@@ -90,6 +93,16 @@ final class ModelReplica implements Replica {
     @Override
     public Ledger ledger() {
         return ledger;
+    }
+
+    @Override
+    public LogPosition applied() {
+        return applied;
+    }
+
+    @Override
+    public boolean isElected() {
+        return leading != null;
     }
 
     @Override
@@ -175,7 +188,7 @@ final class ModelReplica implements Replica {
             throw new IOException("seat " + seat.id() + " has not shown that it is current");
         }
         boolean granted = switch (call) {
-            case RaftCall.Vote vote -> vote.trial() ? wouldVoteFor(vote) : voteFor(vote);
+            case RaftCall.Vote vote -> heeds(vote) && (vote.trial() ? wouldVoteFor(vote) : voteFor(vote));
             case RaftCall.Append append -> append(append);
             case RaftCall.TakeOver(long term) -> term == term() && stand(false);
         };
@@ -233,6 +246,7 @@ final class ModelReplica implements Replica {
     void apply(LogEntry committed) {
         world.history.committed(committed, seat.address());
         ledger = committed.ledger;
+        applied = committed.position;
         onChange.run();
     }
 
@@ -240,6 +254,11 @@ final class ModelReplica implements Replica {
         return leading != null && leadingTerm() == term
                 ? step.apply(leading)
                 : CompletableFuture.failedFuture(new IOException("term " + term + " is over"));
+    }
+
+    private boolean heeds(RaftCall.Vote vote) {
+        return vote.established()
+                || seating().seats().stream().anyMatch(known -> known.id().equals(vote.candidate()));
     }
 
     private boolean wouldVoteFor(RaftCall.Vote vote) {
@@ -277,9 +296,12 @@ final class ModelReplica implements Replica {
     /** Says whether it may. */
     private boolean stand(boolean trial) {
         awaitLeader();
+        if (leading == null && seating().all().equals(List.of(seat))) {
+            return electItself();
+        }
         long term = trial ? term() : term() + 1;
         if (leading != null
-                || !seating().all().contains(seat)
+                || !seating().seats().contains(seat)
                 || !fence.mayCampaign()
                 || !fence.admitsCandidate(term, state().log(), trial)) {
             return false;
@@ -288,7 +310,8 @@ final class ModelReplica implements Replica {
             followed = null;
             save(term, seat.id(), state().last());
         }
-        var vote = new RaftCall.Vote(term, seat.id(), state().log(), trial);
+        var vote = new RaftCall.Vote(
+                term, seat.id(), state().log(), trial, seating().established().contains(seat));
         Set<Seat> backers = new HashSet<>();
         CompletableFuture<Void> won = new CompletableFuture<>();
         for (Seat voter : seating().all()) {
@@ -300,6 +323,17 @@ final class ModelReplica implements Replica {
                     });
         }
         var _ = won.thenRunAsync(() -> win(term, trial), loop);
+        return true;
+    }
+
+    private boolean electItself() {
+        if (fence.admitsLog(state().log())) {
+            save(term() + 1, seat.id(), state().last());
+            win(term(), false);
+        } else {
+            disk.spoilt.add(seat.id());
+            close();
+        }
         return true;
     }
 
@@ -334,7 +368,7 @@ final class ModelReplica implements Replica {
         }
     }
 
-    private void stepDown() {
+    void stepDown() {
         ModelLeader deposed = leading;
         leading = null;
         awaitLeader();

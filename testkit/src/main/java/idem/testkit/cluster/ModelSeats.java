@@ -3,20 +3,28 @@ package idem.testkit.cluster;
 import idem.cluster.consensus.Fence;
 import idem.cluster.consensus.Replica;
 import idem.cluster.consensus.SeatDisk;
+import idem.cluster.protocol.Mark;
 import idem.cluster.protocol.Seat;
+import idem.cluster.protocol.SeatReport;
 import idem.cluster.protocol.Seating;
+import idem.cluster.transport.Address;
 import idem.cluster.transport.Transport;
+import java.io.IOException;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.Executor;
+import org.jspecify.annotations.Nullable;
 
 /** A model of the folders of one process's seats. Their logs are never trimmed, and their disk never fills. */
 final class ModelSeats implements SeatDisk {
     private final World world;
+    private final Server server;
     private final ModelDisk disk;
     private final Executor io;
     private final Transport transport;
 
-    ModelSeats(World world, ModelDisk disk, Executor io, Transport transport) {
+    ModelSeats(World world, Server server, ModelDisk disk, Executor io, Transport transport) {
+        this.server = server;
         this.world = world;
         this.disk = disk;
         this.io = io;
@@ -41,6 +49,50 @@ final class ModelSeats implements SeatDisk {
     @Override
     public boolean isTrimmed(String id) {
         return false;
+    }
+
+    @Override
+    public boolean isRemade(String id) {
+        return disk.remade.contains(id);
+    }
+
+    @Override
+    public void remake(String id) {
+        world.coverage.count("seats made again");
+        disk.seats.put(id, SeatState.BLANK);
+        disk.remade.add(id);
+        disk.spoilt.remove(id);
+    }
+
+    @Override
+    public SeatReport read(Seat seat, List<Seat> first) throws IOException {
+        SeatState state = disk.seats.get(seat.id());
+        if (state == null || disk.spoilt.contains(seat.id())) {
+            throw new IOException("it is gone, or spoilt");
+        }
+        LogEntry last = state.last();
+        return new SeatReport(
+                state.term(), state.log(), last == null ? new Seating(first, List.of()) : last.seating, false);
+    }
+
+    @Override
+    public Mark mark() {
+        return disk.mark;
+    }
+
+    @Override
+    public void keepMark(Mark mark) {
+        disk.mark = mark;
+    }
+
+    @Override
+    public Optional<Address> partner() {
+        return Optional.ofNullable(server.partner);
+    }
+
+    @Override
+    public void keepPartner(@Nullable Address partner) {
+        server.partner = partner;
     }
 
     @Override

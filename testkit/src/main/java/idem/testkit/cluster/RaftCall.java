@@ -10,7 +10,7 @@ sealed interface RaftCall {
     RecordCodec<Answer> ANSWERS = RecordCodec.of(Answer.class);
 
     /** A trial names the term before the one that it is for, and promises nothing. */
-    record Vote(long term, String candidate, LogPosition log, boolean trial) implements RaftCall {}
+    record Vote(long term, String candidate, LogPosition log, boolean trial, boolean established) implements RaftCall {}
 
     record Append(long term, Address leader, int entry) implements RaftCall {}
 

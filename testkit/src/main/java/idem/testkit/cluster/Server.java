@@ -13,6 +13,10 @@ final class Server {
 
     final Traffic traffic = new Traffic();
     ModelDisk disk;
+    /** Is kept in the cluster's folder, and so outlives the disk. */
+    @Nullable
+    Address partner;
+
     /** How many times as long as a usual machine this one takes. */
     double slowness;
     /** A machine without power does not even refuse a connection. */

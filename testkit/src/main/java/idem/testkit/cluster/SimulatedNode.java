@@ -61,7 +61,11 @@ final class SimulatedNode implements Machine {
     @Override
     public SeatDisk seats() {
         return new ModelSeats(
-                world, disk, task -> core.after(links.server.logDelayNs, () -> afterSync(task)), transport);
+                world,
+                links.server,
+                disk,
+                task -> core.after(links.server.logDelayNs, () -> afterSync(task)),
+                transport);
     }
 
     @Override

@@ -6,6 +6,7 @@ import idem.cluster.protocol.LogPosition;
 import idem.cluster.protocol.Reply;
 import idem.cluster.protocol.Request;
 import idem.cluster.protocol.Seat;
+import idem.cluster.protocol.SeatReport;
 import idem.cluster.time.Timeouts;
 import idem.cluster.transport.Address;
 import java.io.IOException;
@@ -18,6 +19,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutionException;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import org.apache.ratis.conf.Parameters;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
@@ -59,17 +61,30 @@ final class CarriedRpc implements RaftServerRpc, ServerFactory {
     private final Seat seat;
     private final Calls calls;
     private final Fence fence;
+    private final SeatStorage files;
     private final VoteFile vote;
+    private final Supplier<SeatReport> own;
+    private final Strangers strangers;
     private final Intake intake = new Intake();
     private final Function<RaftPeerId, Optional<Address>> configured;
     /** Ratis names a seat here before it joins the configuration. */
     private final Map<RaftPeerId, Address> introduced = new ConcurrentHashMap<>();
 
-    CarriedRpc(Seat seat, Calls calls, Fence fence, VoteFile vote, Function<RaftPeerId, Optional<Address>> configured) {
+    CarriedRpc(
+            Seat seat,
+            Calls calls,
+            Fence fence,
+            SeatStorage files,
+            Supplier<SeatReport> own,
+            Strangers strangers,
+            Function<RaftPeerId, Optional<Address>> configured) {
         this.seat = seat;
         this.calls = calls;
         this.fence = fence;
-        this.vote = vote;
+        this.files = files;
+        this.vote = files.vote();
+        this.own = own;
+        this.strangers = strangers;
         this.configured = configured;
     }
 
@@ -82,15 +97,13 @@ final class CarriedRpc implements RaftServerRpc, ServerFactory {
     /** Hands a peer's call to this seat's server, and blocks until it has answered. */
     byte[] deliver(Request.Raft call, RaftServer server) throws IOException {
         MessageLite reply = switch (call.kind()) {
-            case VOTE -> {
+            case VOTE, VOTE_FOR_ESTABLISHED -> {
                 RequestVoteRequestProto request = RequestVoteRequestProto.parseFrom(call.body());
                 require(admits(request));
-                Newcomer.wakeFor(request, server);
-                RequestVoteReplyProto answer = server.requestVote(request);
-                if (answer.getServerReply().getSuccess()) {
-                    recordVoteFor(request);
-                }
-                yield answer;
+                String candidate = request.getServerRequest().getRequestorId().toStringUtf8();
+                yield call.kind() == Request.Raft.Kind.VOTE_FOR_ESTABLISHED && strangers.include(candidate)
+                        ? strangers.judge(request, logOf(request), server)
+                        : leaveToRatis(request, server);
             }
             case APPEND -> {
                 AppendEntriesRequestProto request = AppendEntriesRequestProto.parseFrom(call.body());
@@ -116,16 +129,21 @@ final class CarriedRpc implements RaftServerRpc, ServerFactory {
     public RequestVoteReplyProto requestVote(RequestVoteRequestProto request) throws IOException {
         require(admits(request) && fence.mayCampaign());
         recordVoteFor(request);
-        return RequestVoteReplyProto.parseFrom(call(request.getServerRequest(), Request.Raft.Kind.VOTE, request));
+        Request.Raft.Kind kind = own.get().seating().established().contains(seat)
+                ? Request.Raft.Kind.VOTE_FOR_ESTABLISHED
+                : Request.Raft.Kind.VOTE;
+        return RequestVoteReplyProto.parseFrom(call(request.getServerRequest(), kind, request));
     }
 
     @Override
     public AppendEntriesReplyProto appendEntries(AppendEntriesRequestProto request) throws IOException {
+        lead(request.getLeaderTerm());
         return AppendEntriesReplyProto.parseFrom(call(request.getServerRequest(), Request.Raft.Kind.APPEND, request));
     }
 
     @Override
     public InstallSnapshotReplyProto installSnapshot(InstallSnapshotRequestProto request) throws IOException {
+        lead(request.getLeaderTerm());
         return InstallSnapshotReplyProto.parseFrom(
                 call(request.getServerRequest(), Request.Raft.Kind.SNAPSHOT, request));
     }
@@ -169,8 +187,25 @@ final class CarriedRpc implements RaftServerRpc, ServerFactory {
     @Override
     public void close() {}
 
+    /** A candidate ignores a vote from a seat that owns to an empty log. Here the fence has judged whether that is safe. */
+    private RequestVoteReplyProto leaveToRatis(RequestVoteRequestProto request, RaftServer server) throws IOException {
+        Newcomer.wakeFor(request, server);
+        RequestVoteReplyProto answer = server.requestVote(request);
+        if (!answer.getServerReply().getSuccess()) {
+            return answer;
+        }
+        recordVoteFor(request);
+        return answer.toBuilder().clearLastEntry().build();
+    }
+
+    /** A group of one that is becoming a pair elects its first seat even if the fence has stopped every call for votes. */
+    private void lead(long term) throws IOException {
+        require(fence.admitsLeader(term) && files.failure().isEmpty());
+    }
+
     private void follow(long leaderTerm) throws IOException {
         require(fence.admitsLeader(leaderTerm));
+        strangers.heardFromLeader();
         vote.record(leaderTerm, VoteFile.NOBODY);
     }
 
@@ -182,9 +217,12 @@ final class CarriedRpc implements RaftServerRpc, ServerFactory {
     }
 
     private boolean admits(RequestVoteRequestProto request) {
+        return fence.admitsCandidate(request.getCandidateTerm(), logOf(request), request.getPreVote());
+    }
+
+    private static LogPosition logOf(RequestVoteRequestProto request) {
         TermIndexProto last = request.getCandidateLastEntry();
-        LogPosition log = new LogPosition(last.getTerm(), last.getIndex());
-        return fence.admitsCandidate(request.getCandidateTerm(), log, request.getPreVote());
+        return new LogPosition(last.getTerm(), last.getIndex());
     }
 
     private void require(boolean admitted) throws IOException {

@@ -8,6 +8,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import org.apache.ratis.io.MD5Hash;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 import org.apache.ratis.proto.RaftProtos.RaftConfigurationProto;
@@ -46,10 +47,13 @@ final class LedgerMachine extends BaseStateMachine {
 
     private final SimpleStateMachineStorage snapshots = new SimpleStateMachineStorage();
     private final SeatStorage files;
+    private final BooleanSupplier mayLead;
     private final Runnable onChange;
     private volatile Ledger ledger = Ledger.EMPTY;
 
-    LedgerMachine(SeatStorage files, Runnable onChange) {
+    /** @param mayLead says whether the seat's fence admits its own log */
+    LedgerMachine(SeatStorage files, BooleanSupplier mayLead, Runnable onChange) {
+        this.mayLead = mayLead;
         this.files = files;
         this.onChange = onChange;
     }
@@ -152,6 +156,9 @@ final class LedgerMachine extends BaseStateMachine {
     public void notifyLeaderChanged(RaftGroupMemberId seat, @Nullable RaftPeerId leader) {
         if (seat.getPeerId().equals(leader)) {
             try {
+                if (!mayLead.getAsBoolean()) {
+                    files.spoil();
+                }
                 DivisionInfo info =
                         getServer().join().getDivision(seat.getGroupId()).getInfo();
                 files.vote().record(info.getCurrentTerm(), seat.getPeerId().toString());

@@ -45,6 +45,12 @@ public final class MirroredFile {
         return record;
     }
 
+    public static void delete(Path file) throws IOException {
+        Files.deleteIfExists(file);
+        Files.deleteIfExists(mirrorOf(file));
+        SealedFile.sync(file.resolveSibling("."));
+    }
+
     /** Says whether the record may ever have been written. */
     public static boolean exists(Path file) {
         return Files.exists(file) || Files.exists(mirrorOf(file));

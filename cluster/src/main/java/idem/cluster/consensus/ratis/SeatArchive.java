@@ -68,9 +68,11 @@ public record SeatArchive(List<RunListing> runs, List<Address> nodes) {
                 RunListing.byRun(Stream.concat(
                         committed.runs().stream().map(RunRecord::listing),
                         replay.ledger.runs().stream().map(SeatArchive::unlessUncommitted))),
-                replay.ledger.roster().disks().stream()
-                        .filter(node -> !node.standing().isRetired())
-                        .map(NodeRecord::address)
+                Stream.concat(
+                                replay.ledger.roster().disks().stream()
+                                        .filter(node -> !node.standing().isRetired())
+                                        .map(NodeRecord::address),
+                                replay.ledger.roster().missed().stream())
                         .toList());
     }
 

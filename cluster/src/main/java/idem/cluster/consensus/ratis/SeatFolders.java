@@ -4,24 +4,49 @@ import idem.cluster.consensus.Fence;
 import idem.cluster.consensus.Replica;
 import idem.cluster.consensus.SeatDisk;
 import idem.cluster.protocol.Calls;
+import idem.cluster.protocol.LogPosition;
+import idem.cluster.protocol.Mark;
 import idem.cluster.protocol.Seat;
+import idem.cluster.protocol.SeatReport;
+import idem.cluster.protocol.Seating;
 import idem.cluster.transport.Address;
 import idem.cluster.transport.ClusterConfig;
+import idem.engine.wire.RecordCodec;
 import java.io.File;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
-/** A folder for each of a node's seats, with Ratis for their server. */
+/**
+ * A folder for each of a node's seats, with Ratis for their server.
+ *
+ * <pre>
+ * SEAT/         see {@link SeatStorage}
+ * SEAT/remade   is there if the seat was lost, and made again
+ * aside-SEAT/   what was left of it then, until the seat is deleted
+ * </pre>
+ */
 public final class SeatFolders implements SeatDisk {
+    private static final String REMADE = "remade";
+    private static final String ASIDE = "aside-";
+    /** No configuration names this seat, so a server that goes by it never stands for election. */
+    private static final String READER = "0-f";
+
+    private static final RecordCodec<Mark> MARKS = RecordCodec.of(Mark.class);
+
     private final Path root;
+    private final Path markFile;
+    private final PartnerFile partner;
     private final int founders;
     private final Calls calls;
     private final Reserve reserve;
@@ -31,7 +56,10 @@ public final class SeatFolders implements SeatDisk {
     private final ExecutorService threads = Executors.newCachedThreadPool(
             Thread.ofPlatform().name("seat").daemon().factory());
 
-    public SeatFolders(Path root, ClusterConfig config, Calls calls) throws IOException {
+    public SeatFolders(Path root, Path markFile, ClusterConfig config, Calls calls, PartnerFile partner)
+            throws IOException {
+        this.markFile = markFile;
+        this.partner = partner;
         this.root = Files.createDirectories(root);
         this.founders = config.founders().size();
         this.calls = calls;
@@ -79,6 +107,45 @@ public final class SeatFolders implements SeatDisk {
     }
 
     @Override
+    public boolean isRemade(String id) {
+        return !Files.notExists(root.resolve(id).resolve(REMADE));
+    }
+
+    /** The folder gets its name last, since without its flag it would pass for a seat that never held anything. */
+    @Override
+    public synchronized void remake(String id) throws IOException {
+        requireOpen();
+        reserve.drawIfShort();
+        Path draft = root.resolve(REMADE);
+        deleteFolder(draft);
+        Files.createFile(Files.createDirectory(draft).resolve(REMADE));
+        SealedFile.sync(draft);
+        Path folder = root.resolve(id);
+        if (Files.exists(root.resolve(ASIDE + id))) {
+            deleteFolder(folder);
+        } else if (Files.exists(folder)) {
+            Files.move(folder, root.resolve(ASIDE + id), StandardCopyOption.ATOMIC_MOVE);
+        }
+        Files.move(draft, folder, StandardCopyOption.ATOMIC_MOVE);
+        SealedFile.sync(root);
+    }
+
+    @Override
+    public SeatReport read(Seat seat, List<Seat> first) throws IOException {
+        Path folder = root.resolve(seat.id());
+        var founding = new Seating(first, List.of());
+        if (Files.isDirectory(folder) && isBlank(seat.id())) {
+            return new SeatReport(0, LogPosition.EMPTY, founding, false);
+        }
+        reserve.drawIfShort();
+        var reader = new Seat(READER, seat.address());
+        try (var voter = new Voter(reader, folder, List.of(), founders, Fence.closed(() -> 0), calls, () -> {})) {
+            SeatReport found = voter.report();
+            return found.seating().all().isEmpty() ? new SeatReport(found.term(), found.log(), founding, false) : found;
+        }
+    }
+
+    @Override
     public Replica create(Seat seat, List<Seat> first, Fence fence, Runnable onChange) throws IOException {
         reserve.drawIfShort();
         makeFolder(root.resolve(seat.id()));
@@ -92,15 +159,35 @@ public final class SeatFolders implements SeatDisk {
     }
 
     @Override
+    public Mark mark() {
+        return MirroredFile.readAndMend(markFile).map(MARKS::decode).orElse(Mark.NONE);
+    }
+
+    @Override
+    public synchronized void keepMark(Mark mark) throws IOException {
+        requireOpen();
+        MirroredFile.write(markFile, MARKS.encode(mark));
+    }
+
+    @Override
+    public Optional<Address> partner() {
+        return partner.get();
+    }
+
+    @Override
+    public synchronized void keepPartner(@Nullable Address next) throws IOException {
+        requireOpen();
+        partner.set(next);
+    }
+
+    @Override
     public void keepRoom() {
         unlessClosed(reserve::replenish);
     }
 
     @Override
     public void delete(String id) {
-        unlessClosed(() -> contents(root.resolve(id))
-                .reversed()
-                .forEach(path -> path.toFile().delete()));
+        unlessClosed(() -> List.of(ASIDE + id, id).forEach(name -> deleteFolder(root.resolve(name))));
     }
 
     @Override
@@ -134,6 +221,16 @@ public final class SeatFolders implements SeatDisk {
         if (!threads.isShutdown()) {
             change.run();
         }
+    }
+
+    private void requireOpen() throws IOException {
+        if (threads.isShutdown()) {
+            throw new IOException("the node is stopping");
+        }
+    }
+
+    private static void deleteFolder(Path folder) {
+        contents(folder).reversed().forEach(path -> path.toFile().delete());
     }
 
     private static void makeFolder(Path folder) throws IOException {

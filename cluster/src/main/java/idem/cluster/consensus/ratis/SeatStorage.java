@@ -22,6 +22,7 @@ import org.jspecify.annotations.Nullable;
  * <pre>
  * vote, vote.mirror        the term and the vote
  * voters, voters.mirror    the configuration, which the log may no longer hold
+ * spoilt                   is there if the seat elected itself against its fence
  * GROUP/current/log_*      Ratis's log, with a checksum on each entry
  * GROUP/sm/snapshot.*      the ledger, sealed
  * </pre>
@@ -30,6 +31,7 @@ import org.jspecify.annotations.Nullable;
  * notice a flipped bit, so they are made anew from the files above whenever the seat opens.
  */
 final class SeatStorage {
+    private final Path spoilt;
     private final Path voters;
     private final Path group;
     private final Path log;
@@ -40,8 +42,15 @@ final class SeatStorage {
     private RaftConfigurationProto keptVoters = RaftConfigurationProto.getDefaultInstance();
     private List<Path> syncedSegments = List.of();
 
-    /** Makes the folder fit for Ratis to open. */
+    /** Makes the folder fit for Ratis to open. One that has vanished is not made again, which would be to format it. */
     SeatStorage(Path folder, RaftGroupId id) throws IOException {
+        this.spoilt = folder.resolve("spoilt");
+        if (!Files.isDirectory(folder)) {
+            throw new IOException(folder + " has vanished");
+        }
+        if (Files.exists(spoilt)) {
+            throw new IOException("it elected itself before it had caught up");
+        }
         this.voters = folder.resolve("voters");
         this.group = folder.resolve(id.getUuid().toString());
         this.log = Files.createDirectories(group.resolve("current"));
@@ -74,6 +83,13 @@ final class SeatStorage {
         if (failure == null) {
             failure = cause;
         }
+    }
+
+    /** Keeps the seat from ever opening again, since it is about to log an entry that would hide how far behind it is. */
+    void spoil() throws IOException {
+        failed(new IOException("it elected itself before it had caught up"));
+        Files.write(spoilt, new byte[0]);
+        SealedFile.sync(spoilt.resolveSibling("."));
     }
 
     Optional<Throwable> failure() {

@@ -90,8 +90,15 @@ final class Voter implements Replica {
         this.seat = seat;
         this.fence = fence;
         this.files = new SeatStorage(folder, GROUP);
-        this.rpc = new CarriedRpc(seat, calls, fence, files.vote(), this::addressOf);
-        this.machine = new LedgerMachine(files, onChange);
+        this.rpc = new CarriedRpc(
+                seat,
+                calls,
+                fence,
+                files,
+                this::report,
+                new Strangers(files.vote(), this::report, System::nanoTime),
+                this::addressOf);
+        this.machine = new LedgerMachine(files, () -> fence.admitsLog(report().log()), onChange);
         this.server = RaftServer.newBuilder()
                 .setServerId(RaftPeerId.valueOf(seat.id()))
                 .setGroup(RaftGroup.valueOf(GROUP, peers(founders)))
@@ -122,10 +129,23 @@ final class Voter implements Replica {
     }
 
     @Override
+    public LogPosition applied() {
+        return positionOf(machine.getLastAppliedTermIndex());
+    }
+
+    @Override
+    public boolean isElected() {
+        return division.getInfo().isLeader();
+    }
+
+    @Override
     public long leadingTerm() {
         DivisionInfo info = division.getInfo();
         long term = info.getCurrentTerm();
-        boolean leads = info.isAlive() && info.isLeaderReady() && fence.admitsLeader(term);
+        boolean leads = info.isAlive()
+                && info.isLeaderReady()
+                && fence.admitsLeader(term)
+                && diskFailure().isEmpty();
         return leads && term == info.getCurrentTerm() ? term : -1;
     }
 
@@ -161,8 +181,7 @@ final class Voter implements Replica {
     public Optional<Seating> committedSeating() {
         RaftConfiguration configuration = division.getRaftConf();
         return configuration.getPreviousPeers().isEmpty()
-                        && configuration.getLogEntryIndex()
-                                <= division.getRaftLog().getLastCommittedIndex()
+                        && configuration.getLogEntryIndex() <= applied().index()
                 ? Optional.of(new Seating(seats(configuration.getCurrentPeers()), List.of()))
                 : Optional.empty();
     }
@@ -236,8 +255,7 @@ final class Voter implements Replica {
 
     @Override
     public SeatReport report() {
-        TermIndex last = lastEntry();
-        LogPosition log = last == null ? LogPosition.EMPTY : new LogPosition(last.getTerm(), last.getIndex());
+        LogPosition log = positionOf(lastEntry());
         return new SeatReport(division.getInfo().getCurrentTerm(), log, seating(), fence.isCurrent(log));
     }
 
@@ -357,6 +375,10 @@ final class Voter implements Replica {
 
     private Optional<Address> addressOf(RaftPeerId id) {
         return Optional.ofNullable(division.getRaftConf().getPeer(id)).map(peer -> Address.parse(peer.getAddress()));
+    }
+
+    private static LogPosition positionOf(@Nullable TermIndex entry) {
+        return entry == null ? LogPosition.EMPTY : new LogPosition(entry.getTerm(), entry.getIndex());
     }
 
     private static List<RaftPeer> peers(List<Seat> seats) {

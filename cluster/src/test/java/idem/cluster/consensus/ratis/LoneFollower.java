@@ -125,14 +125,17 @@ final class LoneFollower implements AutoCloseable {
 
     /** Asks for its vote for a candidate whose log is ahead of its own. */
     boolean votesFor(int candidate, int term) throws IOException {
+        return answer(candidate, term, Request.Raft.Kind.VOTE).getServerReply().getSuccess();
+    }
+
+    RequestVoteReplyProto answer(int candidate, int term, Request.Raft.Kind kind) throws IOException {
         RequestVoteRequestProto request = RequestVoteRequestProto.newBuilder()
                 .setServerRequest(heartbeat(candidate).getServerRequest())
                 .setCandidateTerm(term)
                 .setCandidateLastEntry(TermIndexProto.newBuilder().setTerm(1).setIndex(5))
                 .build();
-        byte[] reply =
-                voter.deliver(new Request.Raft(voter.seat().id(), Request.Raft.Kind.VOTE, request.toByteArray()));
-        return RequestVoteReplyProto.parseFrom(reply).getServerReply().getSuccess();
+        byte[] reply = voter.deliver(new Request.Raft(voter.seat().id(), kind, request.toByteArray()));
+        return RequestVoteReplyProto.parseFrom(reply);
     }
 
     @Override

@@ -11,6 +11,7 @@ import idem.cluster.protocol.Request;
 import idem.cluster.protocol.Seat;
 import idem.cluster.transport.Address;
 import idem.cluster.transport.ClusterConfig;
+import idem.cluster.transport.Era;
 import idem.cluster.transport.FreePorts;
 import idem.cluster.transport.Transport;
 import java.io.IOException;
@@ -85,12 +86,19 @@ class NeglectedSeatTest {
         transports.add(transport);
         SeatFolders.format(folder, config, address);
         var calls = new Calls(transport);
-        var seats =
-                new Seats(new SeatFolders(folder, config, calls), config, address, calls, transport.loop(), () -> {});
+        var seats = new Seats(
+                new SeatFolders(
+                        folder, folder.resolve("mark"), config, calls, new PartnerFile(root, address, Era.FIRST)),
+                config,
+                address,
+                calls,
+                transport.loop(),
+                () -> {});
         nodes.add(seats);
         boolean spare = !config.founders().contains(address);
         calls.serve(request -> switch (request) {
             case Request.Survey survey -> seats.survey(survey);
+            case Request.SurveyNode survey -> seats.survey(survey);
             case Request.Raft call
             when !(spare && call.kind() == Request.Raft.Kind.APPEND && killsItsSender.getAndSet(false)) ->
                 seats.deliver(call);

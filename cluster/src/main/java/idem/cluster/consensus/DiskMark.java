@@ -1,0 +1,63 @@
+package idem.cluster.consensus;
+
+import idem.cluster.protocol.Mark;
+import idem.cluster.time.Loop;
+import idem.cluster.time.Tasks;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.Objects;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicReference;
+
+/** A disk's {@link Mark}, which reaches the disk within about a second, or at once if need be. It is thread-safe. */
+public final class DiskMark {
+    private static final Duration SYNC_GAP = Duration.ofSeconds(1);
+
+    private final SeatDisk disk;
+    private final Loop loop;
+    private final AtomicReference<Mark> latest;
+    private final AtomicBoolean syncing = new AtomicBoolean();
+    private volatile Mark synced;
+
+    DiskMark(SeatDisk disk, Loop loop) {
+        this.disk = disk;
+        this.loop = loop;
+        synced = disk.mark();
+        latest = new AtomicReference<>(synced);
+    }
+
+    public Mark get() {
+        return Objects.requireNonNull(latest.get());
+    }
+
+    /** Takes a mark of a history that includes this disk's. It never blocks. */
+    public void raise(Mark told) {
+        latest.accumulateAndGet(told, Mark::max);
+        syncSoon();
+    }
+
+    /** Does as {@link #raise} does, and blocks until the mark is on the disk. */
+    public void raiseAndSync(Mark told) throws IOException {
+        latest.accumulateAndGet(told, Mark::max);
+        sync();
+    }
+
+    synchronized Mark sync() throws IOException {
+        Mark now = get();
+        if (!now.equals(synced)) {
+            disk.keepMark(now);
+            synced = now;
+        }
+        return now;
+    }
+
+    private void syncSoon() {
+        if (!get().equals(synced) && syncing.compareAndSet(false, true)) {
+            var _ = Tasks.call(this::sync, disk.io())
+                    .whenComplete((_, _) -> loop.after(SYNC_GAP, () -> {
+                        syncing.set(false);
+                        syncSoon();
+                    }));
+        }
+    }
+}

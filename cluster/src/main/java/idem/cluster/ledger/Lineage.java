@@ -1,0 +1,58 @@
+package idem.cluster.ledger;
+
+import idem.cluster.transport.Address;
+import java.util.List;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The leaders that wrote a ledger. Two histories count through the same terms and versions, but not the same draws.
+ *
+ * @param forkedAt a node whose disk was told of entries that this history lacks, once one has been met
+ */
+public record Lineage(List<Reign> reigns, @Nullable Address forkedAt) {
+    static final Lineage EMPTY = new Lineage(List.of(), null);
+
+    /**
+     * One leader's entries.
+     *
+     * @param draw is random
+     * @param firstVersion of the ledger that it wrote
+     */
+    public record Reign(long draw, long firstVersion) {}
+
+    /** Returns the draw of the latest leader, or 0 if there has been none. */
+    public long latestDraw() {
+        return reigns.isEmpty() ? 0 : reigns.getLast().draw();
+    }
+
+    /** Says whether the ledger, which is now at {@code latestVersion}, passed through a version under that leader. */
+    public boolean includes(long draw, long version, long latestVersion) {
+        long last = latestVersion;
+        for (Reign reign : reigns.reversed()) {
+            if (reign.draw() == draw) {
+                return version <= last;
+            }
+            last = reign.firstVersion() - 1;
+        }
+        return draw == 0;
+    }
+
+    /** Returns a lineage that knows only the latest few leaders. */
+    public Lineage latest(int count) {
+        return new Lineage(List.copyOf(reigns.subList(Math.max(0, reigns.size() - count), reigns.size())), forkedAt);
+    }
+
+    Lineage begin(long draw, long version) {
+        return draw == latestDraw()
+                ? this
+                : new Lineage(
+                        Stream.concat(reigns.stream(), Stream.of(new Reign(draw, version)))
+                                .toList(),
+                        forkedAt);
+    }
+
+    Lineage fork(Address node) {
+        return new Lineage(reigns, node);
+    }
+}

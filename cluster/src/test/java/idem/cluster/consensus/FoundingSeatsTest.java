@@ -1,0 +1,25 @@
+package idem.cluster.consensus;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import idem.cluster.protocol.Seat;
+import idem.cluster.transport.Address;
+import idem.cluster.transport.ClusterConfig;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class FoundingSeatsTest {
+    @ParameterizedTest
+    @CsvSource({"a:1 a:2 a:3 b:1 c:1, a:1 b:1 c:1", "a:1 a:2 a:3, a:1 a:2 a:3"})
+    void noHostHasTwoUnlessItIsTheOnlyOne(String founders, String voters) {
+        assertThat(Seat.founding(new ClusterConfig("id", addresses(founders), null)))
+                .extracting(Seat::address)
+                .isEqualTo(addresses(voters));
+    }
+
+    private static List<Address> addresses(String list) {
+        return Stream.of(list.split(" ")).map(Address::parse).toList();
+    }
+}
