@@ -1,10 +1,15 @@
 package idem.testkit.cluster;
 
+import idem.cluster.protocol.LogPosition;
+import idem.cluster.protocol.Reply;
+import idem.cluster.protocol.Request;
 import idem.cluster.transport.ClusterConfig;
 import idem.testkit.simulation.Conditions;
 import idem.testkit.simulation.Subject;
 import idem.testkit.simulation.Timeline;
+import java.util.Collections;
 import java.util.List;
+import java.util.Set;
 import java.util.function.BooleanSupplier;
 
 /** A simulated cluster under the main job's conditions, in which a test strikes when and where it likes. */
@@ -53,6 +58,28 @@ final class Scene {
         check();
     }
 
+    /** Restarts a voter, and returns once it has a new seat in place of the old, or has reopened that. */
+    void restart(Server voter) {
+        Set<String> old = Set.copyOf(voter.disk.seats.keySet());
+        world.kill(voter, true);
+        world.boot(voter);
+        LogPosition before = world.history.end();
+        await(
+                "the restarted voter",
+                30,
+                () -> world.history.end().compareTo(before) > 0 && isSeatedAnew(voter, old, before.term()));
+        pass(2);
+    }
+
+    void cutPower() {
+        world.servers.forEach(server -> world.kill(server, false));
+    }
+
+    void remove(Server server) {
+        var removed = simulation.client.ask(new Request.Remove(server.address), Reply.Done.class);
+        await("the removal", 120, removed::isDone);
+    }
+
     List<Server> voters() {
         return world.history.seats().stream()
                 .map(seat -> world.serverAt(seat.address()))
@@ -70,6 +97,13 @@ final class Scene {
 
     long term() {
         return world.history.end().term();
+    }
+
+    private boolean isSeatedAnew(Server voter, Set<String> old, long oldTerm) {
+        boolean replaced = voters().contains(voter) && Collections.disjoint(old, voter.disk.seats.keySet());
+        return replaced
+                || voter.disk.seats.values().stream()
+                        .anyMatch(seat -> seat.log().term() > oldTerm);
     }
 
     private void check() {

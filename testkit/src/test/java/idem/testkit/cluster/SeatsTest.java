@@ -46,7 +46,6 @@ class SeatsTest {
         scene.finish();
     }
 
-    /** Random schedules leave this out, since such a node goes on by itself if it finds no leader within a second. */
     @Test
     void aFounderWhoseDiskGoesBackToWhenItVotedAloneFollowsTheLeaderThatItFinds() {
         var scene = new Scene(Periods.on(2, 400), 1, 1);

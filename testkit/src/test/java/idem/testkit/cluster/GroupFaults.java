@@ -1,0 +1,177 @@
+package idem.testkit.cluster;
+
+import static idem.testkit.cluster.Scene.seconds;
+
+import idem.cluster.ledger.Entry;
+import idem.cluster.protocol.LogPosition;
+import idem.cluster.protocol.Reply;
+import idem.cluster.protocol.Request;
+import idem.cluster.protocol.Seat;
+import idem.cluster.protocol.Seating;
+import idem.cluster.transport.Address;
+import idem.testkit.simulation.Dice;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
+
+/**
+ * Strikes a control group from the moment of its founding, while it grows and shrinks, with as many stale disks as
+ * docs/failures.md tolerates. No program runs meanwhile, so a schedule is cheap, and no blob limits the damage.
+ */
+final class GroupFaults {
+    private static final int MOST_NODES = 6;
+
+    private enum Kind {
+        KILL,
+        POWER_CUT,
+        PAUSE,
+        PARTITION,
+        BROKEN_WIRE,
+        SPOILT_DISK,
+        SPOILT_AT_POWER_CUT,
+        JOIN,
+        REMOVE
+    }
+
+    private final World world;
+    private final Client client;
+    private final Dice dice;
+    private final List<Kind> kinds = new ArrayList<>(List.of(Kind.KILL));
+    private final List<Server> unborn = new ArrayList<>();
+    private final Map<Server, List<ModelDisk>> backups = new HashMap<>();
+    /** A disk is stale until its mark has passed what had been committed when it was spoilt. */
+    private final Map<Address, LogPosition> spoiltAt = new HashMap<>();
+
+    private final Set<List<Address>> everVoted = new HashSet<>();
+    private final long gapNs;
+    private LogPosition committed = LogPosition.EMPTY;
+    private int left;
+    private boolean removing;
+    private long lastEndsNs;
+
+    GroupFaults(World world, Client client) {
+        this.world = world;
+        this.client = client;
+        dice = world.dice;
+        left = dice.between(2, 25);
+        gapNs = dice.scale(seconds(0.2), seconds(8));
+        Stream.of(Kind.values()).filter(_ -> !dice.oneIn(3)).forEach(kinds::add);
+        while (world.servers.size() < MOST_NODES) {
+            unborn.add(world.addServer());
+        }
+        world.servers.removeAll(unborn);
+        world.history.observe(this::committed);
+        awaitNext();
+    }
+
+    boolean areOver() {
+        return left == 0 && !removing && world.timeline.nowNs() > lastEndsNs;
+    }
+
+    private void committed(LogEntry entry) {
+        committed = entry.position;
+        note(entry.seating);
+        if (entry.change instanceof Entry.Remove(int disk)) {
+            Server gone = world.serverAt(entry.ledger.roster().disks().get(disk).address());
+            world.servers.remove(gone);
+            world.timeline.after(0, () -> world.kill(gone, true));
+        }
+    }
+
+    private void note(Seating seating) {
+        everVoted.add(seating.seats().stream().map(Seat::address).toList());
+    }
+
+    private void awaitNext() {
+        if (left > 0) {
+            world.timeline.after(dice.upTo(gapNs), () -> {
+                left--;
+                strike(dice.pick(kinds), dice.pick(world.servers));
+                Server saved = dice.pick(world.servers);
+                backups.computeIfAbsent(saved, _ -> new ArrayList<>()).add(saved.disk.copy());
+                awaitNext();
+            });
+        }
+    }
+
+    private void strike(Kind kind, Server victim) {
+        switch (kind) {
+            case KILL -> kill(victim);
+            case POWER_CUT -> world.servers.forEach(this::kill);
+            case PAUSE -> world.pause(victim, durationNs());
+            case PARTITION ->
+                world.partition(dice.shuffled(world.servers).subList(0, (world.servers.size() + 1) / 3), durationNs());
+            case BROKEN_WIRE -> world.cut(List.of(victim), List.of(dice.pick(world.servers)), durationNs());
+            case SPOILT_DISK -> spoil(victim);
+            case SPOILT_AT_POWER_CUT -> {
+                world.servers.forEach(this::kill);
+                dice.shuffled(world.servers).forEach(this::spoil);
+            }
+            case JOIN -> {
+                if (!unborn.isEmpty()) {
+                    world.servers.add(unborn.removeFirst());
+                    world.boot(world.servers.getLast());
+                }
+            }
+            case REMOVE -> {
+                // Clients find the cluster through its first node.
+                if (!removing && !victim.equals(world.servers.getFirst())) {
+                    removing = true;
+                    var _ = client.ask(new Request.Remove(victim.address), Reply.Done.class)
+                            .thenRun(() -> removing = false);
+                }
+            }
+        }
+    }
+
+    private void kill(Server server) {
+        world.kill(server, dice.oneIn(2));
+        world.timeline.after(durationNs(), () -> {
+            if (world.servers.contains(server)) {
+                world.boot(server);
+            }
+        });
+    }
+
+    private void spoil(Server server) {
+        if (isBearable(server)) {
+            kill(server);
+            spoiltAt.put(server.address, committed);
+            List<ModelDisk> old = backups.getOrDefault(server, List.of());
+            boolean wiped = old.isEmpty() || dice.oneIn(3);
+            world.coverage.count(wiped ? "disks wiped" : "disks reverted");
+            server.disk = wiped ? world.newDisk() : dice.pick(old).copy();
+        }
+    }
+
+    private boolean isBearable(Server victim) {
+        for (Server server : world.servers) {
+            server.disk.seats.values().stream()
+                    .map(SeatState::last)
+                    .filter(Objects::nonNull)
+                    .forEach(last -> note(last.seating));
+        }
+        Predicate<Address> stale = node -> node.equals(victim.address)
+                || spoiltAt.getOrDefault(node, LogPosition.EMPTY)
+                                .compareTo(world.serverAt(node).disk.mark.log())
+                        >= 0;
+        return !committed.equals(LogPosition.EMPTY)
+                && !removing
+                && world.history.seats().size() > 1
+                && everVoted.stream()
+                        .allMatch(voters -> voters.size() == 1
+                                || voters.stream().filter(stale).count() <= voters.size() / 2);
+    }
+
+    private long durationNs() {
+        long durationNs = dice.oneIn(40) ? seconds(70) : dice.scale(seconds(0.05), seconds(10));
+        lastEndsNs = Math.max(lastEndsNs, world.timeline.nowNs() + durationNs);
+        return durationNs;
+    }
+}

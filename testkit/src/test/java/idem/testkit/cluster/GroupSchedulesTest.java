@@ -1,0 +1,75 @@
+package idem.testkit.cluster;
+
+import static idem.testkit.cluster.Scene.seconds;
+import static org.junit.jupiter.api.Assertions.fail;
+
+import idem.cluster.protocol.Reply;
+import idem.cluster.protocol.Request;
+import idem.cluster.transport.ClusterConfig;
+import idem.testkit.simulation.Campaign;
+import idem.testkit.simulation.Conditions;
+import idem.testkit.simulation.Dice;
+import idem.testkit.simulation.Subject;
+import idem.testkit.simulation.Verdict;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/**
+ * Random schedules of {@link GroupFaults}, on clusters founded with one to five nodes. The property {@code idem.schedules}
+ * makes a longer search, and {@code idem.skip} names the first seed.
+ */
+class GroupSchedulesTest {
+    private static final int SCHEDULES = Integer.getInteger("idem.schedules", 60);
+    private static final int THREADS = Math.min(6, Runtime.getRuntime().availableProcessors());
+    private static final long PATIENCE_NS = seconds(400);
+
+    @Test
+    void thereIsOneHistoryAndInTheEndALeader() {
+        Subject subject = Periods.on(2, 2);
+        Campaign campaign = Campaign.run(
+                seed -> ClusterSimulation.onOwnThread(() -> play(subject, seed)),
+                Integer.getInteger("idem.skip", 0),
+                SCHEDULES,
+                THREADS);
+        campaign.failures().forEach(verdict -> System.out.println(verdict.seed() + ": " + verdict.violations()));
+        if (!campaign.failures().isEmpty()) {
+            fail(campaign.describeFailure(seed -> "this test with -Didem.schedules=1 -Didem.skip=" + seed));
+        }
+    }
+
+    private static Verdict play(Subject subject, long seed) {
+        var dice = new Dice(seed);
+        var simulation = new ClusterSimulation(
+                subject, Conditions.draw(dice).on(dice.between(1, 5)), ClusterConfig.USUAL_DIRECT_UP_TO, seed);
+        var faults = new GroupFaults(simulation.world, simulation.client);
+        if (simulation.await("the faults did not end", 2 * PATIENCE_NS, faults::areOver)
+                && simulation.await("the cluster did not settle", PATIENCE_NS, simulation::isSettled)) {
+            strikeForGood(simulation);
+        }
+        return simulation.verdict();
+    }
+
+    /** Leaves a machine dead or a link cut, and then restarts a node, or both ends of the link. */
+    private static void strikeForGood(ClusterSimulation simulation) {
+        World world = simulation.world;
+        simulation.holdsWithin(seconds(5), () -> false);
+        List<Server> voters = world.dice.shuffled(world.history.seats().stream()
+                .map(seat -> world.serverAt(seat.address()))
+                .toList());
+        if (voters.size() < 3) {
+            return;
+        }
+        if (world.dice.oneIn(2)) {
+            world.kill(voters.get(0), world.dice.oneIn(2));
+            simulation.holdsWithin(seconds(80), () -> false);
+        } else {
+            world.cut(voters.subList(0, 1), voters.subList(1, 2), 10 * PATIENCE_NS);
+            world.kill(voters.get(0), true);
+            world.boot(voters.get(0));
+        }
+        world.kill(voters.get(1), true);
+        world.boot(voters.get(1));
+        var committed = simulation.client.ask(new Request.SkipRuns(0), Reply.Done.class);
+        simulation.await("nothing was committed", PATIENCE_NS, committed::isDone);
+    }
+}

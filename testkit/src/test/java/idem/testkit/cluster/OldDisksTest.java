@@ -1,0 +1,121 @@
+package idem.testkit.cluster;
+
+import static idem.testkit.cluster.Scene.seconds;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import java.util.Set;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.parallel.Execution;
+import org.junit.jupiter.api.parallel.ExecutionMode;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Old disks that once made the control group forget what it had saved. The simulator fails any second history. */
+@Execution(ExecutionMode.CONCURRENT)
+class OldDisksTest {
+    /** The third founder has given up the seat that the other two remember, and holds its successor. */
+    @Test
+    void oneOldDiskAndOneThatWasOnlyDownDoNotReviveTheirGroup() {
+        var scene = new Scene(Periods.on(2, 400), 3, 1);
+        World world = scene.world;
+        Server old = scene.followers().getFirst();
+        Server down = scene.followers().getLast();
+        Server third = world.leader();
+        ModelDisk backup = old.disk.copy();
+        world.kill(down, false);
+        List<Server> later = List.of(world.addServer(), world.addServer());
+        later.forEach(world::boot);
+        scene.await("the later voters", 30, () -> scene.voters().containsAll(later));
+        scene.restart(third);
+
+        scene.cutPower();
+        old.disk = backup;
+        List.of(old, down, third).forEach(world::boot);
+        scene.pass(15);
+        later.forEach(world::boot);
+
+        scene.finish();
+    }
+
+    @Test
+    void twoOldDisksOfFiveWaitForTheOnlySoundHolder() {
+        var scene = new Scene(Periods.on(2, 400), 5, 1);
+        World world = scene.world;
+        Server holder = world.leader();
+        List<Server> old = scene.followers().subList(0, 2);
+        List<Server> paused = scene.followers().subList(2, 4);
+        List<ModelDisk> backups = old.stream().map(server -> server.disk.copy()).toList();
+        paused.forEach(server -> world.pause(server, seconds(60)));
+        scene.pass(5);
+
+        scene.cutPower();
+        old.getFirst().disk = backups.getFirst();
+        old.getLast().disk = backups.getLast();
+        world.others(List.of(holder)).forEach(world::boot);
+        scene.pass(15);
+        world.boot(holder);
+
+        scene.finish();
+    }
+
+    @Test
+    void twoOldDisksOfThreeDoNotOverruleASoundOneThatHasChangedItsSeat() {
+        var scene = new Scene(Periods.on(2, 400), 3, 1);
+        World world = scene.world;
+        Server sound = scene.followers().getFirst();
+        List<Server> old = world.others(List.of(sound));
+        List<ModelDisk> backups = old.stream().map(server -> server.disk.copy()).toList();
+        scene.restart(sound);
+        Set<String> seats = Set.copyOf(sound.disk.seats.keySet());
+
+        scene.cutPower();
+        old.getFirst().disk = backups.getFirst();
+        old.getLast().disk = backups.getLast();
+        world.servers.forEach(world::boot);
+        scene.pass(30);
+
+        assertThat(sound.disk.seats.keySet()).containsAll(seats);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {2, 3})
+    void aFounderWhoseDiskGoesBackToWhenItVotedAloneWaitsForTheOthers(int grownTo) {
+        var scene = new Scene(Periods.on(2, 400), 1, 1);
+        World world = scene.world;
+        Server founder = world.leader();
+        ModelDisk backup = founder.disk.copy();
+        while (world.servers.size() < grownTo) {
+            world.boot(world.addServer());
+        }
+        scene.await("the new voters", 30, () -> scene.voters().size() == grownTo);
+        scene.pass(3);
+
+        scene.cutPower();
+        founder.disk = backup;
+        world.boot(founder);
+        scene.pass(15);
+        world.servers.forEach(world::boot);
+
+        scene.finish();
+    }
+
+    @Test
+    void aFounderThatIsAloneAgainReopensByItself() {
+        var scene = new Scene(Periods.on(2, 2), 1, 1);
+        World world = scene.world;
+        Server founder = world.leader();
+        Server second = world.addServer();
+        world.boot(second);
+        scene.await("two voters", 30, () -> scene.voters().size() == 2);
+        scene.awaitEnd();
+        scene.remove(second);
+        world.kill(second, false);
+
+        scene.cutPower();
+        long term = scene.term();
+        world.boot(founder);
+
+        scene.await("a leader", 10, () -> scene.term() > term);
+    }
+}
