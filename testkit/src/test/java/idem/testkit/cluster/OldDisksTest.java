@@ -72,6 +72,8 @@ class OldDisksTest {
         scene.cutPower();
         old.getFirst().disk = backups.getFirst();
         old.getLast().disk = backups.getLast();
+        // It answers, but is too slow to be elected first.
+        sound.logDelayNs = seconds(1.2);
         world.servers.forEach(world::boot);
         scene.pass(30);
 

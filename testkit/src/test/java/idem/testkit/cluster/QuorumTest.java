@@ -129,7 +129,7 @@ class QuorumTest {
         World world = scene.world;
         Server left = world.leader();
         Server taken = world.addServer();
-        world.kill(left, false);
+        world.kill(left, true);
         taken.disk = left.disk;
         left.disk = world.newDisk();
         world.boot(taken);
