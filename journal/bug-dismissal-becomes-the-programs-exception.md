@@ -20,6 +20,6 @@ Neighbours, all found by reading and fixed:
 - `new RequestFailedException(null, ...)` throws in the program, and no longer breaks the shard.
 
 **Test.** `MishapsTest`. The simulator can now stall a worker in the middle of a slice while its shards are taken away, and end
-the heap or the stack there (`Mishaps`). `SameReportTest` has the null type. The other neighbours have no test of their own.
+the heap or the stack there (`Mishaps`). The case with errors fails without the fix. The one with stalls did not, on its 30 seeds. `SameReportTest` has the null type. The other neighbours have no test of their own.
 
 **Cost.** None in format or protocol. Speed was not measured; the new checks are on the paths of exceptions, or once a slice.

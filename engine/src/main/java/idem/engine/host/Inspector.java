@@ -71,10 +71,14 @@ final class Inspector {
 
     private static CompletableFuture<Glance> ask(ShardRunner runner, Map<String, Double> coresByObject) {
         var answer = new CompletableFuture<Glance>();
-        // A shard that comes to the question too late skips it. Nothing is caught: a shard must not outlive an error.
+        // A shard that comes to the question too late skips it. An error is not caught, since no shard may outlive one.
         runner.send(shard -> {
-            if (!answer.isDone()) {
-                answer.complete(shard.glance(coresByObject));
+            try {
+                if (!answer.isDone()) {
+                    answer.complete(shard.glance(coresByObject));
+                }
+            } catch (RuntimeException e) {
+                answer.completeExceptionally(e);
             }
         });
         return answer.orTimeout(PATIENCE_MS, TimeUnit.MILLISECONDS);

@@ -56,7 +56,9 @@ public final class Findings {
             return new Wait(object.id, object.name, awaited, request.frames().location());
         }
         boolean queued = Arrays.stream(object.inboxes).anyMatch(Inbox::hasRequest)
-                || (object.fromSelf != null && object.fromSelf.hasRequest());
+                || (object.fromSelf != null && object.fromSelf.hasRequest())
+                || (object.fromWiring != null && object.fromWiring.hasRequest())
+                || (object.merge != null && object.merge.countSorted() > 0);
         if (!queued) {
             return null;
         }
