@@ -2,12 +2,13 @@ package idem.api;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import java.io.ByteArrayInputStream;
-import java.io.IOException;
-import java.io.InputStream;
+import java.nio.ByteBuffer;
+import java.nio.CharBuffer;
+import java.nio.charset.CharsetDecoder;
+import java.nio.charset.CoderResult;
 import java.util.Arrays;
 import java.util.List;
-import java.util.zip.GZIPInputStream;
+import java.util.stream.IntStream;
 
 /**
  * A cursor over the rows of a CSV file that starts with a header line.
@@ -40,6 +41,7 @@ public final class Csv {
     private Csv(String file, byte[] bytes) {
         this.file = file;
         this.bytes = bytes;
+        requireUtf8();
         int markLength = BYTE_ORDER_MARK.length;
         if (Arrays.equals(bytes, 0, Math.min(markLength, bytes.length), BYTE_ORDER_MARK, 0, markLength)) {
             position = markLength;
@@ -63,7 +65,7 @@ public final class Csv {
     public static Csv open(Input input, String file, String... header) {
         String zipped = file + ".gz";
         Csv csv = !input.files().contains(file) && input.files().contains(zipped)
-                ? new Csv(zipped, unzip(zipped, input.bytes(zipped)))
+                ? new Csv(zipped, Gzip.unzip(zipped, input.bytes(zipped)))
                 : new Csv(file, input.bytes(file));
         if (header.length > 0 && !Arrays.equals(header, csv.columns)) {
             throw csv.invalid("the header must be " + String.join(",", header));
@@ -232,11 +234,20 @@ public final class Csv {
         return at < bytes.length ? bytes[at] : (byte) '\n';
     }
 
-    private static byte[] unzip(String file, byte[] zipped) {
-        try (InputStream in = new GZIPInputStream(new ByteArrayInputStream(zipped), 1 << 16)) {
-            return in.readAllBytes();
-        } catch (IOException e) {
-            throw new InvalidInputException(file, "this is not a whole gzip file");
+    /** A string that is made from other bytes has one mark for each of them, so names that differ would become one. */
+    private void requireUtf8() {
+        CharsetDecoder decoder = UTF_8.newDecoder();
+        ByteBuffer rest = ByteBuffer.wrap(bytes);
+        CharBuffer decoded = CharBuffer.allocate(1 << 12);
+        CoderResult result;
+        do {
+            result = decoder.decode(rest, decoded.clear(), true);
+        } while (result.isOverflow());
+        if (result.isError()) {
+            long linesBefore = IntStream.range(0, rest.position())
+                    .filter(at -> bytes[at] == '\n')
+                    .count();
+            throw new InvalidInputException(file, linesBefore + 1, "this is not UTF-8; save the file in that encoding");
         }
     }
 }

@@ -1,15 +1,19 @@
 package idem.api;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Random;
+import java.util.zip.CRC32;
 import java.util.zip.GZIPOutputStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -108,5 +112,65 @@ class CsvTest {
 
         Input truncated = new OneFile("t.csv.gz", Arrays.copyOf(zipped.toByteArray(), zipped.size() - 3));
         assertThatThrownBy(() -> Csv.open(truncated, "t.csv")).hasMessage("t.csv.gz: this is not a whole gzip file");
+    }
+
+    @Test
+    void refusesTextThatIsNotUtf8WithItsLine() {
+        String text = "region\n" + "north\n".repeat(5_000) + "M\u00f6rel\n";
+        assertThat(open(text).remainingRows()).isEqualTo(5_001);
+        assertThatThrownBy(() -> Csv.open(new OneFile("t.csv", text.getBytes(ISO_8859_1)), "t.csv"))
+                .hasMessageStartingWith("t.csv:5002: this is not UTF-8");
+        byte[] cutInALetter = Arrays.copyOf("a\n\u00f6".getBytes(UTF_8), 3);
+        assertThatThrownBy(() -> Csv.open(new OneFile("t.csv", cutInALetter), "t.csv"))
+                .hasMessageStartingWith("t.csv:2: this is not UTF-8");
+    }
+
+    @Test
+    void readsAllOfAGzipFilesMembersOrRefusesIt() throws IOException {
+        byte[] first = zip("a\n40\n");
+        byte[] second = zip("60\n".repeat(50_000));
+        byte[] whole = ByteBuffer.allocate(first.length + second.length)
+                .put(first)
+                .put(second)
+                .array();
+        assertThat(openZipped(whole).remainingRows()).isEqualTo(50_001);
+        for (int length = first.length + 1; length < whole.length; length++) {
+            assertNotWhole(Arrays.copyOf(whole, length));
+        }
+        for (int at :
+                new int[] {first.length, first.length + 2, first.length + 3, whole.length - 5, whole.length - 1}) {
+            byte[] flipped = whole.clone();
+            flipped[at] ^= 0x20;
+            assertNotWhole(flipped);
+        }
+        assertNotWhole(Arrays.copyOf(whole, whole.length + 1));
+        assertNotWhole(new byte[0]);
+    }
+
+    @Test
+    void readsAGzipHeaderWithEveryOptionalField() throws IOException {
+        byte[] plain = zip("a\n40\n");
+        ByteBuffer full = ByteBuffer.allocate(plain.length + 10).order(ByteOrder.LITTLE_ENDIAN);
+        full.put(plain, 0, 10).put(3, (byte) 30).put(new byte[] {2, 0, 0, 7, 'n', 0, 'c', 0});
+        CRC32 checksum = new CRC32();
+        checksum.update(full.array(), 0, full.position());
+        full.putShort((short) checksum.getValue()).put(plain, 10, plain.length - 10);
+        assertThat(openZipped(full.array()).remainingRows()).isEqualTo(1);
+    }
+
+    private static byte[] zip(String text) throws IOException {
+        ByteArrayOutputStream zipped = new ByteArrayOutputStream();
+        try (GZIPOutputStream out = new GZIPOutputStream(zipped)) {
+            out.write(text.getBytes(UTF_8));
+        }
+        return zipped.toByteArray();
+    }
+
+    private static Csv openZipped(byte[] zipped) {
+        return Csv.open(new OneFile("t.csv.gz", zipped), "t.csv");
+    }
+
+    private static void assertNotWhole(byte[] zipped) {
+        assertThatThrownBy(() -> openZipped(zipped)).hasMessage("t.csv.gz: this is not a whole gzip file");
     }
 }
