@@ -13,6 +13,7 @@ import idem.verifier.MemoryInput;
 import idem.verifier.ProgramSource;
 import idem.verifier.Verifier;
 import idem.verifier.outcome.Outcome;
+import java.io.ByteArrayOutputStream;
 import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.List;
@@ -20,6 +21,7 @@ import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.zip.GZIPOutputStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledIfEnvironmentVariable;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -93,9 +95,11 @@ class OasisTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"model/events.csv", "portfolio/fm_programme.csv"})
-    void anEmptyTableGivesNoInsuredLoss(String file) throws Exception {
-        files.put(file, files.get(file).lines().findFirst().orElseThrow());
+    @CsvSource({"model/events.csv", "portfolio/fm_programme.csv portfolio/fm_policytc.csv"})
+    void anEmptyTableGivesNoInsuredLoss(String emptied) throws Exception {
+        for (String file : emptied.split(" ", -1)) {
+            files.put(file, files.get(file).lines().findFirst().orElseThrow());
+        }
         assertThat(rows(run(MemoryInput.ofText(files)), "il_aal")).isEqualTo("MeanLoss,SDLoss 0,0");
     }
 
@@ -107,10 +111,72 @@ class OasisTest {
             portfolio/items.csv        | 3,1,10,7     | :5: item_id must be unique
             portfolio/items.csv        | 4,1,10,8     | :5: vulnerability_id must be in vulnerability.csv
             model/occurrence.csv       | 1,5          | :7: period_no must be at most 4
+            portfolio/fm_policytc.csv  | 1,1,2,1      | :6: layer_id must be 1 below the top level
+            portfolio/fm_policytc.csv  | 1,3,1,1      | :6: agg_id must be a to_agg_id
+            portfolio/fm_policytc.csv  | 2,1,4,1      | : level 2 has no row with agg_id 1 and layer_id 3
+            portfolio/fm_programme.csv | 2,2,1        | :7: from_agg_id 2 is repeated
+            portfolio/fm_programme.csv | 1,1,2        | :7: from_agg_id 1 is repeated
+            portfolio/fm_profile.csv   | 5,2,0,0,9,50 | :6: share1 must be from 0 to 1
+            portfolio/coverages.csv    | 3,1e308      | :4: tiv must be from 0
+            model/damage_bin_dict.csv  | 4,x,5000     | :5: interpolation must be from 0 to 1
+            model/footprint.csv        | 1,10,1,1     | :8: intensity_bin_id must be unique
+            model/footprint.csv        | 1,10,2,1     | :4: probability must add up to 1
+            model/vulnerability.csv    | 7,1,2,0.5    | :6: damage_bin_id must be unique
+            model/vulnerability.csv    | 7,1,3,0.5    | :2: probability must add up to 1
             """)
     void aBadRowIsRefusedWithItsLine(String file, String row, String message) {
         files.merge(file, "\n" + row, String::concat);
         assertThatThrownBy(() -> run(MemoryInput.ofText(files))).hasMessageContaining(file + message);
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            portfolio/fm_policytc.csv  | 1,2,1,1    | : level 1 has no row with agg_id 2 and layer_id 1
+            portfolio/fm_policytc.csv  | 2,1,1,3    | : level 2 has no row with agg_id 1 and layer_id 1
+            portfolio/fm_programme.csv | 3,1,2      | : level 1 has no row with from_agg_id 3
+            portfolio/fm_programme.csv | 2,2,1      | : level 2 has no row with from_agg_id 2
+            model/footprint.csv        | 5,11,2,0.5 | :5: probability must add up to 1
+            model/vulnerability.csv    | 7,2,3,0.5  | :4: probability must add up to 1
+            """)
+    void aMissingRowIsRefused(String file, String row, String message) {
+        files.put(file, files.get(file).replace("\n" + row, ""));
+        assertThatThrownBy(() -> run(MemoryInput.ofText(files))).hasMessageContaining(file + message);
+    }
+
+    @Test
+    void termsWithoutAnyLinksAreRefused() {
+        table("portfolio/fm_programme", "from_agg_id,level_id,to_agg_id");
+        assertThatThrownBy(() -> run(MemoryInput.ofText(files))).hasMessageContaining("fm_policytc.csv:2: agg_id");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"1, 2, damage_type", "1, 3, damage_type", "5000, 0, bin_to"})
+    void damageThatIsNotARatioIsRefused(int upTo, int type, String column) {
+        table(
+                "model/damage_bin_dict",
+                "bin_index,bin_to,interpolation,damage_type 1,0,0,1 2,1,0.5,0 3," + upTo + ",1," + type);
+        assertThatThrownBy(() -> run(MemoryInput.ofText(files)))
+                .hasMessageContaining("damage_bin_dict.csv:4: " + column + " must be");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"model/periods.csv", "model/lossfactors.bin", "portfolio/item_adjustments.csv.gz"})
+    void aTableThatWouldChangeTheLossesIsNotPassedOver(String file) {
+        files.put(file, "");
+        assertThatThrownBy(() -> run(MemoryInput.ofText(files))).hasMessageStartingWith(file + ": would change");
+    }
+
+    @Test
+    void zippingEveryTableChangesNothing() throws Exception {
+        Map<String, byte[]> zipped = new HashMap<>();
+        for (Map.Entry<String, String> file : files.entrySet()) {
+            ByteArrayOutputStream bytes = new ByteArrayOutputStream();
+            try (GZIPOutputStream out = new GZIPOutputStream(bytes)) {
+                out.write(file.getValue().getBytes(UTF_8));
+            }
+            zipped.put(file.getKey() + ".gz", bytes.toByteArray());
+        }
+        assertThat(rows(run(new MemoryInput(zipped)), "il_aal")).isEqualTo("MeanLoss,SDLoss 250,467.261526");
     }
 
     /** The folder holds {@code model/}, {@code portfolio/} and Oasis's own analytical rows in {@code portfolio/expected/}. */

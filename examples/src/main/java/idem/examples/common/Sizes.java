@@ -15,7 +15,7 @@ public final class Sizes {
 
     /** Reads the file, which may set any of {@code keys} to a whole number. */
     public Sizes(Input input, String... keys) {
-        if (!input.files().contains(FILE)) {
+        if (!input.files().contains(FILE) && !input.files().contains(FILE + ".gz")) {
             return;
         }
         Csv rows = Csv.open(input, FILE, "key", "value");

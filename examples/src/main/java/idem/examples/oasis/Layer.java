@@ -15,7 +15,7 @@ record Layer(double deductible, double attachment, double limit, double share) {
                         amount(row, "deductible1"),
                         amount(row, "attachment1"),
                         amount(row, "limit1"),
-                        amount(row, "share1"));
+                        row.unsigned("share1", 1));
             case DEDUCTIBLE_ONLY -> new Layer(amount(row, "deductible1"), 0, Double.POSITIVE_INFINITY, 1);
             case NO_TERMS -> new Layer(0, 0, Double.POSITIVE_INFINITY, 1);
             default -> throw row.mustBe("calcrule_id", "a calculation rule that this model knows (2, 12 or 100)");

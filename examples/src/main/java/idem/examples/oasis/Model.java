@@ -25,6 +25,9 @@ final class Model {
         }
     }
 
+    private static final String VULNERABILITY = "model/vulnerability.csv";
+    private static final String FOOTPRINT = "model/footprint.csv";
+
     private final Map<Long, Integer> eventNumbers = new LinkedHashMap<>();
     private final Map<Long, Map<Integer, Double>> vulnerabilities = new HashMap<>();
 
@@ -36,15 +39,18 @@ final class Model {
         Map<Long, Double> damageBins = new HashMap<>();
         Csv bins = Csv.open(input, "model/damage_bin_dict.csv");
         while (bins.next()) {
-            Tables.define(damageBins, bins, "bin_index", bins.unsigned("interpolation", Double.MAX_VALUE));
+            Tables.define(damageBins, bins, "bin_index", ratio(bins));
         }
-        Csv rows = Csv.open(input, "model/vulnerability.csv");
+        Distributions damages =
+                new Distributions(VULNERABILITY, "vulnerability_id", "intensity_bin_id", "damage_bin_id");
+        Csv rows = Csv.open(input, VULNERABILITY);
         while (rows.next()) {
-            double damage = probability(rows) * Tables.lookUp(damageBins, rows, "damage_bin_id", "damage_bin_dict.csv");
+            double damage = damages.add(rows) * Tables.lookUp(damageBins, rows, "damage_bin_id", "damage_bin_dict.csv");
             vulnerabilities
                     .computeIfAbsent(rows.longInteger("vulnerability_id"), _ -> new TreeMap<>())
                     .merge(intensity(rows), damage, Double::sum);
         }
+        damages.requireWhole();
     }
 
     long[] eventIds() {
@@ -80,15 +86,17 @@ final class Model {
     /** Reads the hits on some cells, each cell's by ascending event. */
     Map<Long, List<Hit>> footprint(Input input, Set<Long> cells) {
         Map<Long, List<Hit>> hitsByCell = new HashMap<>();
-        Csv rows = Csv.open(input, "model/footprint.csv");
+        Distributions intensities = new Distributions(FOOTPRINT, "event_id", "areaperil_id", "intensity_bin_id");
+        Csv rows = Csv.open(input, FOOTPRINT);
         while (rows.next()) {
             long cell = rows.longInteger("areaperil_id");
             if (cells.contains(cell) && event(rows) >= 0) {
                 hitsByCell
                         .computeIfAbsent(cell, _ -> new ArrayList<>())
-                        .add(new Hit(event(rows), intensity(rows), probability(rows)));
+                        .add(new Hit(event(rows), intensity(rows), intensities.add(rows)));
             }
         }
+        intensities.requireWhole();
         for (List<Hit> hits : hitsByCell.values()) {
             hits.sort(Comparator.comparingInt(Hit::event));
         }
@@ -99,7 +107,14 @@ final class Model {
         return row.integer("intensity_bin_id", 0, Integer.MAX_VALUE);
     }
 
-    private static double probability(Csv row) {
-        return row.unsigned("probability", 1);
+    /** Oasis also knows damage as an amount and in days. It takes type 0 for amounts if the bins go above 1. */
+    private static double ratio(Csv bin) {
+        if (bin.columns().contains("damage_type") && bin.integer("damage_type", 0, Integer.MAX_VALUE) > 1) {
+            throw bin.mustBe("damage_type", "0 or 1, since this model knows damage only as a ratio");
+        }
+        if (bin.columns().contains("bin_to") && bin.number("bin_to") > 1) {
+            throw bin.mustBe("bin_to", "at most 1, since this model knows damage only as a ratio");
+        }
+        return bin.unsigned("interpolation", 1);
     }
 }

@@ -16,6 +16,7 @@ import java.util.Objects;
 public final class Oasis implements Program {
     @Override
     public void wire(Wiring wiring) {
+        Tables.refuseOthers(wiring.input());
         int years = new Sizes(wiring.input(), "years").get("years", 2, 1000);
         Model model = new Model(wiring.input());
         Timeline timeline = Timeline.read(wiring.input(), model, years);

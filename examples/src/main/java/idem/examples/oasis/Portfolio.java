@@ -12,13 +12,16 @@ import java.util.Map;
 final class Portfolio {
     record Item(long id, long coverage, double insuredValue, long cell, long vulnerability) {}
 
+    /** Far above any building in any currency, and so small that no sum of losses, or of their squares, overflows. */
+    private static final double MAX_VALUE = 1e18;
+
     private Portfolio() {}
 
     static List<Item> read(Input input, Model model) {
         Map<Long, Double> values = new HashMap<>();
         Csv coverages = Csv.open(input, "portfolio/coverages.csv");
         while (coverages.next()) {
-            Tables.define(values, coverages, "coverage_id", coverages.unsigned("tiv", Double.MAX_VALUE));
+            Tables.define(values, coverages, "coverage_id", coverages.unsigned("tiv", MAX_VALUE));
         }
         Map<Long, Item> items = new LinkedHashMap<>();
         Csv rows = Csv.open(input, "portfolio/items.csv");

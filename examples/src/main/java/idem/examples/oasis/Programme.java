@@ -12,10 +12,16 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 
-/** The policy terms: levels of nodes, each fed by nodes of the level below, and the lowest by items. */
+/**
+ * The policy terms: levels of nodes, each fed by nodes of the level below, and the lowest by items. They form trees,
+ * with several layers only at the roots. Oasis keeps a lower level's layers apart, which {@link Terms} does not.
+ */
 final class Programme {
     private static final String LINKS = "portfolio/fm_programme.csv";
+
+    private static final String TERMS = "portfolio/fm_policytc.csv";
 
     private record Feed(long from, int line) {}
 
@@ -37,16 +43,20 @@ final class Programme {
         while (profile.next()) {
             Tables.define(profiles, profile, "profile_id", Layer.read(profile));
         }
-        Csv rows = Csv.open(input, "portfolio/fm_policytc.csv");
+        Csv rows = Csv.open(input, TERMS);
         while (rows.next()) {
             Layer layer = Tables.lookUp(profiles, rows, "profile_id", "fm_profile.csv");
             Node node =
                     levels.getOrDefault(rows.longInteger("level_id"), Map.of()).get(rows.longInteger("agg_id"));
-            // Terms that nothing feeds pay nothing.
-            if (node != null) {
-                Tables.define(node.layers(), rows, "layer_id", layer);
+            if (node == null) {
+                throw rows.mustBe("agg_id", "a to_agg_id of that level in fm_programme.csv");
             }
+            if (rows.longInteger("level_id") < levels.lastKey() && rows.longInteger("layer_id") != 1) {
+                throw rows.mustBe("layer_id", "1 below the top level, since this model knows layers only there");
+            }
+            Tables.define(node.layers(), rows, "layer_id", layer);
         }
+        checkLayers();
     }
 
     /** Creates the nodes, from the top down, and returns those that each item feeds. */
@@ -81,16 +91,44 @@ final class Programme {
         }
         String expected = "an item";
         for (Map.Entry<Long, Map<Long, Node>> level : levels.entrySet()) {
+            Set<Long> unlinked = new TreeSet<>(below);
             for (Node node : level.getValue().values()) {
                 for (Feed feed : node.feeds()) {
                     if (!below.contains(feed.from())) {
                         throw new InvalidInputException(
                                 LINKS, feed.line(), "from_agg_id " + feed.from() + " is not " + expected);
                     }
+                    if (!unlinked.remove(feed.from())) {
+                        throw new InvalidInputException(
+                                LINKS, feed.line(), "from_agg_id " + feed.from() + " is repeated in its level");
+                    }
                 }
+            }
+            if (!unlinked.isEmpty()) {
+                throw new InvalidInputException(
+                        LINKS,
+                        "level " + level.getKey() + " has no row with from_agg_id "
+                                + unlinked.iterator().next() + ", which is " + expected);
             }
             below = level.getValue().keySet();
             expected = "a to_agg_id of level " + level.getKey();
+        }
+    }
+
+    /** A node's layers are numbered from 1, so a gap is a row that was lost. */
+    private void checkLayers() {
+        for (Map.Entry<Long, Map<Long, Node>> level : levels.entrySet()) {
+            for (Map.Entry<Long, Node> node : level.getValue().entrySet()) {
+                Map<Long, Layer> layers = node.getValue().layers();
+                for (long layer = 1; layer <= Math.max(1, layers.size()); layer++) {
+                    if (!layers.containsKey(layer)) {
+                        throw new InvalidInputException(
+                                TERMS,
+                                "level " + level.getKey() + " has no row with agg_id " + node.getKey()
+                                        + " and layer_id " + layer);
+                    }
+                }
+            }
         }
     }
 }
