@@ -52,7 +52,7 @@ public final class Metrics {
         }
         for (Phase phase : Phase.values()) {
             long runs = inspection.status().runs().stream()
-                    .filter(run -> run.phase() == phase)
+                    .filter(run -> run.verdict() == phase)
                     .count();
             gauge("runs", "Runs in each phase", Tags.of("phase", phase.name().toLowerCase(Locale.ROOT)), runs);
         }

@@ -66,7 +66,9 @@ public record RecoveryReport(Survivors found, List<String> traceless) {
     }
 
     public static String phase(RunListing run) {
-        return run.wholeStop().map(stop -> StatusReport.word(stop.phase())).orElse("end unknown");
+        return run.wholeStop()
+                .map(stop -> StatusReport.word(stop.phase().given(stop.error())))
+                .orElse("end unknown");
     }
 
     private static Json json(FoundRun run) {

@@ -76,12 +76,12 @@ public record StatusReport(Inspection inspection, List<RunStatus> runs, Map<Long
                 Locale.ROOT,
                 "run %d, %s: %s (%sresults: %,d, recoveries: %d)%s",
                 run.id(),
-                run.origin().name(),
-                word(run.phase()),
+                Table.printable(run.origin().name()),
+                word(run.verdict()),
                 progress,
                 run.results(),
                 run.recoveries(),
-                run.error().isEmpty() ? "" : ": " + run.error());
+                run.error().isEmpty() ? "" : ": " + Table.printable(run.error()));
     }
 
     public static Json json(RunStatus run) {
@@ -89,7 +89,7 @@ public record StatusReport(Inspection inspection, List<RunStatus> runs, Map<Long
                 .put("run", run.id())
                 .put("identity", run.identity())
                 .put("name", run.origin().name())
-                .put("phase", word(run.phase()))
+                .put("phase", word(run.verdict()))
                 .put("submitted_ms", run.origin().submittedAtMillis())
                 .put("objects", run.progress().objects())
                 .put("requests", run.progress().requests())

@@ -6,7 +6,7 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /** Columns of text for a terminal. A heading that starts with {@code >} aligns its column to the right. */
-final class Table {
+public final class Table {
     private static final int WIDEST_CELL = 160;
 
     private final List<String> headings;
@@ -17,8 +17,8 @@ final class Table {
     }
 
     /** Makes a program's text safe to print: its names and messages could otherwise hold a terminal's commands. */
-    static String printable(String text) {
-        return text.replaceAll("[\\p{Cc}\\p{Cf}]", "?");
+    public static String printable(String text) {
+        return text.replaceAll("[\\p{Cc}\\p{Cf}\\p{Zl}\\p{Zp}]", "?");
     }
 
     static String text(List<String> lines) {

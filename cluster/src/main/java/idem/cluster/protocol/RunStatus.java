@@ -36,4 +36,9 @@ public record RunStatus(
         Progress progress,
         @Nullable BlobRef outcome,
         String error,
-        List<Integer> owners) {}
+        List<Integer> owners) {
+    /** Returns the phase for a user, to whom a run that went on to its end with a trouble has failed. */
+    public Phase verdict() {
+        return phase.given(error);
+    }
+}

@@ -226,9 +226,10 @@ public final class Coordinator {
             if (outcomes.parts() < course.shards().size()) {
                 outcomes.ask(course.shards(), network, nanoClock.getAsLong());
             } else {
-                attempt(() -> blobs.putLasting(RecordCodec.of(Outcome.class).encode(outcomes.outcome()))
+                Outcome outcome = outcomes.outcome();
+                attempt(() -> blobs.putLasting(RecordCodec.of(Outcome.class).encode(outcome))
                         .handle((blob, failure) -> blob != null
-                                ? new RunCommand.Finish(blob)
+                                ? RunCommand.finish(outcome, blob)
                                 : new RunCommand.Fail("the outcome could not be stored: " + failure.getMessage()))
                         .thenCompose(command -> propose.apply(command)));
             }

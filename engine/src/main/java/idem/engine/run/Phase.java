@@ -7,5 +7,10 @@ public enum Phase {
     FINISHED,
     /** The run could not be carried on: state was lost, a replay disagreed, or a machine's limit was reached. */
     FAILED,
-    CANCELLED
+    CANCELLED;
+
+    /** Returns what a user is told of a run in this phase: one that has finished with an error has failed. */
+    public Phase given(String error) {
+        return this == FINISHED && !error.isEmpty() ? FAILED : this;
+    }
 }

@@ -3,11 +3,26 @@ package idem.engine.run;
 import idem.engine.checkpoint.NewLayers;
 import idem.engine.ports.BlobRef;
 import idem.engine.trace.ResultTrace;
+import idem.verifier.outcome.Outcome;
 import java.util.Comparator;
 import java.util.List;
 
 /** An entry in the control group's log. One that names an epoch has no effect in any other, so repeats are harmless. */
 public sealed interface RunCommand {
+    /** Keeps an entry small, whatever a program's exception says. */
+    int MOST_TROUBLE_CHARS = 500;
+
+    /** Ends a run with an outcome that has been stored as {@code blob}. */
+    static RunCommand finish(Outcome outcome, BlobRef blob) {
+        if (outcome.succeeded()) {
+            return new Finish(blob);
+        }
+        String trouble = outcome.report().getFirst();
+        return new FinishInTrouble(
+                blob,
+                trouble.length() > MOST_TROUBLE_CHARS ? trouble.substring(0, MOST_TROUBLE_CHARS) + "..." : trouble);
+    }
+
     /** Gives shards new owners. */
     record Reassign(int epoch, List<Move> moves) implements RunCommand {
         public long count(Cause cause) {
@@ -35,6 +50,9 @@ public sealed interface RunCommand {
     record Fail(String why) implements RunCommand {}
 
     record Cancel() implements RunCommand {}
+
+    /** Ends a run whose outcome is not a success. {@code trouble} is the first line of its report. */
+    record FinishInTrouble(BlobRef outcome, String trouble) implements RunCommand {}
 
     record Move(int shard, int node, Cause cause) {}
 

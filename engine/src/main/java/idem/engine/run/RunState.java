@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
  * @param results in the order saved; entries are only ever added
  * @param trace what the results waited for, which has no bearing on anything else
  * @param outcome an encoded {@link idem.verifier.outcome.Outcome}, once the run has finished
- * @param error why the run failed, or empty
+ * @param error why the run failed, or empty; one that has finished has failed too if an object halted or was left waiting
  */
 public record RunState(
         Phase phase,
@@ -76,6 +76,7 @@ public record RunState(
             case RunCommand.Commit commit -> with(course.commit(commit), results);
             case RunCommand.Save save -> save(save);
             case RunCommand.Finish finish -> stop(Phase.FINISHED, finish.outcome(), "");
+            case RunCommand.FinishInTrouble finish -> stop(Phase.FINISHED, finish.outcome(), finish.trouble());
             case RunCommand.Fail fail -> stop(Phase.FAILED, null, fail.why());
             case RunCommand.Cancel _ -> stop(Phase.CANCELLED, null, "");
         };
