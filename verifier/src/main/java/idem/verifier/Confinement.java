@@ -17,6 +17,8 @@ import java.util.function.Supplier;
  * code, an exception, an endless loop, and the end of memory or stack.
  */
 final class Confinement {
+    private static final long STEP_NS = TimeUnit.SECONDS.toNanos(1);
+
     private final Duration limit;
     private volatile String phase = "reading the program's class files";
 
@@ -44,7 +46,7 @@ final class Confinement {
         thread.setDaemon(true);
         thread.start();
         try {
-            return task.get(limit.toNanos(), TimeUnit.NANOSECONDS);
+            return await(task);
         } catch (ExecutionException e) {
             throw switch (e.getCause()) {
                 case RefusedException refused -> refused;
@@ -63,6 +65,19 @@ final class Confinement {
         } finally {
             if (!task.isDone()) {
                 Watchdog.stop(thread);
+            }
+        }
+    }
+
+    /** Waits in steps, so that a pause of the whole process uses up one of them at most. */
+    private <T> T await(FutureTask<T> task) throws ExecutionException, InterruptedException, TimeoutException {
+        for (long leftNs = limit.toNanos(); ; leftNs -= STEP_NS) {
+            try {
+                return task.get(Math.min(leftNs, STEP_NS), TimeUnit.NANOSECONDS);
+            } catch (TimeoutException e) {
+                if (leftNs <= STEP_NS) {
+                    throw e;
+                }
             }
         }
     }

@@ -15,6 +15,7 @@ import idem.cluster.transport.Build;
 import idem.cluster.transport.ClusterConfig;
 import idem.cluster.transport.Transport;
 import idem.engine.plan.Submission;
+import idem.engine.ports.BlobGoneException;
 import idem.engine.ports.BlobRef;
 import idem.engine.run.Phase;
 import idem.engine.run.RunState;
@@ -25,7 +26,6 @@ import idem.verifier.outcome.Outcome;
 import idem.verifier.program.CheckedProgram;
 import java.io.IOException;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.Collections;
 import java.util.IdentityHashMap;
 import java.util.LinkedHashMap;
@@ -84,16 +84,24 @@ public final class ClusterClient implements AutoCloseable {
         return new ClusterClient(config, patience);
     }
 
+    /**
+     * From now on, waits through any outage. Where a call would have given up, {@code warn} is told why, and the wait
+     * begins again unless that throws.
+     */
+    public void waitThroughOutages(Consumer<String> warn) {
+        line.whenOverdue(warn);
+    }
+
     public ClusterStatus status() {
         return line.status();
     }
 
     /** Waits until at least {@code count} nodes are live. */
     public ClusterStatus awaitMembers(int count) {
-        long deadlineNs = System.nanoTime() + patience.toNanos();
+        AwakeDeadline deadline = new AwakeDeadline(patience);
         ClusterStatus status = status();
         while (status.live().size() < count) {
-            if (System.nanoTime() - deadlineNs > 0) {
+            if (deadline.hasPassed()) {
                 throw new ClusterException("only " + status.live().size() + " of " + count + " nodes were live after "
                         + patience.toSeconds() + " s; see the others' logs");
             }
@@ -108,8 +116,15 @@ public final class ClusterClient implements AutoCloseable {
      *
      * @param jar the program as it was given, which is kept for a later comparison with the reference
      * @param inputHashes the SHA-256 of each input file, by its name
+     * @throws UnconfirmedSubmissionException if the run may start all the same
      */
     public long submit(String name, CheckedProgram program, byte[] jar, Map<String, String> inputHashes) {
+        return submit(UUID.randomUUID(), name, program, jar, inputHashes);
+    }
+
+    /** Does the same for a caller that must know the run's identity beforehand. It must be new. */
+    public long submit(
+            UUID identity, String name, CheckedProgram program, byte[] jar, Map<String, String> inputHashes) {
         int[] cores = awaitMembers(1).live().stream()
                 .filter(node -> !node.draining())
                 .mapToInt(node -> node.who().cores())
@@ -140,8 +155,7 @@ public final class ClusterClient implements AutoCloseable {
                 System.currentTimeMillis());
         RunState state = RunState.submitted(stored.getFirst(), stored.subList(1, stored.size()), submission.shards())
                 .along(submission.line());
-        return line.ask(new Request.Submit(UUID.randomUUID().toString(), origin, state), Reply.Submitted.class)
-                .run();
+        return record(new Request.Submit(identity.toString(), origin, state));
     }
 
     /**
@@ -164,20 +178,24 @@ public final class ClusterClient implements AutoCloseable {
      * @param onStatus is called at least twice a second while there is a leader
      */
     public RunStatus await(long run, Consumer<SavedResult> onResult, Consumer<RunStatus> onStatus) {
-        String identity = null;
-        for (int known = 0; ; ) {
+        return await(run, watch(run, Integer.MAX_VALUE, Duration.ZERO).status().identity(), onResult, onStatus);
+    }
+
+    /** Does the same, and throws if the number has come to mean another run than the one with this identity. */
+    public RunStatus await(long run, String identity, Consumer<SavedResult> onResult, Consumer<RunStatus> onStatus) {
+        Follower follower = new Follower(identity, onResult);
+        int known = 0;
+        while (true) {
             Reply.Watched news = watch(run, known, WATCH_WAIT);
-            if (identity != null && !identity.equals(news.status().identity())) {
-                throw new ClusterException("the cluster has forgotten run " + identity
-                        + ", and has given its number to another; see `idem cluster recover`");
+            if (news.status().phase() != Phase.RUNNING || news.status().results() < known) {
+                // A count is a place in one history. One that was restored from a backup saves in another order.
+                news = listing(run);
+                known = 0;
             }
-            identity = news.status().identity();
-            news.results().stream()
-                    .filter(result -> !news.status().unconfirmed().contains(result.name()))
-                    .forEach(onResult);
+            follower.take(news);
             known += news.results().size();
             onStatus.accept(news.status());
-            if (news.status().phase() != Phase.RUNNING && known >= news.status().results()) {
+            if (news.status().phase() != Phase.RUNNING) {
                 return news.status();
             }
         }
@@ -185,13 +203,27 @@ public final class ClusterClient implements AutoCloseable {
 
     /** Lists the results that a run has saved so far, in the order saved. */
     public List<SavedResult> results(long run) {
-        List<SavedResult> results = new ArrayList<>();
-        Reply.Watched news;
-        do {
-            news = watch(run, results.size(), Duration.ZERO);
-            results.addAll(news.results());
-        } while (results.size() < news.status().results());
-        return results;
+        return listing(run).results();
+    }
+
+    /** Returns a run's status, with all the results that it had saved by then. */
+    public Reply.Watched listing(long run) {
+        Map<String, SavedResult> results = new LinkedHashMap<>();
+        String identity = null;
+        while (true) {
+            int known = results.size();
+            Reply.Watched page = watch(run, known, Duration.ZERO);
+            page.results().forEach(result -> results.put(result.name(), result));
+            boolean wentBack = results.size() != known + page.results().size()
+                    || results.size() > page.status().results()
+                    || !page.status().identity().equals(identity);
+            identity = page.status().identity();
+            if (known > 0 && wentBack) {
+                results.clear();
+            } else if (results.size() >= page.status().results()) {
+                return new Reply.Watched(page.status(), List.copyOf(results.values()));
+            }
+        }
     }
 
     /** Fetches a result, an outcome or a program's jar, and checks it against its hash. */
@@ -200,6 +232,19 @@ public final class ClusterClient implements AutoCloseable {
             status();
         }
         return transfer(blobs.get(blob), blob.size(), "fetch blob " + blob.sha256());
+    }
+
+    /** Does the same, but returns nothing if no disk holds the blob any more. */
+    public Optional<byte[]> fetchUnlessGone(BlobRef blob) {
+        try {
+            // A recovery gives no holder to a blob that it did not find.
+            return blob.holders().isEmpty() ? Optional.empty() : Optional.of(fetch(blob));
+        } catch (ClusterException e) {
+            if (e.getCause() instanceof BlobGoneException) {
+                return Optional.empty();
+            }
+            throw e;
+        }
     }
 
     /** Fetches the outcome of a run that has finished. */
@@ -272,19 +317,36 @@ public final class ClusterClient implements AutoCloseable {
         transport.close();
     }
 
+    /** The last step of a submission, after which the run may exist whatever this client hears. */
+    long record(Request.Submit submit) {
+        Reply reply;
+        try {
+            reply = line.answerTo(submit, Reply.Submitted.class);
+        } catch (ClusterException silence) {
+            throw new UnconfirmedSubmissionException(submit.identity(), silence);
+        }
+        if (reply instanceof Reply.Refused refused) {
+            throw new ClusterException(refused.why());
+        }
+        return ((Reply.Submitted) reply).run();
+    }
+
     private <T> T transfer(CompletableFuture<T> transfer, long bytes, String purpose) {
         Duration limit = patience.plusSeconds(bytes / SLOWEST_BYTES_PER_SECOND);
-        long deadlineNs = System.nanoTime() + limit.toNanos();
+        AwakeDeadline deadline = new AwakeDeadline(limit);
         try {
-            while (System.nanoTime() - deadlineNs < 0) {
+            while (true) {
                 try {
                     return transfer.get(REFRESH.toMillis(), TimeUnit.MILLISECONDS);
                 } catch (TimeoutException slow) {
                     status();
                 }
+                if (deadline.hasPassed() && !transfer.isDone()) {
+                    line.overdue("could not " + purpose + " in " + limit.toSeconds()
+                            + " s; `idem status` shows which nodes are down");
+                    deadline.restart();
+                }
             }
-            throw new ClusterException("could not " + purpose + " in " + limit.toSeconds()
-                    + " s; `idem status` shows which nodes are down");
         } catch (ExecutionException e) {
             Throwable cause = Objects.requireNonNullElse(e.getCause(), e);
             throw new ClusterException("could not " + purpose + ": " + cause.getMessage(), cause);

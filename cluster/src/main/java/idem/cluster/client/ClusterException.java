@@ -3,7 +3,7 @@ package idem.cluster.client;
 import org.jspecify.annotations.Nullable;
 
 /** The cluster refused a request, or did not answer it in time. The message says which, and what to do next. */
-public final class ClusterException extends RuntimeException {
+public sealed class ClusterException extends RuntimeException permits UnconfirmedSubmissionException {
     ClusterException(String message) {
         super(message);
     }

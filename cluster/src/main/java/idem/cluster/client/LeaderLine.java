@@ -17,6 +17,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -34,6 +35,9 @@ final class LeaderLine {
     private final Directory directory = new Directory(this::askLater);
     private final LeaderSearch search;
     private volatile @Nullable Leader leader;
+    private volatile Consumer<String> onOverdue = why -> {
+        throw new ClusterException(why);
+    };
     private Era era = Era.FIRST;
 
     LeaderLine(ClusterConfig config, Calls calls, Loop loop, Duration patience) {
@@ -54,20 +58,39 @@ final class LeaderLine {
         return status;
     }
 
+    void whenOverdue(Consumer<String> action) {
+        onOverdue = action;
+    }
+
+    /** Gives up by throwing, or returns if the wait is to begin again. */
+    void overdue(String why) {
+        onOverdue.accept(why);
+    }
+
     <R extends Reply> R ask(Request.ForLeader request, Class<R> expected) {
-        long deadlineNs = System.nanoTime() + patience.toNanos();
+        Reply reply = answerTo(request, expected);
+        if (reply instanceof Reply.Refused refused) {
+            throw new ClusterException(refused.why());
+        }
+        return expected.cast(reply);
+    }
+
+    /** Returns the expected reply or a refusal, so it throws only if it is unknown what became of the request. */
+    Reply answerTo(Request.ForLeader request, Class<? extends Reply> expected) {
+        AwakeDeadline deadline = new AwakeDeadline(patience);
         Duration held = Duration.ofMillis(request instanceof Request.Watch watch ? watch.waitMillis() : 0);
         while (true) {
-            Reply reply = attempt(request, held);
+            Reply reply = attempt(request, held, deadline);
             if (expected.isInstance(reply)) {
                 search.succeeded();
-                return expected.cast(reply);
+                return reply;
             }
-            if (reply instanceof Reply.Refused refused) {
-                throw new ClusterException(refused.why());
+            if (reply instanceof Reply.Refused) {
+                return reply;
             }
-            if (System.nanoTime() - deadlineNs > 0) {
-                throw new ClusterException(reply instanceof Reply.NotYet notYet ? stillNot(notYet) : noLeader());
+            if (deadline.hasPassed()) {
+                overdue(reply instanceof Reply.NotYet notYet ? stillNot(notYet) : noLeader());
+                deadline.restart();
             }
             if (!(reply instanceof Reply.NotYet)) {
                 leader = reply instanceof Reply.Redirect redirect ? redirect.leader() : null;
@@ -93,7 +116,7 @@ final class LeaderLine {
         directory.update(status.nodes());
     }
 
-    private Reply attempt(Request request, Duration held) {
+    private Reply attempt(Request request, Duration held, AwakeDeadline deadline) {
         Leader target = leader;
         if (target == null) {
             target = search.find().join().orElse(null);
@@ -106,6 +129,7 @@ final class LeaderLine {
                 .exceptionally(_ -> SILENCE);
         // A leader that is paused or cut off has a successor well before the request times out.
         for (Duration wait = held.plus(OVERDUE); !isDoneWithin(wait, reply); wait = OVERDUE) {
+            deadline.advance();
             long term = target.term();
             var _ = search.find()
                     .thenAccept(found -> found.filter(other -> other.term() > term)

@@ -1,5 +1,6 @@
 package idem.cluster.local;
 
+import idem.cluster.client.AwakeDeadline;
 import idem.cluster.client.ClusterClient;
 import idem.cluster.client.ClusterException;
 import idem.cluster.ledger.NodeRecord;
@@ -58,6 +59,7 @@ public final class LocalCluster implements AutoCloseable {
     private final Set<LocalNode> started = new HashSet<>();
 
     private boolean stopped;
+    private boolean folderKept;
 
     private LocalCluster(Path folder, boolean temporary, NodeOptions options, Lifetime lifetime) throws IOException {
         this.folder = folder.toAbsolutePath();
@@ -200,6 +202,11 @@ public final class LocalCluster implements AutoCloseable {
         started.clear();
     }
 
+    /** Says whether a temporary folder is to outlive the nodes, as it must while it has the only copy of something. */
+    public synchronized void keepFolder(boolean kept) {
+        folderKept = kept;
+    }
+
     @Override
     public void close() {
         stop();
@@ -255,24 +262,24 @@ public final class LocalCluster implements AutoCloseable {
     }
 
     private void awaitListening(LocalNode node) throws IOException, InterruptedException {
-        long startNs = System.nanoTime();
+        AwakeDeadline deadline = new AwakeDeadline(START_TIMEOUT);
         while (!node.isListening()) {
-            pauseUnlessLate(startNs, "the node at " + node.address() + " did not open its port");
+            pauseUnlessLate(deadline, "the node at " + node.address() + " did not open its port");
         }
         Faults faults = options.faults();
         while (faults != null
                 && node.isListening()
                 && !inject(node, faults).handle((_, error) -> error == null).join()) {
-            pauseUnlessLate(startNs, "the node at " + node.address() + " did not answer");
+            pauseUnlessLate(deadline, "the node at " + node.address() + " did not answer");
         }
     }
 
     private void awaitJoined(List<LocalNode> awaited, Predicate<ClusterStatus> ready)
             throws IOException, InterruptedException {
-        long startNs = System.nanoTime();
+        AwakeDeadline deadline = new AwakeDeadline(START_TIMEOUT);
         try (ClusterClient client = ClusterClient.connect(config, Duration.ofSeconds(1))) {
             while (!haveJoined(awaited, ready, client)) {
-                pauseUnlessLate(startNs, "the " + awaited.size() + " nodes did not all join");
+                pauseUnlessLate(deadline, "the " + awaited.size() + " nodes did not all join");
                 // Each answer lists every node.
                 Thread.sleep(nodes.size() / 2);
             }
@@ -293,8 +300,8 @@ public final class LocalCluster implements AutoCloseable {
         }
     }
 
-    private void pauseUnlessLate(long startNs, String what) throws IOException, InterruptedException {
-        if (System.nanoTime() - startNs > START_TIMEOUT.toNanos()) {
+    private void pauseUnlessLate(AwakeDeadline deadline, String what) throws IOException, InterruptedException {
+        if (deadline.hasPassed()) {
             throw new IOException(what + " within " + START_TIMEOUT.toSeconds()
                     + " s; see the nodes' logs in a cluster folder that you keep, or try fewer nodes;"
                     + " if data folders were lost, see `idem cluster recover`");
@@ -307,7 +314,7 @@ public final class LocalCluster implements AutoCloseable {
         boolean interrupted = Thread.interrupted();
         try {
             kill(started);
-            if (temporary) {
+            if (temporary && !folderKept) {
                 Folders.delete(folder);
             }
         } catch (InterruptedException e) {

@@ -7,10 +7,12 @@ import idem.api.Idem;
 import idem.api.Program;
 import idem.api.Publisher;
 import idem.api.Wiring;
+import idem.cluster.client.ClusterClient;
 import idem.cluster.ledger.NodeRecord;
 import idem.cluster.ledger.Origin;
 import idem.cluster.overlay.Grid;
 import idem.cluster.protocol.ClusterStatus;
+import idem.cluster.protocol.Reply;
 import idem.cluster.protocol.Request;
 import idem.cluster.protocol.RunStatus;
 import idem.cluster.transport.Address;
@@ -25,12 +27,16 @@ import idem.verifier.ProgramSource;
 import idem.verifier.Verifier;
 import idem.verifier.program.CheckedProgram;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -226,6 +232,55 @@ class RunsTest {
             assertThat(end.phase()).isEqualTo(Phase.CANCELLED);
             assertThat(end.results()).isEqualTo(1);
         }
+    }
+
+    @Test
+    void aClientThatFollowsARunWaitsThroughAnOutageLongerThanItsPatience() throws IOException {
+        try (var cluster = new InProcessCluster(root, 1);
+                var follower = ClusterClient.connect(cluster.config, Duration.ofMillis(200))) {
+            long run = submit(cluster, Steps.class);
+            cluster.kill(cluster.addresses());
+            List<String> warnings = new CopyOnWriteArrayList<>();
+            follower.waitThroughOutages(warnings::add);
+            var end = CompletableFuture.supplyAsync(() -> follower.await(run, _ -> {}, _ -> {}));
+            InProcessCluster.await(() -> warnings.size() > 1 || end.isDone());
+            cluster.start(cluster.addresses());
+            assertThat(end.join().results()).isEqualTo(STEPS);
+            assertThat(warnings.getFirst()).contains("no leader answered");
+        }
+    }
+
+    @Test
+    void aClientThatFollowsARunThroughARestoreIsGivenEachResultOnce() throws IOException {
+        try (var cluster = new InProcessCluster(root, 1)) {
+            Address node = cluster.addresses().getFirst();
+            cluster.kill(List.of(node));
+            Path backup = cluster.backUp(node);
+            cluster.start(List.of(node));
+            long run = submit(cluster, Endless.class);
+            List<SavedResult> given = new ArrayList<>();
+            cluster.client.await(run, given::add, status -> {
+                if (status.phase() == Phase.RUNNING && !given.isEmpty()) {
+                    SavedResult first = given.getFirst();
+                    List<SavedResult> reordered = List.of(new SavedResult("other", first.blob()), first);
+                    RunState end = RunState.stopped(Phase.CANCELLED, reordered, null, "");
+                    restore(cluster, backup, new Request.Submit(status.identity(), status.origin(), end));
+                }
+            });
+            assertThat(given).map(SavedResult::name).hasSize(2).endsWith("other");
+        }
+    }
+
+    /** Takes a cluster of one back to before its first run, and gives that run another history. */
+    private static void restore(InProcessCluster cluster, Path backup, Request.Submit history) {
+        try {
+            cluster.kill(cluster.addresses());
+            cluster.restore(cluster.addresses().getFirst(), backup);
+            cluster.start(cluster.addresses());
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+        InProcessCluster.await(() -> cluster.ask(history) instanceof Reply.Submitted);
     }
 
     private static void assertCountsItsLeaves(InProcessCluster cluster, long run) {
