@@ -4,9 +4,9 @@ import idem.cli.manifest.Provenance;
 import idem.cluster.client.ClusterClient;
 import idem.cluster.store.Sha256;
 import idem.verifier.program.CheckedProgram;
-import java.io.IOException;
+import java.util.Arrays;
 import java.util.Map;
-import java.util.concurrent.CompletableFuture;
+import java.util.UUID;
 
 /**
  * A program that has passed the check, with what a cluster records of its origin.
@@ -15,11 +15,15 @@ import java.util.concurrent.CompletableFuture;
  * @param checkNs how long it took to get this far, which counts as part of the submission
  */
 record Candidate(String name, CheckedProgram program, byte[] jar, Map<String, String> inputHashes, long checkNs) {
-    static Candidate of(ProgramOptions options) throws IOException {
+    static Candidate of(ProgramOptions options) {
         long startNs = System.nanoTime();
-        CompletableFuture<Map<String, String>> hashes = CompletableFuture.supplyAsync(options::inputHashes);
+        byte[] jar = options.jarBytes();
         CheckedProgram program = options.check();
-        return new Candidate(options.name(), program, options.jarBytes(), hashes.join(), System.nanoTime() - startNs);
+        if (!Arrays.equals(jar, options.jarBytes())) {
+            throw CommandException.badUsage(
+                    options.name() + " changed while it was checked; try again once it is built");
+        }
+        return new Candidate(options.name(), program, jar, options.inputHashes(), System.nanoTime() - startNs);
     }
 
     /** Says what a run of this program in this process is made from. */
@@ -32,8 +36,9 @@ record Candidate(String name, CheckedProgram program, byte[] jar, Map<String, St
                 inputHashes);
     }
 
-    SubmittedRun submitTo(ClusterClient client) {
+    SubmittedRun submitTo(ClusterClient client, UUID identity) {
         long startNs = System.nanoTime() - checkNs;
-        return new SubmittedRun(client, client.submit(name, program, jar, inputHashes), name, startNs);
+        long id = client.submit(identity, name, program, jar, inputHashes);
+        return new SubmittedRun(client, id, identity.toString(), this, startNs);
     }
 }

@@ -17,6 +17,12 @@ final class CommandException extends RuntimeException {
         return new CommandException(ExitCode.RUN_FAILED, message);
     }
 
+    static CommandException runFailed(String message, Throwable cause) {
+        CommandException failure = runFailed(message);
+        failure.initCause(cause);
+        return failure;
+    }
+
     int exitCode() {
         return exitCode;
     }

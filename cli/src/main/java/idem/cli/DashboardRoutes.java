@@ -12,11 +12,13 @@ import idem.cli.report.StatusReport;
 import idem.cluster.client.ClusterClient;
 import idem.cluster.client.Inspection;
 import idem.cluster.protocol.RunStatus;
-import idem.engine.run.Phase;
 import idem.engine.run.SavedResult;
+import idem.engine.wire.RecordCodec;
+import idem.verifier.outcome.Outcome;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Function;
 import java.util.regex.Matcher;
@@ -29,7 +31,7 @@ final class DashboardRoutes implements Function<String, Response> {
 
     private final ClusterClient client;
     private final Lookout lookout;
-    private final Map<Long, Json> endings = new ConcurrentHashMap<>();
+    private final Map<String, Json> endings = new ConcurrentHashMap<>();
 
     DashboardRoutes(ClusterClient client, Lookout lookout) {
         this.client = client;
@@ -66,9 +68,12 @@ final class DashboardRoutes implements Function<String, Response> {
     private Json details(RunStatus run) {
         List<SavedResult> newest = client.watch(run.id(), Math.max(0, run.results() - NEWEST_RESULTS), Duration.ZERO)
                 .results();
-        Json ending = run.phase() == Phase.FINISHED
-                ? endings.computeIfAbsent(run.id(), _ -> new Ending(client.outcome(run)).json())
-                : null;
+        Json ending = endings.computeIfAbsent(
+                run.identity(),
+                _ -> Optional.ofNullable(run.outcome())
+                        .flatMap(client::fetchUnlessGone)
+                        .map(bytes -> new Ending(RecordCodec.of(Outcome.class).decode(bytes)).json())
+                        .orElse(null));
         return new Json()
                 .put(
                         "timeline",

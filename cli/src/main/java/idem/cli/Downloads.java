@@ -10,10 +10,13 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.function.Consumer;
+import java.util.stream.Collectors;
 
 /** Fetches results into a folder in the background, so that a slow one does not hide when the next is saved. */
 final class Downloads implements AutoCloseable {
@@ -29,17 +32,35 @@ final class Downloads implements AutoCloseable {
     }
 
     void start(SavedResult result, OutOption out) {
-        started.put(
-                result.name(),
-                CompletableFuture.runAsync(
-                        () -> {
-                            try {
-                                out.write(result.name(), client.fetch(result.blob()));
-                            } catch (IOException e) {
-                                throw new UncheckedIOException(e);
-                            }
-                        },
-                        threads));
+        start(result, out, _ -> {});
+    }
+
+    /** Starts a download, in place of any that failed for that name. */
+    void start(SavedResult result, OutOption out, Consumer<Throwable> onFailure) {
+        CompletableFuture<?> download = CompletableFuture.runAsync(
+                () -> {
+                    try {
+                        out.write(result.name(), client.fetch(result.blob()));
+                    } catch (IOException e) {
+                        throw new UncheckedIOException(e);
+                    }
+                },
+                threads);
+        started.put(result.name(), download.whenComplete((_, failure) -> {
+            if (failure != null) {
+                onFailure.accept(failure);
+            }
+        }));
+    }
+
+    /** Waits for every download, and returns the names of those that failed. */
+    Set<String> awaitFailures() {
+        return started.entrySet().stream()
+                .filter(download -> download.getValue()
+                        .handle((_, failure) -> failure != null)
+                        .join())
+                .map(Map.Entry::getKey)
+                .collect(Collectors.toSet());
     }
 
     /** Waits for every download, so that one failure costs no other result, and then throws if any failed. */

@@ -3,7 +3,9 @@ package idem.cli;
 import idem.api.InvalidInputException;
 import idem.cli.report.Json;
 import idem.cli.report.RefusalReport;
+import idem.cli.report.Table;
 import idem.cluster.client.ClusterException;
+import idem.cluster.client.UnconfirmedSubmissionException;
 import idem.reference.RunAbortedException;
 import idem.verifier.BadProgramException;
 import idem.verifier.UnsuitableJvmException;
@@ -30,16 +32,14 @@ final class Errors {
         } else {
             say(
                     command.getErr(),
-                    describe(mistake) + "; see " + command.getCommandSpec().qualifiedName() + " --help");
+                    describeMistake(mistake) + "; see "
+                            + command.getCommandSpec().qualifiedName() + " --help");
         }
         return ExitCode.BAD_USAGE_OR_INPUT;
     }
 
     static int failed(Exception thrown, CommandLine command, ParseResult parsed) {
-        Throwable cause = thrown;
-        while (isWrapper(cause) && cause.getCause() != null) {
-            cause = cause.getCause();
-        }
+        Throwable cause = unwrap(thrown);
         PrintWriter err = command.getErr();
         if (System.getenv("IDEM_DEBUG") != null) {
             thrown.printStackTrace(err);
@@ -58,7 +58,12 @@ final class Errors {
         CommandException error = explain(cause);
         say(err, String.valueOf(error.getMessage()));
         if (json) {
-            command.getOut().println(new Json().put("error", error.getMessage()).put("exit_code", error.exitCode()));
+            Json answer = new Json().put("error", error.getMessage()).put("exit_code", error.exitCode());
+            command.getOut()
+                    .println(
+                            cause instanceof UnconfirmedSubmissionException unconfirmed
+                                    ? answer.put("identity", unconfirmed.identity())
+                                    : answer);
         }
         return error.exitCode();
     }
@@ -68,7 +73,17 @@ final class Errors {
         return ExitCode.RUN_FAILED;
     }
 
-    private static String describe(ParameterException mistake) {
+    /** Puts a failure into words, for a command that has more to say about it. */
+    static String describe(Throwable thrown) {
+        return String.valueOf(explain(unwrap(thrown)).getMessage());
+    }
+
+    static void warn(PrintWriter err, String message) {
+        err.println("warning: " + oneLine(message));
+        err.flush();
+    }
+
+    private static String describeMistake(ParameterException mistake) {
         if (mistake instanceof UnmatchedArgumentException unmatched && !unmatched.isUnknownOption()) {
             String word = "'" + unmatched.getUnmatched().getFirst() + "'";
             return mistake.getCommandLine().getSubcommands().isEmpty()
@@ -93,6 +108,14 @@ final class Errors {
         };
     }
 
+    private static Throwable unwrap(Throwable thrown) {
+        Throwable cause = thrown;
+        while (isWrapper(cause) && cause.getCause() != null) {
+            cause = cause.getCause();
+        }
+        return cause;
+    }
+
     private static boolean isWrapper(Throwable thrown) {
         return thrown instanceof CompletionException
                 || thrown instanceof ExecutionException
@@ -100,7 +123,12 @@ final class Errors {
                 || thrown instanceof CommandLine.ExecutionException;
     }
 
-    private static void say(PrintWriter err, String message) {
-        err.println("idem: " + message.replaceAll("\\s*\\R\\s*", " "));
+    static void say(PrintWriter err, String message) {
+        err.println("idem: " + oneLine(message));
+    }
+
+    /** Messages quote manifests, inputs and programs. */
+    private static String oneLine(String message) {
+        return Table.printable(message.replaceAll("\\s*\\R\\s*", " "));
     }
 }

@@ -1,6 +1,8 @@
 package idem.cli;
 
 import idem.cluster.transport.Build;
+import java.io.FileDescriptor;
+import java.io.FileOutputStream;
 import java.io.PrintWriter;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
@@ -61,7 +63,8 @@ public final class IdemCommand {
 
     public static void main(String[] arguments) {
         System.exit(execute(
-                new PrintWriter(System.out, true, StandardCharsets.UTF_8),
+                // Not System.out, which would hide a failure to write.
+                new PrintWriter(new FileOutputStream(FileDescriptor.out), true, StandardCharsets.UTF_8),
                 new PrintWriter(System.err, true, StandardCharsets.UTF_8),
                 arguments));
     }
@@ -75,7 +78,12 @@ public final class IdemCommand {
                 .setParameterExceptionHandler(Errors::badUsage)
                 .setExecutionExceptionHandler(Errors::failed);
         try {
-            return command.execute(arguments);
+            int exitCode = command.execute(arguments);
+            if (out.checkError()) {
+                Errors.say(err, "can't write to standard output, so the answer there is not whole");
+                return exitCode == ExitCode.DONE ? ExitCode.RUN_FAILED : exitCode;
+            }
+            return exitCode;
         } catch (VirtualMachineError e) {
             return Errors.exhausted(e, err);
         } finally {

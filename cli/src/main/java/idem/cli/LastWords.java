@@ -5,8 +5,10 @@ import java.io.PrintWriter;
 /** A line that is printed only if Ctrl-C, or another signal, ends the process before this is closed. */
 final class LastWords implements AutoCloseable {
     private final Thread hook;
+    private volatile String line;
 
-    LastWords(PrintWriter err, String line) {
+    LastWords(PrintWriter err, String firstLine) {
+        line = firstLine;
         hook = new Thread(() -> {
             // The terminal's "^C" and the progress bar are on the current line.
             err.println();
@@ -14,6 +16,10 @@ final class LastWords implements AutoCloseable {
             err.flush();
         });
         Runtime.getRuntime().addShutdownHook(hook);
+    }
+
+    void replace(String nextLine) {
+        line = nextLine;
     }
 
     @Override

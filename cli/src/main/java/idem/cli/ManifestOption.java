@@ -3,8 +3,9 @@ package idem.cli;
 import idem.cli.manifest.Manifest;
 import idem.cli.manifest.ManifestText;
 import java.io.IOException;
-import java.io.UncheckedIOException;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
+import java.nio.file.LinkOption;
 import java.nio.file.Path;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -24,8 +25,32 @@ final class ManifestOption {
         return named != null;
     }
 
-    /** Settles where the manifest will go, so that a bad place is found before the run and not after it. */
+    /** Readies the results' folder and the manifest's place, so that a bad one is found before the run and not after. */
     void prepare(@Nullable OutOption out) {
+        choosePlace(out);
+        if (out != null) {
+            out.prepare();
+            Path beside = destination;
+            if (named == null && beside != null && isPlainFile(beside)) {
+                // An earlier run's, which would pass for the record of these results if this run were interrupted.
+                var _ = Setup.attempt(() -> Files.deleteIfExists(beside));
+            }
+        }
+    }
+
+    /** Does the same for a program that is about to run, and refuses places that would become part of its input. */
+    void prepare(@Nullable OutOption out, ProgramOptions program) {
+        if (out != null) {
+            program.requireOutsideInput("--out", out.folder());
+        }
+        Path file = locate(out == null ? null : out.folder());
+        if (file != null) {
+            program.requireOutsideInput("--manifest", file);
+        }
+        prepare(out);
+    }
+
+    private void choosePlace(@Nullable OutOption out) {
         Path file = locate(out == null ? null : out.folder());
         if (file == null) {
             return;
@@ -36,12 +61,13 @@ final class ManifestOption {
                     out.folder() + " is for results only; give --manifest a file outside that folder");
         }
         try {
-            if (Files.exists(file) && !ManifestText.isManifest(file)) {
+            // Reading a pipe or a terminal would wait for ever, and writing to one destroys nothing.
+            if (Files.isDirectory(file) || (Files.isRegularFile(file) && !ManifestText.isManifest(file))) {
                 throw CommandException.badUsage(
                         file + " exists and is not a manifest; remove it, or give --manifest another file");
             }
             Path folder = Files.createDirectories(absolute.resolve("..").normalize());
-            if (!Files.isWritable(Files.exists(file) ? file : folder)) {
+            if ((Files.exists(file) && !Files.isWritable(file)) || (isPlainFile(file) && !Files.isWritable(folder))) {
                 throw new IOException("permission denied");
             }
         } catch (IOException e) {
@@ -55,12 +81,19 @@ final class ManifestOption {
 
     /** Writes the manifest, if {@link #prepare} found that one is wanted. */
     void save(Supplier<Manifest> manifest) {
-        if (destination != null) {
-            try {
-                Files.writeString(destination, ManifestText.format(manifest.get()));
-            } catch (IOException e) {
-                throw new UncheckedIOException(e);
+        if (destination == null) {
+            return;
+        }
+        byte[] text = ManifestText.format(manifest.get()).getBytes(StandardCharsets.UTF_8);
+        try {
+            if (isPlainFile(destination)) {
+                WholeFiles.replace(destination, text);
+                WholeFiles.syncFolder(destination.resolveSibling("."));
+            } else {
+                Files.write(destination, text);
             }
+        } catch (IOException e) {
+            throw CommandException.runFailed("can't write " + destination + " (" + FileTrouble.reason(e) + ")");
         }
     }
 
@@ -76,6 +109,11 @@ final class ManifestOption {
                     + FileTrouble.reason(e)
                     + "); name it with --manifest, or fetch a cluster's with `idem results --manifest FILE`");
         }
+    }
+
+    /** A link, a pipe or a device, such as {@code /dev/stdout}, must be written through and not replaced. */
+    private static boolean isPlainFile(Path file) {
+        return Files.isRegularFile(file, LinkOption.NOFOLLOW_LINKS) || !Files.exists(file, LinkOption.NOFOLLOW_LINKS);
     }
 
     private @Nullable Path locate(@Nullable Path results) {

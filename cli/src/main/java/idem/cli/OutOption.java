@@ -1,8 +1,13 @@
 package idem.cli;
 
+import idem.verifier.program.WiredPublisher;
 import java.io.IOException;
+import java.nio.file.FileSystemException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Stream;
 import picocli.CommandLine.Option;
 
@@ -14,6 +19,8 @@ final class OutOption {
             paramLabel = "DIR",
             description = "A new or empty folder for the results.")
     private Path folder = Path.of("");
+
+    private final Set<String> written = ConcurrentHashMap.newKeySet();
 
     /** Creates the folder. One with files in it is refused, since they could pass for results of this run. */
     void prepare() {
@@ -27,13 +34,32 @@ final class OutOption {
         }
     }
 
+    /** Writes a result whole or not at all, and over nothing. The name may come from a disk or a node that lies. */
     void write(String name, byte[] content) throws IOException {
+        if (!WiredPublisher.isResultName(name)) {
+            throw new FileSystemException(name, null, "no result can have this name, so the run's record was altered");
+        }
         Path file = folder.resolve(name);
         try {
-            Files.write(file, content);
+            WholeFiles.create(file, content);
         } catch (IOException e) {
-            Files.deleteIfExists(file);
-            throw e;
+            throw (IOException) new FileSystemException(file.toString(), null, FileTrouble.reason(e)).initCause(e);
+        }
+        written.add(name);
+    }
+
+    /** Makes the results outlive a power cut, and refuses a folder that another writer has mixed its own into. */
+    void finish() throws IOException {
+        WholeFiles.syncFolder(folder);
+        WholeFiles.syncFolder(folder.resolve(".."));
+        try (Stream<Path> files = Files.list(folder)) {
+            Optional<String> foreign = files.map(file -> String.valueOf(file.getFileName()))
+                    .filter(name -> WiredPublisher.isResultName(name) && !written.contains(name))
+                    .findAny();
+            if (foreign.isPresent()) {
+                throw CommandException.runFailed("something else has written " + foreign.get()
+                        + " among the results in " + folder + "; give each run a folder of its own");
+            }
         }
     }
 

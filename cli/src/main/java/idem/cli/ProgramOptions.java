@@ -1,7 +1,7 @@
 package idem.cli;
 
 import idem.api.Input;
-import idem.cli.manifest.Hashes;
+import idem.cli.manifest.HashedInput;
 import idem.cli.report.RefusalReport;
 import idem.verifier.FolderInput;
 import idem.verifier.MemoryInput;
@@ -10,7 +10,6 @@ import idem.verifier.Verifier;
 import idem.verifier.program.CheckedProgram;
 import idem.workloads.Generator;
 import idem.workloads.Size;
-import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.LinkedHashMap;
@@ -55,6 +54,11 @@ final class ProgramOptions {
             description = "A size of an example, in place of an input folder. docs/examples.md lists them.")
     private Map<String, String> settings = new LinkedHashMap<>();
 
+    /** The folder is listed once, so that the wiring and the manifest have the same files. */
+    private @Nullable Input listed;
+
+    private @Nullable HashedInput hashed;
+
     /** Returns these options as they could be typed again. */
     String asTyped() {
         StringBuilder typed = new StringBuilder(program)
@@ -71,7 +75,13 @@ final class ProgramOptions {
 
     /** Checks and wires the program. {@link Errors} reports whatever this throws. */
     CheckedProgram check() {
-        CheckedProgram checked = Verifier.check(source(), input());
+        ProgramSource source = source();
+        CheckedProgram checked;
+        try {
+            checked = Verifier.check(source, hashed());
+        } finally {
+            hashed().requireSteady();
+        }
         if (!checked.warnings().isEmpty() && !hasWarned.getAndSet(true)) {
             RefusalReport.printWarnings(
                     checked.warnings(), command.commandLine().getErr());
@@ -80,13 +90,21 @@ final class ProgramOptions {
     }
 
     /** Returns the jar's bytes, or none for an example. */
-    byte[] jarBytes() throws IOException {
-        return Examples.named(program).isPresent() ? new byte[0] : Files.readAllBytes(Path.of(program));
+    byte[] jarBytes() {
+        return Examples.named(program).isPresent() ? new byte[0] : Setup.attempt(() -> Files.readAllBytes(jarFile()));
     }
 
-    /** Returns the SHA-256 of each input file, by its name. */
+    /** Returns the SHA-256 of each input file, by its name. Every check, earlier or later, is given just those bytes. */
     Map<String, String> inputHashes() {
-        return Hashes.of(input());
+        return hashed().hashes();
+    }
+
+    /** Refuses a place for something that a run writes, if {@code verify} or the next run would take that for input. */
+    void requireOutsideInput(String option, Path place) {
+        if (listed() instanceof FolderInput folder && Setup.attempt(() -> folder.wouldList(place))) {
+            throw CommandException.badUsage(
+                    place + " would become part of the input in " + input + "; give " + option + " a place outside it");
+        }
     }
 
     private ProgramSource source() {
@@ -98,11 +116,29 @@ final class ProgramOptions {
     }
 
     private ProgramSource jar() {
+        return entry == null ? ProgramSource.ofJar(jarFile()) : ProgramSource.ofJar(jarFile(), entry);
+    }
+
+    private Path jarFile() {
         if (!Files.isRegularFile(Path.of(program))) {
             throw CommandException.badUsage(
                     program + " is neither a jar file nor an example (" + String.join(", ", new Examples()) + ")");
         }
-        return entry == null ? ProgramSource.ofJar(Path.of(program)) : ProgramSource.ofJar(Path.of(program), entry);
+        return Path.of(program);
+    }
+
+    private synchronized HashedInput hashed() {
+        if (hashed == null) {
+            hashed = new HashedInput(listed());
+        }
+        return hashed;
+    }
+
+    private synchronized Input listed() {
+        if (listed == null) {
+            listed = input();
+        }
+        return listed;
     }
 
     private Input input() {

@@ -42,14 +42,14 @@ final class ReferenceCommand extends Subcommand {
         Candidate candidate = Candidate.of(program);
         Outcome outcome = run(new Reference(candidate.program()));
         double seconds = (System.nanoTime() - startNs) / 1e9;
+        out.finish();
         manifest.save(() -> new Manifest(null, candidate.provenance(), resultHashes, Account.of(outcome)));
         return new Summary(program.name(), outcome, resultHashes.size(), 0, seconds)
                 .print(stderr(), json, out.folder().toString());
     }
 
     private Outcome run(Reference reference) {
-        manifest.prepare(out);
-        out.prepare();
+        manifest.prepare(out, program);
         return (perturbation == null ? reference : reference.perturbed(perturbation)).run((name, content) -> {
             out.write(name, content);
             resultHashes.put(name, Sha256.of(content));

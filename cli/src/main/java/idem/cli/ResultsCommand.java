@@ -8,9 +8,11 @@ import idem.cluster.client.ClusterClient;
 import idem.cluster.ledger.InputHashes;
 import idem.cluster.ledger.Origin;
 import idem.cluster.ledger.RunListing;
+import idem.cluster.protocol.Reply;
 import idem.cluster.protocol.RunStatus;
 import idem.cluster.recovery.FoundRun;
 import idem.engine.ports.BlobRef;
+import idem.engine.run.Phase;
 import idem.engine.run.SavedResult;
 import idem.engine.wire.RecordCodec;
 import idem.verifier.outcome.Outcome;
@@ -67,22 +69,27 @@ final class ResultsCommand extends Subcommand {
     }
 
     private int fetchFrom(ClusterClient client) throws IOException {
-        RunStatus status = run.find(cluster.checkedStatus(client, run, stderr()));
-        List<SavedResult> results = client.results(status.id());
+        RunStatus named = run.find(cluster.checkedStatus(client, run, stderr()));
+        Reply.Watched listing = client.listing(named.id());
+        RunStatus status = listing.status();
+        if (!status.identity().equals(named.identity())) {
+            throw CommandException.runFailed("the number " + named.id() + " has just gone to another run; try again");
+        }
+        List<SavedResult> results = listing.results();
         manifest.prepare(out);
         List<String> missing = out == null ? List.of() : fetch(client, results, out);
-        // A recovery gives no holder to a blob that it did not find.
-        saveManifest(
-                status.identity(),
-                status.origin(),
-                results,
-                status.outcome(),
-                blob -> blob.holders().isEmpty() ? Optional.empty() : Optional.of(client.fetch(blob)));
+        saveManifest(status.identity(), status.origin(), results, status.outcome(), client::fetchUnlessGone);
         Map<String, String> remarks = new HashMap<>();
         status.unconfirmed().forEach(name -> remarks.put(name, ResultsReport.UNCONFIRMED));
         missing.forEach(name -> remarks.put(name, ResultsReport.MISSING));
         return print(
-                new ResultsReport(status.id(), status.identity(), StatusReport.word(status.phase()), results, remarks),
+                new ResultsReport(
+                        status.id(),
+                        status.identity(),
+                        StatusReport.word(status.verdict()),
+                        status.error(),
+                        results,
+                        remarks),
                 "on the cluster's disks; start a node on any other disk that survives, or run the program again");
     }
 
@@ -94,9 +101,6 @@ final class ResultsCommand extends Subcommand {
         }
         RunListing listing = found.listing();
         manifest.prepare(out);
-        if (out != null) {
-            out.prepare();
-        }
         Map<String, String> remarks = new HashMap<>();
         listing.unconfirmed().forEach(result -> remarks.put(result.name(), ResultsReport.UNCONFIRMED));
         found.disputed().forEach(result -> remarks.put(result.name(), ResultsReport.DISPUTED));
@@ -108,20 +112,38 @@ final class ResultsCommand extends Subcommand {
                 out.write(result.name(), content.get());
             }
         }
+        if (out != null) {
+            out.finish();
+        }
         saveManifest(
                 listing.identity(),
                 Objects.requireNonNullElse(listing.origin(), Origin.UNKNOWN),
                 listing.results(),
                 listing.wholeStop().map(RunListing.Stop::outcome).orElse(null),
                 folders::read);
+        String error = errorOf(listing, folders);
         var report = new ResultsReport(
                 listing.number(),
                 listing.identity(),
-                RecoveryReport.phase(listing),
+                error.isEmpty() ? RecoveryReport.phase(listing) : StatusReport.word(Phase.FAILED),
+                error,
                 Stream.concat(listing.results().stream(), found.disputed().stream())
                         .toList(),
                 remarks);
         return print(report, "in these folders; name more of the cluster's with --data");
+    }
+
+    /** Older folders have a finished run's troubles only in its outcome. */
+    private static String errorOf(RunListing listing, DataFolders folders) {
+        return listing.wholeStop()
+                .flatMap(stop -> stop.error().isEmpty()
+                        ? Optional.ofNullable(stop.outcome())
+                                .flatMap(folders::read)
+                                .map(RecordCodec.of(Outcome.class)::decode)
+                                .filter(outcome -> !outcome.succeeded())
+                                .map(outcome -> outcome.report().getFirst())
+                        : Optional.of(stop.error()))
+                .orElse("");
     }
 
     /** Leaves out what was lost with the disks that held it, since that must not keep anyone from the results. */
@@ -152,17 +174,21 @@ final class ResultsCommand extends Subcommand {
 
     private int print(ResultsReport report, String advice) {
         json.print(report.text() + (out == null ? "" : ", now in " + out.folder()), report.json());
-        Optional<String> shortfall = report.shortfall(advice);
-        shortfall.ifPresent(why -> stderr().println("idem: " + why));
+        // A listing only reports, as status does. Whoever takes the results will go on to use them.
+        Optional<String> shortfall =
+                report.shortfall(advice).or(() -> out == null ? Optional.empty() : report.failure());
+        shortfall.ifPresent(why -> Errors.say(stderr(), why));
         return shortfall.isPresent() ? ExitCode.RUN_FAILED : ExitCode.DONE;
     }
 
     /** Returns the names of those that no disk holds. */
-    private static List<String> fetch(ClusterClient client, List<SavedResult> results, OutOption out) {
-        out.prepare();
+    private static List<String> fetch(ClusterClient client, List<SavedResult> results, OutOption out)
+            throws IOException {
         try (Downloads downloads = new Downloads(client)) {
             results.forEach(result -> downloads.start(result, out));
-            return downloads.awaitSurvivors();
+            List<String> gone = downloads.awaitSurvivors();
+            out.finish();
+            return gone;
         }
     }
 }

@@ -6,6 +6,7 @@ import idem.cluster.local.LocalCluster;
 import idem.cluster.local.NodeOptions;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -42,16 +43,44 @@ final class RunCommand extends Subcommand {
         NodeOptions options = local.forEachOf(local.nodes());
         // A program that is refused should not have to wait for a cluster.
         Candidate candidate = Candidate.of(program);
-        manifest.prepare(out);
-        out.prepare();
-        try (var _ = new LastWords(stderr(), "interrupted; the results in " + out.folder() + " may be incomplete");
+        if (keep != null) {
+            program.requireOutsideInput("--keep", keep);
+        }
+        manifest.prepare(out, program);
+        try (var lastWords = new LastWords(stderr(), "interrupted before the run began");
                 LocalCluster cluster = Setup.attempt(() -> start(options));
                 ClusterClient client = ClusterClient.connect(cluster.config())) {
-            return candidate
-                    .submitTo(client)
-                    .follow(out, manifest, stderr())
-                    .print(stderr(), json, out.folder().toString());
+            SubmittedRun run = candidate.submitTo(client, UUID.randomUUID());
+            cluster.keepFolder(true);
+            lastWords.replace(
+                    "interrupted; the results in " + out.folder() + " may be incomplete; " + wayBack(cluster));
+            client.waitThroughOutages(why -> warnUnlessDead(cluster, why));
+            SubmittedRun.End end;
+            try {
+                end = run.follow(out, manifest, stderr());
+            } catch (IOException | RuntimeException | VirtualMachineError e) {
+                throw CommandException.runFailed(Errors.describe(e) + "; " + wayBack(cluster), e);
+            }
+            cluster.keepFolder(false);
+            return run.summary(end).print(stderr(), json, out.folder().toString());
         }
+    }
+
+    /** A node that is paused comes back. Nobody would start one of these that has died. */
+    private void warnUnlessDead(LocalCluster cluster, String why) {
+        long dead = cluster.nodes().stream()
+                .filter(node -> node.process().isEmpty())
+                .count();
+        if (dead > 0) {
+            throw CommandException.runFailed(dead + " of the nodes have died, and the run can't go on without them");
+        }
+        Errors.warn(stderr(), "still waiting: " + why);
+    }
+
+    private static String wayBack(LocalCluster cluster) {
+        Path folder = cluster.folder();
+        return "the run and all that it has saved are kept in " + folder + ": start it with `idem cluster up --cluster "
+                + folder + "`, fetch them with `idem results --cluster " + folder + " --out DIR`, and then delete it";
     }
 
     private LocalCluster start(NodeOptions options) throws IOException, InterruptedException {

@@ -4,6 +4,7 @@ import idem.cli.report.Ending;
 import idem.cli.report.Json;
 import idem.cli.report.StatusReport;
 import idem.cluster.client.ClusterClient;
+import idem.cluster.client.ClusterException;
 import idem.cluster.client.Inspection;
 import idem.cluster.ledger.NodeRecord;
 import idem.cluster.protocol.ClusterStatus;
@@ -14,6 +15,7 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -70,11 +72,21 @@ final class StatusCommand extends ClientCommand {
                 .orElseThrow();
         var report = new StatusReport(inspection, List.of(status), traces(client, inspection));
         String text = report.text() + System.lineSeparator() + "  identity: " + status.identity();
-        if (status.phase() == Phase.FINISHED) {
-            var ending = new Ending(client.outcome(status));
-            json.print(text + ending.text(), report.json().put("ending", ending.json()));
-        } else {
-            json.print(text, report.json());
+        ending(client, status)
+                .ifPresentOrElse(
+                        ending -> json.print(text + ending.text(), report.json().put("ending", ending.json())),
+                        () -> json.print(text, report.json()));
+    }
+
+    /** The disks that hold a run's outcome may be lost or down, which is no reason to hold back the rest. */
+    private Optional<Ending> ending(ClusterClient client, RunStatus status) {
+        try {
+            return status.phase() == Phase.FINISHED
+                    ? Optional.of(new Ending(client.outcome(status)))
+                    : Optional.empty();
+        } catch (ClusterException e) {
+            Errors.warn(stderr(), "the receipt of run " + status.id() + " can't be had: " + e.getMessage());
+            return Optional.empty();
         }
     }
 

@@ -84,14 +84,10 @@ final class SubmissionLog {
     }
 
     /** A folder that can't be written is no reason to fail a run. */
-    void add(RunStatus run, PrintWriter err) {
+    void add(Submission run, PrintWriter err) {
         if (Files.isWritable(Files.exists(file) ? file : file.resolveSibling("."))) {
             try {
-                Files.writeString(
-                        file,
-                        new Submission(run.id(), run.identity()) + "\n",
-                        StandardOpenOption.CREATE,
-                        StandardOpenOption.APPEND);
+                Files.writeString(file, run + "\n", StandardOpenOption.CREATE, StandardOpenOption.APPEND);
             } catch (IOException e) {
                 err.println("warning: can't note the run in " + file + " (" + FileTrouble.reason(e) + ")");
             }

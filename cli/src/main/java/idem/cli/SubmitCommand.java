@@ -3,9 +3,8 @@ package idem.cli;
 import idem.cli.report.Json;
 import idem.cluster.client.ClusterClient;
 import idem.cluster.protocol.ClusterStatus;
-import idem.cluster.protocol.RunStatus;
 import java.io.IOException;
-import java.time.Duration;
+import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.ArgGroup;
 import picocli.CommandLine.Command;
@@ -48,26 +47,28 @@ final class SubmitCommand extends Subcommand {
     }
 
     private int submit(Candidate candidate, ClusterClient client) throws IOException {
-        manifest.prepare(out);
-        if (out != null) {
-            out.prepare();
-        }
+        program.requireOutsideInput("--cluster", cluster.folder());
+        manifest.prepare(out, program);
         SubmissionLog submitted = new SubmissionLog(cluster.folder());
         if (submitted.lastNumber() > 0) {
             passOverForgottenNumbers(client, submitted);
         }
-        SubmittedRun run = candidate.submitTo(client);
-        RunStatus accepted =
-                client.watch(run.id(), Integer.MAX_VALUE, Duration.ZERO).status();
-        submitted.add(accepted, stderr());
-        if (detach) {
-            json.print(Long.toString(run.id()), new Json().put("run", run.id()).put("identity", accepted.identity()));
-            return ExitCode.DONE;
-        }
-        stderr().println(candidate.name() + " is run " + run.id());
-        try (var _ = new LastWords(
-                stderr(), "run " + run.id() + " goes on; see `idem status`, `idem results` and `idem cancel`")) {
-            return run.follow(out, manifest, stderr())
+        UUID identity = UUID.randomUUID();
+        try (var lastWords = new LastWords(stderr(), "interrupted; the submission may yet run, as " + identity)) {
+            SubmittedRun run = candidate.submitTo(client, identity);
+            lastWords.replace("run " + run.id() + " goes on; see `idem status`, `idem results` and `idem cancel`");
+            submitted.add(new SubmissionLog.Submission(run.id(), identity.toString()), stderr());
+            if (detach) {
+                json.print(
+                        Long.toString(run.id()), new Json().put("run", run.id()).put("identity", identity.toString()));
+                if (stdout().checkError()) {
+                    stderr().println(candidate.name() + " is run " + run.id());
+                }
+                return ExitCode.DONE;
+            }
+            stderr().println(candidate.name() + " is run " + run.id());
+            client.waitThroughOutages(why -> Errors.warn(stderr(), "still waiting for run " + run.id() + ": " + why));
+            return run.summary(run.follow(out, manifest, stderr()))
                     .print(
                             stderr(),
                             json,

@@ -1,6 +1,7 @@
 package idem.cli;
 
 import idem.cli.report.Json;
+import idem.cli.report.Table;
 import idem.verifier.outcome.Outcome;
 import java.io.PrintWriter;
 import java.util.Locale;
@@ -9,7 +10,7 @@ import java.util.Locale;
 record Summary(String name, Outcome outcome, int results, int recoveries, double seconds) {
     /** Prints any failures and then the summary, and returns the exit code. */
     int print(PrintWriter err, JsonOption json, String resultsAt) {
-        outcome.report().forEach(err::println);
+        outcome.report().stream().map(Table::printable).forEach(err::println);
         json.print(
                 String.format(
                         Locale.ROOT,

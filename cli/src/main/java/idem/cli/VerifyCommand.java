@@ -2,13 +2,17 @@ package idem.cli;
 
 import idem.cli.manifest.Account;
 import idem.cli.manifest.Divergence;
+import idem.cli.manifest.HashedInput;
 import idem.cli.manifest.Hashes;
 import idem.cli.manifest.Manifest;
 import idem.cli.manifest.Provenance;
 import idem.cli.report.Json;
+import idem.cli.report.Table;
 import idem.cluster.store.Sha256;
 import idem.reference.Reference;
+import idem.reference.RunAbortedException;
 import idem.verifier.FolderInput;
+import idem.verifier.program.CheckedProgram;
 import idem.verifier.program.WiredObject;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -16,7 +20,10 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -26,7 +33,7 @@ import picocli.CommandLine.Option;
 @Command(
         name = "verify",
         description = "Repeat a run on the reference, and say whether it is identical or where it first differs.",
-        footer = "Exits with 0 if it is identical, and with 1 if anything differs.")
+        footer = "Exits with 0 if the reference confirms the record, and with 1 if anything differs.")
 final class VerifyCommand extends Subcommand {
     @Mixin
     private ProgramOptions program = new ProgramOptions();
@@ -43,11 +50,14 @@ final class VerifyCommand extends Subcommand {
     @Mixin
     private JsonOption json = new JsonOption();
 
+    @Option(names = "--complete", description = "Exit with 1 unless the record is of a run that went on to its end.")
+    private boolean mustBeComplete;
+
     private final List<String> differences = new ArrayList<>();
     private final Json verdict = new Json();
 
     @Override
-    public Integer call() throws IOException {
+    public Integer call() {
         Manifest recorded = manifest.load(results);
         // What is cheap to check is said at once, since the reference may take long, or refuse what was altered.
         report(Hashes.differences("input file", recorded.provenance().inputs(), program.inputHashes(), "the input"));
@@ -57,28 +67,59 @@ final class VerifyCommand extends Subcommand {
         Candidate candidate = Candidate.of(program);
         compare(recorded.provenance(), candidate.provenance());
 
-        Map<String, String> published = new TreeMap<>();
-        Account repeated = Account.of(
-                Reference.run(candidate.program(), (name, content) -> published.put(name, Sha256.of(content))));
         Account account = recorded.account();
         if (account == null) {
-            published.keySet().retainAll(recorded.results().keySet());
-        }
-        report(Hashes.differences("result", recorded.results(), published, "the reference's run"));
-        if (account != null) {
-            List<int[]> senders = candidate.program().objects().stream()
-                    .map(WiredObject::senders)
-                    .toList();
-            report(account.differencesFrom(repeated));
-            Divergence.first(account, repeated, senders).ifPresent(this::explain);
+            compareSaved(recorded.results(), candidate.program());
+        } else {
+            compareAll(recorded.results(), account, candidate.program());
         }
         json.print(
-                conclusion(recorded),
-                verdict.put("identical", differences.isEmpty())
-                        .put("complete", account != null)
-                        .put("receipt", repeated.receipt())
-                        .put("differences", differences));
+                conclusion(recorded).stream().map(Table::printable).collect(Collectors.joining(System.lineSeparator())),
+                verdict.put("differences", differences));
         return differences.isEmpty() ? ExitCode.DONE : ExitCode.RUN_FAILED;
+    }
+
+    private void compareAll(Map<String, String> saved, Account account, CheckedProgram checked) {
+        Map<String, String> published = new TreeMap<>();
+        Account repeated =
+                Account.of(Reference.run(checked, (name, content) -> published.put(name, Sha256.of(content))));
+        report(Hashes.differences("result", saved, published, "the reference's run"));
+        List<int[]> senders =
+                checked.objects().stream().map(WiredObject::senders).toList();
+        report(account.differencesFrom(repeated));
+        Divergence.first(account, repeated, senders).ifPresent(this::explain);
+        verdict.put("identical", differences.isEmpty()).put("complete", true).put("receipt", repeated.receipt());
+    }
+
+    /** Whatever stopped the run may stop the reference too, or keep it for ever, so it goes only as far as it must. */
+    private void compareSaved(Map<String, String> saved, CheckedProgram checked) {
+        if (saved.isEmpty()) {
+            report(List.of("the manifest has neither a receipt nor a result, so there is nothing to confirm"));
+        } else if (mustBeComplete) {
+            report(List.of("the manifest has no receipt, so results may be missing from it"));
+        } else {
+            report(Hashes.differences("result", saved, publish(saved.keySet(), checked), "the reference's run"));
+        }
+        verdict.put("identical", false).put("complete", false);
+    }
+
+    private static Map<String, String> publish(Set<String> wanted, CheckedProgram checked) {
+        Map<String, String> published = new ConcurrentHashMap<>();
+        try {
+            var _ = Reference.run(checked, (name, content) -> {
+                if (wanted.contains(name)) {
+                    published.put(name, Sha256.of(content));
+                }
+                if (published.size() == wanted.size()) {
+                    throw new IOException("no more results are wanted");
+                }
+            });
+        } catch (RunAbortedException e) {
+            if (published.size() < wanted.size()) {
+                throw e;
+            }
+        }
+        return published;
     }
 
     private void compare(Provenance recorded, Provenance given) {
@@ -90,13 +131,14 @@ final class VerifyCommand extends Subcommand {
                     + " in the manifest: it is another example, or a library or the version of Idem has changed"));
         }
         if (!recorded.jdk().equals(given.jdk())) {
-            stderr().println("note: the run used JDK " + recorded.jdk() + ", and this is " + given.jdk());
+            stderr().println(Table.printable(
+                    "note: the run used JDK " + recorded.jdk() + ", and this is " + given.jdk()));
         }
     }
 
     /** Runs the reference once more, now that it is known which object's requests are worth a look. */
     private void explain(Divergence divergence) {
-        stderr().println("running the reference again, to trace " + divergence.object());
+        stderr().println("running the reference again, to trace " + Table.printable(divergence.object()));
         new Reference(program.check())
                 .tracing(divergence.id(), divergence::observe)
                 .run((_, _) -> {});
@@ -106,25 +148,27 @@ final class VerifyCommand extends Subcommand {
                 .put("last_request", divergence.lastRequest());
     }
 
-    private String conclusion(Manifest recorded) {
+    private List<String> conclusion(Manifest recorded) {
         Account account = recorded.account();
         if (!differences.isEmpty()) {
-            return "different: the reference does not confirm this record of "
-                    + recorded.provenance().name();
+            return List.of("different: the reference does not confirm this record of " + program.name());
         }
-        String checked = "identical: the program, the input and "
+        String checked = "the program, the input and "
                 + (results == null ? "the hashes of the results" : "the results in " + results);
         if (account == null) {
-            return checked + "; the run had not finished, so only the "
-                    + recorded.results().size() + " that it had saved were compared";
+            return List.of("incomplete: the run had not finished, so only the "
+                    + recorded.results().size() + " that it had saved were compared; the reference confirms "
+                    + checked);
         }
-        return checked + ", and every object's history"
-                + (account.troubles().isEmpty() ? "" : "; the program fails in the same way")
-                + System.lineSeparator() + "receipt " + account.receipt();
+        return List.of(
+                "identical: " + checked + ", and every object's history"
+                        + (account.troubles().isEmpty() ? "" : "; the program fails in the same way"),
+                "receipt " + account.receipt());
     }
 
+    /** The lines quote a manifest, whose author must not be able to make them look like a verdict. */
     private void report(List<String> lines) {
-        lines.forEach(stdout()::println);
+        lines.stream().map(Table::printable).forEach(stdout()::println);
         differences.addAll(lines);
     }
 
@@ -132,6 +176,6 @@ final class VerifyCommand extends Subcommand {
         if (!Files.isDirectory(folder)) {
             throw CommandException.badUsage(folder + " is not a folder; give --out the run's results, or leave it out");
         }
-        return Hashes.of(new FolderInput(folder));
+        return new HashedInput(new FolderInput(folder)).hashes();
     }
 }

@@ -132,7 +132,7 @@ class VerifyCommandTest {
     @Test
     void theRecordOfAnUnfinishedRunVouchesOnlyForItsResults() throws IOException {
         edit("(?s)receipt .*", "end\n");
-        assertThat(verify().out()).startsWith("identical").contains("the run had not finished");
+        assertThat(verify().out()).startsWith("incomplete").contains("the run had not finished");
         edit("result \\w", "result x");
         assertThat(differences()).contains("sum.txt in the reference's run differs");
     }

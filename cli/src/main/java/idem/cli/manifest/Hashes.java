@@ -1,12 +1,9 @@
 package idem.cli.manifest;
 
-import idem.api.Input;
-import idem.cluster.store.Sha256;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.SortedSet;
-import java.util.TreeMap;
 import java.util.TreeSet;
 
 /** Compares files by their hashes. */
@@ -14,13 +11,6 @@ public final class Hashes {
     private static final int MOST_LISTED = 5;
 
     private Hashes() {}
-
-    /** Returns the SHA-256 of each file, by its name. */
-    public static Map<String, String> of(Input files) {
-        Map<String, String> hashes = new TreeMap<>();
-        files.files().forEach(file -> hashes.put(file, Sha256.of(files.bytes(file))));
-        return hashes;
-    }
 
     /**
      * Lists the first few files that are changed, missing or extra, and counts the rest.

@@ -1,5 +1,6 @@
 package idem.cli.report;
 
+import idem.engine.run.Phase;
 import idem.engine.run.SavedResult;
 import java.util.Collections;
 import java.util.List;
@@ -12,10 +13,11 @@ import java.util.stream.Stream;
 /**
  * A run's results, for people and for scripts.
  *
+ * @param error why the run failed, or empty
  * @param remarks by name, for each result that is anything but saved and at hand
  */
 public record ResultsReport(
-        long run, String identity, String phase, List<SavedResult> results, Map<String, String> remarks) {
+        long run, String identity, String phase, String error, List<SavedResult> results, Map<String, String> remarks) {
     public static final String UNCONFIRMED = "unconfirmed";
     public static final String MISSING = "missing";
     public static final String DISPUTED = "disputed";
@@ -27,7 +29,7 @@ public record ResultsReport(
                         "%s %,13d  %s%s%n",
                         result.blob().sha256(),
                         result.blob().size(),
-                        result.name(),
+                        Table.printable(result.name()),
                         remarks.containsKey(result.name()) ? "  (" + remarks.get(result.name()) + ")" : ""))
                 .collect(Collectors.joining());
         String doubts = Stream.of(UNCONFIRMED, MISSING, DISPUTED)
@@ -44,6 +46,7 @@ public record ResultsReport(
                 .put("run", run)
                 .put("identity", identity)
                 .put("phase", phase)
+                .put("error", error)
                 .put(
                         "results",
                         results.stream()
@@ -60,6 +63,15 @@ public record ResultsReport(
         }
         return Optional.of(count(MISSING) + " of the results have no intact copy " + advice)
                 .filter(_ -> remarks.containsValue(MISSING));
+    }
+
+    /** Says why the run saved only some of its results, if it is known to have stopped short. */
+    public Optional<String> failure() {
+        if (phase.equals(StatusReport.word(Phase.FAILED))) {
+            return Optional.of("run " + run + " failed, so these may not be all of its results: " + error);
+        }
+        return Optional.of("run " + run + " was cancelled, so these may not be all of its results")
+                .filter(_ -> phase.equals(StatusReport.word(Phase.CANCELLED)));
     }
 
     public static Json describe(SavedResult result) {

@@ -17,9 +17,14 @@ public record WiredPublisher(List<String> patterns) implements Publisher {
 
     /** Throws unless {@code name} is well formed and matches one of the patterns. */
     public void requirePublishable(String name) {
-        if (!FILE_NAME.matcher(name).matches() || patterns.stream().noneMatch(pattern -> matches(pattern, name))) {
+        if (!isResultName(name) || patterns.stream().noneMatch(pattern -> matches(pattern, name))) {
             throw Misuse.notPublishable(name);
         }
+    }
+
+    /** Tells whether a result may have this name. None begins with a dot, or leads out of its folder. */
+    public static boolean isResultName(String name) {
+        return FILE_NAME.matcher(name).matches();
     }
 
     /** Tells whether {@code pattern} has at most one star, and is otherwise made like a result's name. */

@@ -1,0 +1,62 @@
+package idem.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import picocli.CommandLine;
+
+class OutOptionTest {
+    @TempDir
+    Path folder;
+
+    private Path results;
+    private OutOption out;
+
+    @BeforeEach
+    void prepare() {
+        results = folder.resolve("out");
+        out = CommandLine.populateCommand(new OutOption(), "--out", results.toString());
+        out.prepare();
+    }
+
+    @Test
+    void aReaderSeesAllOfAResultOrNoneOfIt() throws IOException {
+        byte[] content = new byte[32 << 20];
+        Path file = results.resolve("losses.csv");
+        CompletableFuture<Long> firstSize = CompletableFuture.supplyAsync(() -> {
+            while (!Files.exists(file)) {
+                Thread.onSpinWait();
+            }
+            return file.toFile().length();
+        });
+        out.write("losses.csv", content);
+        assertThat(firstSize.join()).isEqualTo(content.length);
+        assertThat(results.toFile().list()).containsExactly("losses.csv");
+    }
+
+    @Test
+    void nothingIsOverwritten() throws IOException {
+        Path other = Files.writeString(results.resolve("eu.csv"), "another client's");
+        assertThatThrownBy(() -> out.write("eu.csv", new byte[1])).hasMessageContaining("eu.csv");
+        assertThat(other).hasContent("another client's");
+        assertThat(results.toFile().list()).containsExactly("eu.csv");
+    }
+
+    @Test
+    void noNameLeadsOutOfTheFolder() {
+        Path outside = folder.resolve("my.txt");
+        for (String name : List.of("../my.txt", outside.toString(), ".profile", "")) {
+            assertThatThrownBy(() -> out.write(name, new byte[1])).hasMessageContaining("no result can have this name");
+        }
+        assertThat(outside).doesNotExist();
+        assertThat(results).isEmptyDirectory();
+    }
+}

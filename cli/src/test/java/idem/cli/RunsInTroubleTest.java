@@ -1,0 +1,117 @@
+package idem.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import idem.cluster.local.Folders;
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.concurrent.CompletableFuture;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+/** What the commands do and say when a run, or the fetching of its results, goes wrong. */
+@Timeout(240)
+class RunsInTroubleTest {
+    @TempDir
+    Path folder;
+
+    private Path cluster;
+
+    @BeforeEach
+    void nameTheCluster() {
+        cluster = folder.resolve("cluster");
+    }
+
+    @AfterEach
+    void stopTheNodes() throws IOException {
+        invoke("cluster", "down");
+        Folders.delete(cluster);
+    }
+
+    @Test
+    void runKeepsItsClusterWhileThatHasTheOnlyCopyOfAResult() throws Exception {
+        Path out = folder.resolve("out");
+        var run = CompletableFuture.supplyAsync(
+                () -> Invocation.of("run", "hello", "--out", out, "--nodes", 1, "--heap", "256m", "--cores", 1));
+        while (!run.isDone() && ProcessHandle.current().children().findAny().isEmpty()) {
+            Thread.sleep(1);
+        }
+        Files.createDirectories(out.resolve("hello.txt/in-the-way"));
+
+        assertThat(run.join().exitCode()).isOne();
+        Matcher kept = Pattern.compile("can't use \\S+hello.txt .* are kept in (\\S+):")
+                .matcher(run.join().err());
+        assertThat(kept.find()).as(run.join().err()).isTrue();
+        cluster = Path.of(kept.group(1));
+        succeed("cluster", "up", "--heap", "256m", "--cores", 1);
+        succeed("results", "--out", folder.resolve("again"));
+        assertThat(folder.resolve("again/hello.txt")).content().startsWith("Hello");
+    }
+
+    @Test
+    void aRunWhoseObjectHaltedHasFailedWhereverItIsShown() throws IOException {
+        Path jar = folder.resolve("echo.jar");
+        Jars.pack(Path.of("target/test-classes"), "idem/samples/Echo", jar);
+        Path input = Files.createDirectory(folder.resolve("input"));
+        Files.writeString(input.resolve("halt"), "");
+        succeed("cluster", "up", "--nodes", 1, "--heap", "256m", "--cores", 1);
+        assertThat(invoke("submit", jar, "--input", input).exitCode()).isOne();
+
+        assertThat(succeed("status").out()).contains("echo.jar: failed", "voice halted");
+        assertThat(succeed("status", 1, "--json").out()).contains("\"phase\":\"failed\"", "\"receipt\"");
+        assertThat(succeed("results", "--json").out()).contains("\"phase\":\"failed\"", "voice halted");
+        assertFetchedAsFailed("online");
+        assertThat(succeed("cluster", "recover", "--dry-run").out()).contains("echo.jar: failed");
+        succeed("cluster", "down");
+        assertFetchedAsFailed("offline", "--data", cluster);
+    }
+
+    @Test
+    void aRunWhoseReceiptIsLostIsStillShown() throws IOException {
+        succeed("cluster", "up", "--nodes", 1, "--heap", "256m", "--cores", 1);
+        succeed("submit", "hello");
+        succeed("cluster", "down");
+        try (Stream<Path> copies = Files.list(cluster.resolve("node-0/data/blobs/copies"))) {
+            for (Path copy : copies.toList()) {
+                if (!new String(Files.readAllBytes(copy), StandardCharsets.UTF_8).startsWith("Hello")) {
+                    Files.delete(copy);
+                }
+            }
+        }
+        succeed("cluster", "up");
+
+        Invocation status = succeed("status", 1);
+        assertThat(status.out()).contains("hello: finished");
+        assertThat(status.err()).contains("the receipt of run 1 can't be had");
+        assertThat(succeed("results", "--out", folder.resolve("out")).err()).contains("the manifest lacks it");
+        assertThat(folder.resolve("out/hello.txt")).exists();
+    }
+
+    private void assertFetchedAsFailed(String out, Object... more) {
+        Invocation results = invoke(Stream.concat(Stream.of("results", "--out", folder.resolve(out)), Stream.of(more))
+                .toArray());
+        assertThat(results.out()).contains("run 1 (failed)");
+        assertThat(results.err()).contains("voice halted").hasLineCount(1);
+        assertThat(results.exitCode()).isOne();
+        assertThat(folder.resolve(out).resolve("echo.txt")).exists();
+    }
+
+    private Invocation succeed(Object... arguments) {
+        Invocation invocation = invoke(arguments);
+        assertThat(invocation.exitCode()).as(invocation.err()).isZero();
+        return invocation;
+    }
+
+    private Invocation invoke(Object... arguments) {
+        return Invocation.of(Stream.concat(Stream.of(arguments), Stream.of("--cluster", cluster))
+                .toArray());
+    }
+}

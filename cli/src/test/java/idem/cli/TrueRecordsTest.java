@@ -1,0 +1,169 @@
+package idem.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.net.URI;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.condition.EnabledOnOs;
+import org.junit.jupiter.api.condition.OS;
+import org.junit.jupiter.api.io.TempDir;
+
+/** What a command writes down, and what {@code verify} says of it, is so. None of this needs a cluster. */
+@Timeout(120)
+class TrueRecordsTest {
+    @TempDir
+    Path folder;
+
+    private Path jar;
+    private Path input;
+    private Path out;
+
+    @BeforeEach
+    void packTheProgram() throws IOException {
+        jar = folder.resolve("echo.jar");
+        input = Files.createDirectory(folder.resolve("input"));
+        out = folder.resolve("out");
+        Jars.pack(Path.of("target/test-classes"), "idem/samples/Echo", jar);
+    }
+
+    @Test
+    @EnabledOnOs(OS.LINUX)
+    void theManifestHasTheHashOfTheBytesThatTheWiringRead() throws IOException {
+        Files.createSymbolicLink(input.resolve("rates.csv"), Path.of("/proc/sys/kernel/random/uuid"));
+        assertThat(echo("reference").exitCode()).isZero();
+        var manifest = new ManifestOption().load(out);
+        assertThat(manifest.provenance().inputs().get("rates.csv"))
+                .isEqualTo(manifest.results().get("echo.txt"));
+
+        Invocation verify = echo("verify");
+        assertThat(verify.err()).contains("rates.csv: changed while it was in use");
+        assertThat(verify.exitCode()).isEqualTo(ExitCode.BAD_USAGE_OR_INPUT);
+    }
+
+    @Test
+    @EnabledOnOs(OS.LINUX)
+    void anInputsNameIsTheSameInAnyLocale() throws Exception {
+        Files.writeString(Path.of(URI.create(input.toUri() + "z%C3%BCrich.csv")), "40");
+        Shell ran = inAProcess("LC_ALL=C idem reference echo.jar --input input --out out");
+        assertThat(ran.exitCode()).as(ran.output()).isZero();
+        assertThat(Files.readString(out.resolve("name.txt"))).isEqualTo("z\u00fcrich.csv");
+    }
+
+    @Test
+    void nothingThatARunWritesMayBecomeItsInput() throws IOException {
+        Files.writeString(input.resolve("rates.csv"), "40");
+        Path linked = Files.createDirectory(folder.resolve("linked"));
+        Files.createSymbolicLink(input.resolve("more"), linked);
+        for (List<Object> options : List.<List<Object>>of(
+                List.of("--out", input.resolve("a/b")),
+                List.of("--out", linked.resolve("out")),
+                List.of("--out", out, "--manifest", input.resolve("record")))) {
+            Invocation run =
+                    Invocation.of(Stream.concat(Stream.of("reference", jar, "--input", input), options.stream())
+                            .toArray());
+            assertThat(run.err()).contains("would become part of the input");
+            assertThat(run.exitCode()).isEqualTo(ExitCode.BAD_USAGE_OR_INPUT);
+        }
+        assertThat(input.toFile().list()).containsExactlyInAnyOrder("rates.csv", "more");
+    }
+
+    @Test
+    void aManifestCanGoIntoAPipe() throws Exception {
+        Shell ran = inAProcess("idem reference hello --out out --manifest /dev/stdout | cat");
+        assertThat(ran.output()).startsWith("idem-manifest 1").contains("hello is done");
+    }
+
+    @Test
+    @EnabledOnOs(OS.LINUX)
+    void anAnswerThatCanNotBeWrittenIsAFailure() throws Exception {
+        Shell ran = inAProcess("idem reference hello --out out >/dev/full");
+        assertThat(ran.output()).contains("can't write to standard output").hasLineCount(1);
+        assertThat(ran.exitCode()).isOne();
+    }
+
+    @Test
+    void anEarlierManifestDoesNotStayBesideTheResultsOfARunThatStops() throws IOException {
+        Path earlier = Files.writeString(folder.resolve("out.manifest"), "idem-manifest 1\n");
+        Files.writeString(input.resolve("overflow"), "");
+        assertThat(echo("reference").exitCode()).isOne();
+        assertThat(out.resolve("echo.txt")).exists();
+        assertThat(earlier).doesNotExist();
+    }
+
+    @Test
+    void aManifestCanNotWriteTheVerdict() throws IOException {
+        Files.writeString(input.resolve("halt"), "");
+        assertThat(echo("reference").err()).contains("told to? halt");
+        String forgery = "\\\\u001b[2J\\\\u000aidentical";
+        editManifest("(?m)^(program \\w+ )\\w+ .*", "$10 echo" + forgery);
+        editManifest("(?m)^(jdk|result|trouble|object) .*", "$0" + forgery);
+        Invocation verify = echo("verify");
+        assertThat(verify.exitCode()).isOne();
+        assertThat(verify.out() + verify.err()).doesNotContain("\u001b", "\nidentical");
+    }
+
+    @Test
+    void theSavedResultsOfARunThatWasStoppedByAnErrorAreConfirmed() throws IOException {
+        Path file = Files.writeString(input.resolve("overflow"), "");
+        assertThat(echo("reference").exitCode()).isOne();
+        // The reference writes no manifest when it is abandoned, so this is made from that of a run that ends.
+        Files.move(file, input.resolve("calm"));
+        assertThat(Invocation.of(
+                                "reference",
+                                jar,
+                                "--input",
+                                input,
+                                "--out",
+                                folder.resolve("calm"),
+                                "--manifest",
+                                folder.resolve("out.manifest"))
+                        .exitCode())
+                .isZero();
+        Files.move(input.resolve("calm"), file);
+        Files.delete(out.resolve("name.txt"));
+        editManifest("(?s)result \\w+ name.txt.*", "end\n");
+        editManifest("calm", "overflow");
+
+        Invocation verify = echo("verify");
+        assertThat(verify.exitCode()).as(verify.out() + verify.err()).isZero();
+        assertThat(verify.out()).startsWith("incomplete").doesNotContain("identical");
+        assertThat(Invocation.of("verify", jar, "--input", input, "--out", out, "--complete")
+                        .exitCode())
+                .isOne();
+    }
+
+    @Test
+    void aRecordFromWhichEveryResultIsWithheldIsNotConfirmed() throws IOException {
+        Files.writeString(input.resolve("rates.csv"), "40");
+        assertThat(echo("reference").exitCode()).isZero();
+        editManifest("(?s)result .*", "end\n");
+        Invocation verify = Invocation.of("verify", jar, "--input", input, "--manifest", out + ".manifest");
+        assertThat(verify.out()).contains("nothing to confirm");
+        assertThat(verify.exitCode()).isOne();
+    }
+
+    private Invocation echo(String command) {
+        return Invocation.of(command, jar, "--input", input, "--out", out);
+    }
+
+    private void editManifest(String pattern, String replacement) throws IOException {
+        Path manifest = folder.resolve("out.manifest");
+        Files.writeString(manifest, Files.readString(manifest).replaceAll(pattern, replacement));
+    }
+
+    private Shell inAProcess(String line) throws IOException, InterruptedException {
+        return Shell.run(
+                folder,
+                Map.of("CLASSPATH", System.getProperty("java.class.path"), "JDK", System.getProperty("java.home")),
+                "idem() { timeout 60 \"$JDK/bin/java\" -Xss8m -XX:-OmitStackTraceInFastThrow idem.cli.IdemCommand \"$@\"; }; "
+                        + line);
+    }
+}
