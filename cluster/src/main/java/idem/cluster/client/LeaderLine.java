@@ -38,6 +38,7 @@ final class LeaderLine {
     private volatile Consumer<String> onOverdue = why -> {
         throw new ClusterException(why);
     };
+    private volatile Consumer<ClusterStatus> onStatus = _ -> {};
     private Era era = Era.FIRST;
 
     LeaderLine(ClusterConfig config, Calls calls, Loop loop, Duration patience) {
@@ -51,10 +52,19 @@ final class LeaderLine {
         return directory;
     }
 
+    void onStatus(Consumer<ClusterStatus> listener) {
+        onStatus = listener;
+    }
+
+    void alsoAsk(List<Address> nodes) {
+        search.alsoAsk(nodes);
+    }
+
     ClusterStatus status() {
         ClusterStatus status = ask(new Request.Status(), Reply.Status.class).status();
         learn(status);
         search.votersAre(status.voters());
+        onStatus.accept(status);
         return status;
     }
 

@@ -4,6 +4,7 @@ import idem.cluster.client.AwakeDeadline;
 import idem.cluster.client.ClusterClient;
 import idem.cluster.client.ClusterException;
 import idem.cluster.ledger.NodeRecord;
+import idem.cluster.node.FolderFormat;
 import idem.cluster.node.Node;
 import idem.cluster.protocol.ClusterStatus;
 import idem.cluster.transport.Address;
@@ -118,6 +119,7 @@ public final class LocalCluster implements AutoCloseable {
             throws IOException, InterruptedException {
         List<String> failures = new ArrayList<>();
         try (var cluster = new LocalCluster(folder, false, options, Lifetime.DETACHED)) {
+            cluster.requireThisFormat();
             List<LocalNode> down = cluster.nodes.stream()
                     .filter(node -> node.process().isEmpty())
                     .toList();
@@ -220,6 +222,7 @@ public final class LocalCluster implements AutoCloseable {
 
     private LocalCluster startAll() throws IOException, InterruptedException {
         try {
+            requireThisFormat();
             foundOnce();
             launchAll(nodes.stream().filter(node -> node.process().isEmpty()).toList());
             awaitJoined(nodes, ClusterStatus::settled);
@@ -227,6 +230,15 @@ public final class LocalCluster implements AutoCloseable {
         } catch (IOException | InterruptedException | RuntimeException e) {
             close();
             throw e;
+        }
+    }
+
+    /** Looks at every folder before any node starts, so that none of them changes. */
+    private void requireThisFormat() throws IOException {
+        for (LocalNode node : nodes) {
+            if (Files.isReadable(node.data())) {
+                FolderFormat.require(node.data());
+            }
         }
     }
 
