@@ -13,8 +13,7 @@ import idem.cluster.client.ClusterClient;
 import idem.cluster.client.Inspection;
 import idem.cluster.protocol.RunStatus;
 import idem.engine.run.SavedResult;
-import idem.engine.wire.RecordCodec;
-import idem.verifier.outcome.Outcome;
+import idem.engine.run.StoredOutcome;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -72,7 +71,7 @@ final class DashboardRoutes implements Function<String, Response> {
                 run.identity(),
                 _ -> Optional.ofNullable(run.outcome())
                         .flatMap(client::fetchUnlessGone)
-                        .map(bytes -> new Ending(RecordCodec.of(Outcome.class).decode(bytes)).json())
+                        .map(bytes -> new Ending(StoredOutcome.decode(bytes)).json())
                         .orElse(null));
         return new Json()
                 .put(

@@ -14,7 +14,7 @@ import idem.cluster.recovery.FoundRun;
 import idem.engine.ports.BlobRef;
 import idem.engine.run.Phase;
 import idem.engine.run.SavedResult;
-import idem.engine.wire.RecordCodec;
+import idem.engine.run.StoredOutcome;
 import idem.verifier.outcome.Outcome;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -139,7 +139,7 @@ final class ResultsCommand extends Subcommand {
                 .flatMap(stop -> stop.error().isEmpty()
                         ? Optional.ofNullable(stop.outcome())
                                 .flatMap(folders::read)
-                                .map(RecordCodec.of(Outcome.class)::decode)
+                                .map(StoredOutcome::decode)
                                 .filter(outcome -> !outcome.succeeded())
                                 .map(outcome -> outcome.report().getFirst())
                         : Optional.of(stop.error()))
@@ -156,7 +156,7 @@ final class ResultsCommand extends Subcommand {
         manifest.save(() -> {
             Optional<InputHashes> inputs = source.apply(origin.inputs()).map(InputHashes.CODEC::decode);
             Optional<Outcome> account =
-                    Optional.ofNullable(outcome).flatMap(source).map(RecordCodec.of(Outcome.class)::decode);
+                    Optional.ofNullable(outcome).flatMap(source).map(StoredOutcome::decode);
             if (inputs.isEmpty()) {
                 stderr().println("warning: the hashes of the run's input were not found, so the manifest lacks them");
             }

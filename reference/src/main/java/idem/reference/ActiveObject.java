@@ -11,6 +11,7 @@ import idem.api.spi.NamedFuture;
 import idem.api.spi.Ready;
 import idem.verifier.outcome.Failure;
 import idem.verifier.outcome.History;
+import idem.verifier.outcome.Thrown;
 import idem.verifier.outcome.Wait;
 import idem.verifier.program.ObjectIds;
 import idem.verifier.program.WiredActivity;
@@ -57,6 +58,10 @@ final class ActiveObject extends WiredActivity {
     private @Nullable Object @Nullable [] statics;
     private @Nullable Sleep sleep;
     private @Nullable Failure failure;
+
+    /** Whether it is a child that may be left with requests unserved, until the sender that it has named sends one. */
+    private boolean troubled;
+
     private long futuresAsked;
     private long childrenSpawned;
     private int identitiesGiven;
@@ -95,6 +100,10 @@ final class ActiveObject extends WiredActivity {
                 state = callOrHalt("constructor", () -> Objects.requireNonNull(constructor.get(), ""));
             }
             for (Request request; (request = mailbox.next(this::chooseLane, this::start)) != null; ) {
+                if (troubled) {
+                    troubled = false;
+                    run.troubledChildren.remove(this);
+                }
                 serve(request);
             }
             run.motion.pause();
@@ -117,7 +126,8 @@ final class ActiveObject extends WiredActivity {
             return null;
         }
         Lane lane = laneFrom(sender);
-        if (ObjectIds.isChild(address.id()) && !mailbox.lanes().contains(lane)) {
+        if (ObjectIds.isChild(address.id()) && (!mailbox.lanes().contains(lane) || mailbox.hasFromSelf())) {
+            troubled = true;
             run.troubledChildren.add(this);
         }
         return lane;
@@ -139,6 +149,11 @@ final class ActiveObject extends WiredActivity {
         while (request == null && (request = lane.poll(this::wake)) == null) {
             sleep(lane::describeWait);
         }
+        serveOnTop(request);
+    }
+
+    /** {@link Exceptions#location} looks for this frame. */
+    private void serveOnTop(Request request) {
         serve(request);
     }
 
@@ -166,7 +181,10 @@ final class ActiveObject extends WiredActivity {
             if (promise == null) {
                 throw halt(method.getName(), thrown);
             }
-            reply = Encoder.failure(Exceptions.summary(thrown));
+            RequestFailedException failed = Exceptions.summary(thrown);
+            run.threw(Thrown.byRequest(
+                    id(), name(), method.getName(), String.valueOf(failed.getMessage()), Exceptions.location(thrown)));
+            reply = Encoder.failure(failed);
         }
         chronicle.replied(reply);
         promise.fill(reply);
@@ -291,7 +309,7 @@ final class ActiveObject extends WiredActivity {
             throw Misuse.futureForTask();
         }
         Promise<?> promise = new Promise<>(address.id(), futuresAsked++, "Idem", "task");
-        new Task((Function<@Nullable Object, ?>) function, words, promise).start(run.motion, name());
+        new Task((Function<@Nullable Object, ?>) function, words, promise).start(run, name());
         return promise;
     }
 

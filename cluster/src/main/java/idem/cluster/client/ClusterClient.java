@@ -20,8 +20,8 @@ import idem.engine.ports.BlobRef;
 import idem.engine.run.Phase;
 import idem.engine.run.RunState;
 import idem.engine.run.SavedResult;
+import idem.engine.run.StoredOutcome;
 import idem.engine.trace.RunTrace;
-import idem.engine.wire.RecordCodec;
 import idem.verifier.outcome.Outcome;
 import idem.verifier.program.CheckedProgram;
 import java.io.IOException;
@@ -263,7 +263,7 @@ public final class ClusterClient implements AutoCloseable {
         if (outcome == null) {
             throw new ClusterException("run " + run.id() + " has no outcome, since it has not finished");
         }
-        return RecordCodec.of(Outcome.class).decode(fetch(outcome));
+        return StoredOutcome.decode(fetch(outcome));
     }
 
     /** Fetches the SHA-256 of each of a run's input files, by its name. */

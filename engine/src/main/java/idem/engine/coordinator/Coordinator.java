@@ -62,6 +62,7 @@ public final class Coordinator {
     private final Handovers handovers;
     private final Lending lending;
     private final Standbys standbys;
+    private final SaveReceipts receipts;
     private final OutcomeCollector outcomes = new OutcomeCollector();
     private final Outage outage = new Outage();
     private List<Member> live = List.of();
@@ -90,11 +91,17 @@ public final class Coordinator {
         this.propose = propose;
         this.nanoClock = nanoClock;
         handovers = new Handovers(network);
+        receipts = new SaveReceipts(network);
         long nowNs = nanoClock.getAsLong();
         standbys = new Standbys(network, nowNs);
         scheduler = new CheckpointScheduler(nowNs);
         lending = new Lending(nowNs);
         runningSinceNs = nowNs;
+    }
+
+    /** As {@link #update(RunState, List, List)}, where no node is absent. */
+    public void update(RunState state, List<Member> members) {
+        update(state, members, List.of());
     }
 
     /**
@@ -103,6 +110,7 @@ public final class Coordinator {
      * @param absent the nodes that are not live, but may return
      */
     public synchronized void update(RunState state, List<Member> members, List<Member> absent) {
+        receipts.see(state.results());
         if (state.phase() != Phase.RUNNING) {
             known = null;
             return;
@@ -124,6 +132,10 @@ public final class Coordinator {
             Rebalancer rebalancer = known == null
                     ? new Rebalancer(state.line(), course.shards().size(), live, nanoClock.getAsLong())
                     : known.rebalancer;
+            if (course.committed() != termination.epoch()) {
+                // An epoch that was counted may have ended in a rollback, after which the same counts prove nothing.
+                termination = TerminationDetector.UNKNOWN;
+            }
             known = new Known(state, new OpenEpoch(course), new Views(state, live), course.nodes(), rebalancer);
             checkpointWanted = false;
             announce(known, previous);
@@ -358,10 +370,9 @@ public final class Coordinator {
             scheduler.completed(nanoClock.getAsLong(), now.epoch.longestSnapshotNs(), busy.getMax());
         }
         RunCommand.Verdict verdict = termination.verdict();
-        RunCommand command = verdict == RunCommand.Verdict.ENDED
-                        && termination.census().imbalance() != 0
-                ? new RunCommand.Fail("at the end, what objects had sent differed from what was received: a"
-                        + " replay went another way, so the program or a machine is not deterministic")
+        String fault = verdict == RunCommand.Verdict.ENDED ? termination.audit(receipts.saved()) : null;
+        RunCommand command = fault != null
+                ? new RunCommand.Fail(fault)
                 : new RunCommand.Commit(
                         epoch,
                         checkpoints.stream().map(Report.Checkpoint::layer).toList(),
@@ -393,8 +404,7 @@ public final class Coordinator {
     }
 
     private void startAfresh(Known now, int shard, int incarnation) {
-        List<ShardRecord> shards = now.state.course().shards();
-        if (!admitted().isEmpty() && shards.get(shard).owner().incarnation() == incarnation) {
+        if (!admitted().isEmpty() && now.state.course().isCurrent(shard, incarnation)) {
             move(now.state.course(), movesOf(now.rebalancer.deal(admitted()), RunCommand.Cause.LOST_CHECKPOINT));
         }
     }
@@ -437,12 +447,11 @@ public final class Coordinator {
     private void save(int node, Report.Published published) {
         var command = new RunCommand.Save(
                 published.shard(), published.incarnation(), published.results(), published.traces());
-        // If the command had no effect, this copy of the shard is fenced off, and what it believes doesn't matter.
-        var saved = new Direction.Saved(
-                published.shard(),
-                published.incarnation(),
-                published.results().getLast().name());
-        var _ = propose.apply(command).thenRun(() -> network.toHost(node, saved.toPacket()));
+        var _ = propose.apply(command).thenRun(() -> {
+            synchronized (this) {
+                receipts.applied(node, published);
+            }
+        });
     }
 
     /** Makes one decision at a time. One that fails is made again from newer facts, or prompted again by a host. */

@@ -1,5 +1,6 @@
 package idem.engine.frames;
 
+import idem.verifier.runtime.Exceptions;
 import java.util.Arrays;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -15,6 +16,10 @@ import org.jspecify.annotations.Nullable;
  * </pre>
  */
 public final class Continuation {
+    private static final int MOST_KEPT_SLOTS = 4096;
+    private static final long[] NO_WORDS = {};
+    private static final Object[] NO_REFERENCES = {};
+
     private long[] words;
     private int wordCount;
     private @Nullable Object[] references;
@@ -25,10 +30,10 @@ public final class Continuation {
         references = new Object[referenceCapacity];
     }
 
-    /** {@return where the innermost frame stopped, such as {@code Book.java:12}} */
+    /** {@return where the innermost frame stopped, such as {@code Book.java:12}, or the empty string} */
     public String location() {
         String method = (String) Objects.requireNonNull(references[referenceCount - 1]);
-        return ResumePoints.sourceFile(method) + ":" + (words[wordCount - 1] >> 32);
+        return Exceptions.location(ResumePoints.sourceFile(method), (int) (words[wordCount - 1] >> 32));
     }
 
     /** {@return about how much of a stack these frames would fill} */
@@ -38,6 +43,16 @@ public final class Continuation {
 
     boolean isEmpty() {
         return wordCount == 0;
+    }
+
+    /** Drops any frames, and the room that a deep stack needed. It allocates nothing, since the heap may be full. */
+    void clear() {
+        if (wordCount + referenceCount > 0 || words.length + references.length > MOST_KEPT_SLOTS) {
+            words = NO_WORDS;
+            wordCount = 0;
+            references = NO_REFERENCES;
+            referenceCount = 0;
+        }
     }
 
     void pushWord(long word) {

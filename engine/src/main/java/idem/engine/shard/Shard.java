@@ -30,6 +30,7 @@ import idem.engine.ports.SharedBytes;
 import idem.engine.protocol.Census;
 import idem.engine.protocol.Direction;
 import idem.engine.protocol.Report;
+import idem.engine.run.Owner;
 import idem.engine.run.Progress;
 import idem.engine.scheduling.Demand;
 import idem.engine.scheduling.Work;
@@ -54,9 +55,11 @@ import idem.engine.trace.Tracer;
 import idem.engine.trace.WaitKind;
 import idem.engine.wire.PacketKind;
 import idem.engine.wire.WordCursor;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -96,6 +99,7 @@ public final class Shard {
     private volatile Occupation.Stage stage = Occupation.Stage.MESSAGES;
     private volatile long moveStallNs;
     private Direction.Standing standing;
+    private List<Owner> owners;
     private boolean inTasks;
     private long enteredNs;
     /** In all, the time that went on what had come, before a slice or without one. */
@@ -117,6 +121,7 @@ public final class Shard {
         this.driver = driver;
         LoadedProgram program = world.program();
         standing = outlook.standing();
+        owners = outlook.owners();
         tracer = new Tracer(world.trace(), program, driver.birth(), this::latestObject);
         links = new Links(
                 index,
@@ -126,7 +131,7 @@ public final class Shard {
                 world.pages(),
                 world.trace().clock(),
                 world.nanoClock());
-        subscriptions = new Subscriptions(index, world.relay(), tracer, world.nanoClock());
+        subscriptions = new Subscriptions(index, world.relay(), tracer, world.nanoClock(), driver::isDismissed);
         futures = new FutureTable(program.values(), id -> program.shardOf(id) == index, subscriptions, this::await);
         dispatch = new Dispatch(index, links, tracer);
         gauge = new LoadGauge(index, links::takeTraffic, world.nanoClock().getAsLong());
@@ -138,7 +143,7 @@ public final class Shard {
         post.tell(population);
         int incarnation = outlook.owners().get(index).incarnation();
         results = new Results(index, incarnation, world, driver, tracer);
-        tasks = new TaskQueue(futures);
+        tasks = new TaskQueue(futures, population::taskThrew);
         taskRunner = world.newTaskRunner(tasks, this::isSliceOver);
         services = new Services(population, tasks, results::add);
         server = new Server(
@@ -181,6 +186,8 @@ public final class Shard {
         interims.observe(0, layers.get(in.chain().length() - 1).lengthBytes());
         meter.inherit(replayNs);
         begin();
+        // Any home may have gone back with it.
+        tellOfSightings(_ -> true);
     }
 
     public void enter() {
@@ -225,6 +232,7 @@ public final class Shard {
             if (checkpoints.close(next.committed())) {
                 links.commit();
                 subscriptions.commit(next.committed(), futures);
+                futures.sightings().commit();
                 sweeper.commit();
                 population.commit();
                 meter.commit();
@@ -232,6 +240,10 @@ public final class Shard {
             }
             links.follow(outlook.owners());
             post.allowSlack(next.slackWords());
+            if (!outlook.owners().equals(owners)) {
+                tellOfSightings(home -> !outlook.owners().get(home).equals(owners.get(home)));
+                owners = outlook.owners();
+            }
         }
         standing = next;
     }
@@ -532,6 +544,8 @@ public final class Shard {
     private void checkpoint(int epoch) {
         long startNs = world.nanoClock().getAsLong();
         tracer.begin(WaitKind.CHECKPOINT, startNs);
+        tellOfSightings(_ -> false);
+        futures.sightings().checkpoint();
         dispatch.flush();
         links.flush();
         subscriptions.checkpoint(futures);
@@ -546,7 +560,11 @@ public final class Shard {
         sweeper.checkpoint(population::isAlive);
 
         var census = new Census(
-                activity(), population.awake() + tasks.size() + results.unsaved(), population.held(), post.imbalance());
+                activity(),
+                population.awake() + tasks.size() + results.unsaved(),
+                population.held(),
+                post.imbalance(),
+                results.published());
         long endNs = world.nanoClock().getAsLong();
         Report.Usage usage = meter.checkpoint(endNs, endNs - startNs, image.heapBytes(), remotePackets());
         enteredNs = endNs;
@@ -611,6 +629,12 @@ public final class Shard {
         List<FutureName> own =
                 links.unsettledInFlight(epoch).stream().filter(this::isHomeOf).toList();
         Pin.covering(own, epoch, _ -> false).forEach(subscriptions::pin);
+    }
+
+    private void tellOfSightings(IntPredicate hasRestarted) {
+        var homes = new BitSet();
+        IntStream.range(0, owners.size()).filter(hasRestarted).forEach(homes::set);
+        futures.sightings().tell(homes, world.program()::shardOf, dispatch::sighting);
     }
 
     private boolean isHomeOf(FutureName name) {
