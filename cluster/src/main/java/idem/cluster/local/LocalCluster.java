@@ -1,5 +1,6 @@
 package idem.cluster.local;
 
+import idem.cluster.transport.Era;
 import idem.cluster.client.AwakeDeadline;
 import idem.cluster.client.ClusterClient;
 import idem.cluster.client.ClusterException;
@@ -289,7 +290,8 @@ public final class LocalCluster implements AutoCloseable {
     private void awaitJoined(List<LocalNode> awaited, Predicate<ClusterStatus> ready)
             throws IOException, InterruptedException {
         AwakeDeadline deadline = new AwakeDeadline(START_TIMEOUT);
-        try (ClusterClient client = ClusterClient.connect(config, Duration.ofSeconds(1))) {
+        // Data folders from before a recovery must come up too, so that they can be recovered again.
+        try (ClusterClient client = ClusterClient.connect(config.in(Era.FIRST), Duration.ofSeconds(1))) {
             while (!haveJoined(awaited, ready, client)) {
                 pauseUnlessLate(deadline, "the " + awaited.size() + " nodes did not all join");
                 // Each answer lists every node.

@@ -262,10 +262,11 @@ public final class Membership {
             if (!later.stamp().isAfter(held.stamp())) {
                 return;
             }
+            // A view of this history may be behind the mark only if its own leader has since given that.
             Mark mark = seats.mark().get();
             if (later.includes(mark)) {
                 seats.mark().raise(later.mark());
-            } else if (later.stamp().version() >= mark.version()) {
+            } else if (later.stamp().version() >= mark.version() || later.leader().term() != mark.log().term()) {
                 // The view is of another history, or this node has missed many leaders. Only the leader can tell.
                 joiner.seek();
                 return;
