@@ -317,7 +317,7 @@ final class ActiveObject extends WiredActivity {
             run.troubledChildren.add(this);
         }
         run.motion.pause();
-        wakeUps.acquireUninterruptibly();
+        VirtualThreads.block(wakeUps::acquireUninterruptibly);
         if (isChild) {
             run.troubledChildren.remove(this);
         }
@@ -332,7 +332,7 @@ final class ActiveObject extends WiredActivity {
     private void step() {
         jitter.step();
         while (run.motion.isAborted()) {
-            LockSupport.park();
+            VirtualThreads.block(LockSupport::park);
         }
     }
 

@@ -32,9 +32,13 @@ final class Jitter {
             return;
         }
         if (random.nextInt(STEPS_PER_NAP) == 0) {
-            LockSupport.parkNanos(random.nextInt(MAX_NAP_NS));
+            nap(random.nextInt(MAX_NAP_NS));
         } else if (random.nextInt(STEPS_PER_YIELD) == 0) {
-            LockSupport.parkNanos(1);
+            nap(1);
         }
+    }
+
+    private static void nap(long lengthNs) {
+        VirtualThreads.block(() -> LockSupport.parkNanos(lengthNs));
     }
 }

@@ -2,6 +2,7 @@ package idem.reference;
 
 import idem.verifier.heap.RawFields;
 import idem.verifier.program.Stacks;
+import java.lang.invoke.MethodHandle;
 import java.lang.invoke.MethodHandles.Lookup;
 import java.lang.invoke.MethodType;
 import java.util.concurrent.Executor;
@@ -14,10 +15,59 @@ import java.util.concurrent.ThreadFactory;
  * theirs from -Xss. The JDK has no public way to choose the carriers, nor the stack of a pool's worker.
  */
 final class VirtualThreads {
-    static final ThreadFactory FACTORY = carriedBy(
-            new ForkJoinPool(Runtime.getRuntime().availableProcessors(), VirtualThreads::newCarrier, null, true));
+    private static final ForkJoinPool CARRIERS =
+            new ForkJoinPool(Runtime.getRuntime().availableProcessors(), VirtualThreads::newCarrier, null, true);
+    private static final MethodHandle PIN = ofContinuation("pin");
+    private static final MethodHandle UNPIN = ofContinuation("unpin");
+
+    static final ThreadFactory FACTORY = carriedBy(CARRIERS);
 
     private VirtualThreads() {}
+
+    /**
+     * Runs something that parks, and that may be run again if parking fails. A parked thread's stack goes to the heap, and
+     * G1 takes none that fills half a region. Such a thread keeps its carrier instead, and the pool gets another meanwhile.
+     */
+    static void block(Runnable parking) {
+        try {
+            parking.run();
+        } catch (StackOverflowError e) {
+            if (!"Humongous stack chunk".equals(e.getMessage())) {
+                throw e;
+            }
+            addCarriers(1);
+            // The pool starts a thread only when it is given work.
+            CARRIERS.execute(() -> {});
+            invoke(PIN);
+            try {
+                parking.run();
+            } finally {
+                invoke(UNPIN);
+                addCarriers(-1);
+            }
+        }
+    }
+
+    private static synchronized void addCarriers(int count) {
+        CARRIERS.setParallelism(CARRIERS.getParallelism() + count);
+    }
+
+    private static MethodHandle ofContinuation(String name) {
+        try {
+            return RawFields.trustedLookup()
+                    .findStatic(Class.forName("jdk.internal.vm.Continuation"), name, MethodType.methodType(void.class));
+        } catch (ReflectiveOperationException e) {
+            throw new LinkageError("this JDK can't keep a virtual thread on its carrier", e);
+        }
+    }
+
+    private static void invoke(MethodHandle method) {
+        try {
+            method.invokeExact();
+        } catch (Throwable e) {
+            throw new LinkageError("this JDK can't keep a virtual thread on its carrier", e);
+        }
+    }
 
     private static ThreadFactory carriedBy(Executor carriers) {
         try {
