@@ -8,14 +8,17 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collections;
-import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.jar.Attributes;
 import java.util.jar.JarFile;
 import java.util.jar.Manifest;
+import java.util.stream.Stream;
 import java.util.zip.CRC32;
 import java.util.zip.ZipEntry;
 import java.util.zip.ZipFile;
@@ -31,9 +34,10 @@ final class ProgramJar {
     private static final int MAX_CLASS_BYTES = 16 << 20;
     private static final int MAX_ENTRIES = 500_000;
     private static final int MAX_NESTING = 4;
+    private static final String VERSIONS = "META-INF/versions/";
 
-    private final Map<String, byte[]> classFiles = new HashMap<>();
-    private final List<String> ownClasses = new ArrayList<>();
+    private final Map<String, byte[]> classFiles = new LinkedHashMap<>();
+    private final Set<String> ownClasses = new LinkedHashSet<>();
     private final Set<Path> visited = new HashSet<>();
     private Attributes attributes = new Attributes();
     private int unpackedBytes;
@@ -67,7 +71,15 @@ final class ProgramJar {
 
     /** Returns the paths of the class files that are in the jar itself, rather than in a library. */
     List<String> ownClasses() {
-        return ownClasses;
+        return List.copyOf(ownClasses);
+    }
+
+    /** Tells whether a class is in another jar, or in a package that the manifest names as a library's. */
+    boolean isLibrary(String path) {
+        String packages = Objects.requireNonNullElse(attribute("Idem-Libraries"), "");
+        return !ownClasses.contains(path)
+                || Stream.of(packages.trim().split("[ ,]+", -1))
+                        .anyMatch(name -> path.startsWith(name.replace('.', '/') + "/"));
     }
 
     @Nullable
@@ -81,6 +93,7 @@ final class ProgramJar {
             return List.of();
         }
         Attributes manifest = new Attributes();
+        Map<String, byte[]> classes = new LinkedHashMap<>();
         List<byte[]> nested = new ArrayList<>();
         try (ZipFile zip = new ZipFile(jar.toFile())) {
             for (ZipEntry entry : Collections.list(zip.entries())) {
@@ -94,12 +107,14 @@ final class ProgramJar {
                     manifest = new Manifest(new ByteArrayInputStream(bytes)).getMainAttributes();
                 } else if (!isClass(path)) {
                     nested.add(bytes);
-                } else if (classFiles.putIfAbsent(path, bytes) == null && own) {
-                    ownClasses.add(path);
+                } else {
+                    classes.putIfAbsent(path, bytes);
                 }
             }
         }
+        add(classes, manifest);
         if (own) {
+            ownClasses.addAll(classFiles.keySet());
             attributes = manifest;
         }
         for (byte[] library : nested) {
@@ -112,17 +127,47 @@ final class ProgramJar {
         if (depth > MAX_NESTING) {
             throw new IOException("jars are nested more than " + MAX_NESTING + " deep");
         }
+        Attributes manifest = new Attributes();
+        Map<String, byte[]> classes = new LinkedHashMap<>();
+        List<byte[]> nested = new ArrayList<>();
         try (ZipInputStream zip = new ZipInputStream(new ByteArrayInputStream(jar))) {
             for (ZipEntry entry = zip.getNextEntry(); entry != null; entry = zip.getNextEntry()) {
                 // Even an entry of no interest is inflated on the way to the next, so it counts against the limits.
                 byte[] bytes = unpack(entry, zip);
                 if (isClass(entry.getName())) {
-                    classFiles.putIfAbsent(entry.getName(), bytes);
+                    classes.putIfAbsent(entry.getName(), bytes);
                 } else if (entry.getName().endsWith(".jar")) {
-                    readNested(bytes, depth + 1);
+                    nested.add(bytes);
+                } else if (entry.getName().equalsIgnoreCase(JarFile.MANIFEST_NAME)) {
+                    manifest = new Manifest(new ByteArrayInputStream(bytes)).getMainAttributes();
                 }
             }
         }
+        add(classes, manifest);
+        for (byte[] library : nested) {
+            readNested(library, depth + 1);
+        }
+    }
+
+    /** Adds one jar's classes. Of a multi-release jar's, it takes the versions that Java would. */
+    private void add(Map<String, byte[]> classes, Attributes manifest) {
+        if (Boolean.parseBoolean(manifest.getValue(Attributes.Name.MULTI_RELEASE))) {
+            for (int release = Runtime.version().feature();
+                    release >= JarFile.baseVersion().feature();
+                    release--) {
+                String folder = VERSIONS + release + "/";
+                classes.forEach((path, bytes) -> {
+                    if (path.startsWith(folder)) {
+                        classFiles.putIfAbsent(path.substring(folder.length()), bytes);
+                    }
+                });
+            }
+        }
+        classes.forEach((path, bytes) -> {
+            if (!path.startsWith(VERSIONS)) {
+                classFiles.putIfAbsent(path, bytes);
+            }
+        });
     }
 
     private byte[] unpack(ZipEntry entry, InputStream in) throws IOException {
@@ -159,6 +204,6 @@ final class ProgramJar {
     }
 
     private static boolean isClass(String path) {
-        return path.endsWith(".class") && !path.startsWith("META-INF/");
+        return path.endsWith(".class") && (!path.startsWith("META-INF/") || path.startsWith(VERSIONS));
     }
 }

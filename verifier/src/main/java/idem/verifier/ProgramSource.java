@@ -3,16 +3,26 @@ package idem.verifier;
 import idem.api.Program;
 import java.io.IOException;
 import java.io.InputStream;
+import java.net.URL;
 import java.nio.file.Path;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** The class files of a program that has not been checked yet. None of its code has run. */
 public final class ProgramSource {
     private final String entryClass;
     private final Function<String, byte @Nullable []> classFilesByPath;
+    private final Predicate<String> isLibraryByPath;
+    private final Map<String, Boolean> libraries = new ConcurrentHashMap<>();
 
-    private ProgramSource(String entryClass, Function<String, byte @Nullable []> classFilesByPath) {
+    private ProgramSource(
+            String entryClass,
+            Function<String, byte @Nullable []> classFilesByPath,
+            Predicate<String> isLibraryByPath) {
+        this.isLibraryByPath = isLibraryByPath;
         this.entryClass = entryClass;
         this.classFilesByPath = classFilesByPath;
     }
@@ -24,7 +34,7 @@ public final class ProgramSource {
      */
     public static ProgramSource ofJar(Path jar) {
         ProgramJar contents = ProgramJar.read(jar);
-        return new ProgramSource(EntryPoint.find(jar, contents), contents::classFile);
+        return new ProgramSource(EntryPoint.find(jar, contents), contents::classFile, contents::isLibrary);
     }
 
     /**
@@ -35,18 +45,36 @@ public final class ProgramSource {
      */
     public static ProgramSource ofJar(Path jar, String name) {
         ProgramJar contents = ProgramJar.read(jar);
-        return new ProgramSource(EntryPoint.named(name, jar, contents), contents::classFile);
+        return new ProgramSource(EntryPoint.named(name, jar, contents), contents::classFile, contents::isLibrary);
     }
 
-    /** Reads class files through the loader of {@code program}. The classes that it has loaded are not used. */
+    /**
+     * Reads class files through the loader of {@code program}. The classes that it has loaded are not used. Those that lie
+     * with it are its own: in the same jar, or in any folder if it is in one.
+     */
     public static ProgramSource ofClass(Class<? extends Program> program) {
-        return new ProgramSource(program.getName(), path -> {
+        String home = homeOf(program.getName().replace('.', '/') + ".class", program.getClassLoader());
+        Function<String, byte @Nullable []> classFiles = path -> {
             try (InputStream in = program.getClassLoader().getResourceAsStream(path)) {
                 return in == null ? null : in.readAllBytes();
             } catch (IOException e) {
                 throw new BadProgramException("can't read " + path + ": " + e.getMessage(), e);
             }
-        });
+        };
+        return new ProgramSource(
+                program.getName(),
+                classFiles,
+                path -> !homeOf(path, program.getClassLoader()).equals(home));
+    }
+
+    /** {@return the jar that holds a file, or else the kind of its location} */
+    private static String homeOf(String path, ClassLoader loader) {
+        URL location = loader.getResource(path);
+        if (location == null) {
+            return "";
+        }
+        int endOfJar = location.getPath().lastIndexOf("!/");
+        return endOfJar < 0 ? location.getProtocol() : location.getPath().substring(0, endOfJar);
     }
 
     /** Returns the binary name of the class that implements {@link Program}. */
@@ -64,5 +92,10 @@ public final class ProgramSource {
         return ProgramLoader.isProvided(name.replace('/', '.'))
                 ? null
                 : classFilesByPath.apply(name.replace('.', '/') + ".class");
+    }
+
+    /** Tells whether a class, given by its internal name, came as part of a library. */
+    boolean isPackedAsLibrary(String name) {
+        return libraries.computeIfAbsent(name + ".class", isLibraryByPath::test);
     }
 }

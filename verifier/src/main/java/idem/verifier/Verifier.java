@@ -23,6 +23,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.SortedMap;
 
 /** The determinism check, from a program's class files to its wired objects. It has no off switch. */
 public final class Verifier {
@@ -66,7 +67,7 @@ public final class Verifier {
     }
 
     private CheckedProgram checkAll() {
-        CheckedCode code = CodeCheck.check(source.entryClass(), source::classFile);
+        CheckedCode code = CodeCheck.check(source.entryClass(), source::classFile, source::isPackedAsLibrary);
         codeRefusals = code.refusals();
         if (!code.loadable()) {
             throw new RefusedException(codeRefusals);
@@ -97,7 +98,7 @@ public final class Verifier {
         code.classes().keySet().stream()
                 .map(source::classFile)
                 .filter(Objects::nonNull)
-                .forEach(spawns::judge);
+                .forEach(classFile -> spawns.judge(classFile, code::reaches));
         Senders senders = new Senders(run.nodes());
         List<Refusal> refusals = new ArrayList<>(codeRefusals);
         refusals.addAll(run.refusals());
@@ -113,14 +114,12 @@ public final class Verifier {
                     node.name(), node.type(), node.state(), node.statics(), senders.of(objects.size())));
         }
         confinement.enter("making the code suspendable");
+        SortedMap<String, byte[]> suspendable = Suspendable.transform(code.classes());
+        // Only nodes run these, and the JVM's verdict on them must not wait until then.
+        ProgramLoader trial = new ProgramLoader(suspendable);
+        suspendable.keySet().forEach(name -> verify(name, trial));
         return new CheckedProgram(
-                code.classes(),
-                Suspendable.transform(code.classes()),
-                loader,
-                statics,
-                objects,
-                run.requests(),
-                code.warnings());
+                code.classes(), suspendable, loader, statics, objects, run.requests(), code.warnings());
     }
 
     /** Has the JVM verify a class now, so that no code runs in a program of which any part is malformed. */

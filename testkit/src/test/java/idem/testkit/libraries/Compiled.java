@@ -10,6 +10,7 @@ import idem.verifier.MemoryInput;
 import idem.verifier.ProgramSource;
 import idem.verifier.Verifier;
 import idem.verifier.program.CheckedProgram;
+import idem.verifier.refusal.RefusedException;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
@@ -23,11 +24,16 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
+import java.util.function.Consumer;
+import java.util.jar.JarFile;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import java.util.zip.ZipEntry;
 import java.util.zip.ZipOutputStream;
 import javax.tools.ToolProvider;
+import org.objectweb.asm.ClassReader;
+import org.objectweb.asm.ClassWriter;
+import org.objectweb.asm.tree.ClassNode;
 
 /**
  * A program that a test gives as source, for cases that need several packages, jars or a patched class. Its entry is
@@ -66,6 +72,34 @@ final class Compiled {
         entries.keySet().removeAll(library.keySet());
         entries.put("lib/library.jar", zip(library));
         return this;
+    }
+
+    /** Changes a class as no compiler would. */
+    Compiled patch(String name, Consumer<ClassNode> change) {
+        ClassNode type = new ClassNode();
+        new ClassReader(entries.get(name + ".class")).accept(type, 0);
+        change.accept(type);
+        ClassWriter writer = new ClassWriter(ClassWriter.COMPUTE_MAXS);
+        type.accept(writer);
+        entries.put(name + ".class", writer.toByteArray());
+        return this;
+    }
+
+    Compiled withManifest(String attribute) {
+        entries.put(JarFile.MANIFEST_NAME, ("Manifest-Version: 1.0\n" + attribute + "\n").getBytes(UTF_8));
+        return this;
+    }
+
+    /** {@return the code and place of each refusal} */
+    List<String> refusals() {
+        try {
+            check();
+            return List.of();
+        } catch (RefusedException refused) {
+            return refused.refusals().stream()
+                    .map(refusal -> refusal.code().label() + " " + refusal.location())
+                    .toList();
+        }
     }
 
     CheckedProgram check() {

@@ -15,10 +15,13 @@ import idem.verifier.rewrite.Rewriter;
 import idem.verifier.rewrite.SharedReads;
 import idem.verifier.rewrite.StaticAccess;
 import idem.verifier.rewrite.WaitGuards;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.objectweb.asm.ClassTooLargeException;
 import org.objectweb.asm.MethodTooLargeException;
@@ -27,10 +30,14 @@ import org.objectweb.asm.tree.MethodInsnNode;
 
 /** Checks and rewrites the bytecode that a program can reach. The rules are in {@code docs/determinism.md}. */
 public final class CodeCheck {
+    private static final String IF_A_LIBRARY =
+            " If this is a library's code, name its package in the manifest's Idem-Libraries.";
+
     private final Function<String, byte @Nullable []> classBytes;
     private final Hierarchy hierarchy;
     private final Findings findings = new Findings();
     private final SortedMap<String, byte[]> rewritten = new TreeMap<>();
+    private final Set<String> reached = new HashSet<>();
 
     private CodeCheck(Function<String, byte @Nullable []> classBytes) {
         this.classBytes = classBytes;
@@ -38,15 +45,22 @@ public final class CodeCheck {
     }
 
     /**
-     * Checks a program without running any of it.
+     * Checks a program without running any of it. Its only libraries are those that Idem knows by their packages.
      *
      * @param entryClass the binary name of the class that implements {@link idem.api.Program}
      * @param classBytes gives the class file for a binary name such as {@code a.B$C}, or null if the jar has none
      */
     public static CheckedCode check(String entryClass, Function<String, byte @Nullable []> classBytes) {
+        return check(entryClass, classBytes, _ -> false);
+    }
+
+    /** Does the same, and is told by internal name which other classes came as part of a library. */
+    public static CheckedCode check(
+            String entryClass, Function<String, byte @Nullable []> classBytes, Predicate<String> isPackedAsLibrary) {
         CodeCheck check = new CodeCheck(classBytes);
+        String entry = entryClass.replace('.', '/');
         try {
-            check.run(entryClass.replace('.', '/'));
+            check.run(entry, new Libraries(entry, isPackedAsLibrary));
         } catch (MalformedClassException e) {
             check.refuseMalformed(e.className(), String.valueOf(e.getMessage()));
         } catch (MethodTooLargeException e) {
@@ -57,21 +71,26 @@ public final class CodeCheck {
             // ASM does not validate what it parses, so a corrupt descriptor or attribute fails wherever it is used.
             check.refuseMalformed(entryClass, "it, or a class that it uses, is corrupt (" + e + ")");
         }
-        return new CheckedCode(check.findings.refusals(), check.findings.warnings(), check.rewritten);
+        return new CheckedCode(check.findings.refusals(), check.findings.warnings(), check.rewritten, check.reached);
     }
 
-    private void run(String entry) {
+    private void run(String entry, Libraries libraries) {
         Method constructor = hierarchy.resolve(entry, "<init>", "()V");
         if (constructor == null || !constructor.owner().name.equals(entry) || !constructor.isProgram()) {
             throw new MalformedClassException(entry, "it is missing, or has no constructor without arguments");
         }
-        Libraries libraries = new Libraries(entry);
         Traps traps = new Traps(hierarchy, libraries, findings);
         Reachability reachability = new Reachability(hierarchy, traps, findings);
         reachability.construct(constructor);
         Outline outline = new Outline(hierarchy, reachability);
 
-        PlatformUse platformUse = new PlatformUse(hierarchy, findings::refuse);
+        PlatformUse platformUse = new PlatformUse(
+                hierarchy,
+                (code, site, problem, advice) -> findings.refuse(
+                        code,
+                        site,
+                        problem,
+                        libraries.isElsewhere(site.method().owner().name) ? advice + IF_A_LIBRARY : advice));
         reachability.methods().forEach(platformUse::checkCode);
         reachability.instantiated().forEach(platformUse::checkInstantiated);
         outline.classes().forEach(platformUse::checkDeclaration);
@@ -84,6 +103,7 @@ public final class CodeCheck {
                 findings);
         List<KernelCall> kernelCalls = KernelCall.in(reachability.methods(), hierarchy, findings);
 
+        reachability.methods().forEach(method -> reached.add(CheckedCode.keyOf(method.owner(), method.node())));
         outline.prune(findings.offenders());
         byte[] failures = new FailedInitializers(traps.leftOut(), hierarchy)
                 .defer(

@@ -6,6 +6,7 @@ import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Set;
+import java.util.function.BiPredicate;
 import org.objectweb.asm.ClassReader;
 import org.objectweb.asm.Handle;
 import org.objectweb.asm.Opcodes;
@@ -39,16 +40,17 @@ record SpawnSite(
     private static final String SPAWN = "spawn";
     private static final String TASK = "task";
 
-    static List<SpawnSite> findIn(byte[] classFile) {
+    static List<SpawnSite> findIn(byte[] classFile, BiPredicate<ClassNode, MethodNode> isReached) {
         ClassNode owner = new ClassNode();
         new ClassReader(classFile).accept(owner, ClassReader.SKIP_FRAMES);
         List<SpawnSite> sites = new ArrayList<>();
         for (MethodNode method : owner.methods) {
+            boolean isLive = isReached.test(owner, method);
             for (AbstractInsnNode instruction : method.instructions) {
                 if (instruction instanceof MethodInsnNode call && isSpawn(call.owner, call.name)) {
                     // A call that can't be reached has no frame.
                     Frame<SourceValue> frame = frames(owner, method)[method.instructions.indexOf(call)];
-                    if (frame != null) {
+                    if (frame != null && isLive) {
                         boolean isTask = call.name.equals(TASK);
                         sites.add(new SpawnSite(
                                 isTask,
@@ -57,9 +59,9 @@ record SpawnSite(
                                 producers(method, frame, 2),
                                 producers(method, frame, 1)));
                     }
-                } else if (instruction instanceof InvokeDynamicInsnNode lambda && refersTo(SPAWN, lambda)) {
+                } else if (isLive && instruction instanceof InvokeDynamicInsnNode lambda && refersTo(SPAWN, lambda)) {
                     sites.add(new SpawnSite(false, locationOf(owner, lambda), List.of(lambda), List.of(), List.of()));
-                } else if (instruction instanceof InvokeDynamicInsnNode lambda && refersTo(TASK, lambda)) {
+                } else if (isLive && instruction instanceof InvokeDynamicInsnNode lambda && refersTo(TASK, lambda)) {
                     sites.add(new SpawnSite(
                             true, locationOf(owner, lambda), List.of(), List.of(new LabelNode()), List.of()));
                 }

@@ -7,12 +7,15 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.BiPredicate;
 import org.objectweb.asm.Handle;
 import org.objectweb.asm.Opcodes;
 import org.objectweb.asm.Type;
 import org.objectweb.asm.tree.AbstractInsnNode;
+import org.objectweb.asm.tree.ClassNode;
 import org.objectweb.asm.tree.InvokeDynamicInsnNode;
 import org.objectweb.asm.tree.LdcInsnNode;
+import org.objectweb.asm.tree.MethodNode;
 
 /**
  * The rules on children and tasks. They are not in the wired graph, so their interfaces are found where they are spawned. A child
@@ -31,9 +34,9 @@ public final class Spawns {
         this.interfaces = interfaces;
     }
 
-    /** Judges each spawn and task in a class file as the compiler wrote it. */
-    public void judge(byte[] classFile) {
-        for (SpawnSite site : SpawnSite.findIn(classFile)) {
+    /** Judges each spawn and task in the reachable methods of a class file, as the compiler wrote it. */
+    public void judge(byte[] classFile, BiPredicate<ClassNode, MethodNode> isReached) {
+        for (SpawnSite site : SpawnSite.findIn(classFile, isReached)) {
             try {
                 site.functions()
                         .forEach(
@@ -41,8 +44,12 @@ public final class Spawns {
                                         ? function -> judgeTask(site, function)
                                         : constructor -> judgeConstructor(site, constructor));
                 site.types().forEach(type -> judgeType(site, type));
-            } catch (TypeNotPresentException _) {
-                // The check left the class out because the spawn is unreachable, or a spawn could not load it either.
+            } catch (TypeNotPresentException e) {
+                interfaces.refuse(
+                        RefusalCode.MISSING_CODE,
+                        site.location(),
+                        "a child or a task can't be checked without the type " + e.typeName(),
+                        "put every library that the program uses into its jar");
             }
         }
     }

@@ -107,6 +107,10 @@ final class LambdaClass {
         List<Type> parameters = new ArrayList<>(List.of(Type.getArgumentTypes(target.getDesc())));
         Type result = Type.getReturnType(target.getDesc());
         GeneratorAdapter code = begin(Opcodes.ACC_PUBLIC, site.name, signature.getDescriptor());
+        if (lambda.interfaces.contains("java/util/function/Function")) {
+            // It may be a child's constructor or a task, whose rules need these classes even if no code names them.
+            lambda.methods.getLast().signature = instantiated.getDescriptor();
+        }
         if (target.getTag() == Opcodes.H_NEWINVOKESPECIAL) {
             code.newInstance(owner);
             code.dup();

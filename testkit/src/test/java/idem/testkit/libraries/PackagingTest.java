@@ -1,0 +1,78 @@
+package idem.testkit.libraries;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import idem.corpus.Scenario;
+import idem.verifier.ProgramSource;
+import idem.verifier.code.CodeCheck;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.MethodSource;
+
+class PackagingTest {
+    private static final String EVENTS = """
+            package simulation;
+            public class Events {
+                public static double draw() { java.util.function.DoubleSupplier next = Math::random; return next.getAsDouble(); }
+            }""";
+
+    @TempDir
+    Path folder;
+
+    @Test
+    void ownCodeInAnotherPackageIsRefused() throws IOException {
+        assertThat(drawing().refusals()).containsExactly("randomness Events.java:3");
+    }
+
+    @Test
+    void aLibraryIsNestedOrNamedByTheManifest() throws IOException {
+        assertThat(drawing().withLibrary("simulation/").check().warnings()).hasSize(1);
+        assertThat(drawing()
+                        .withManifest("Idem-Libraries: org.other simulation")
+                        .check()
+                        .warnings())
+                .hasSize(1);
+    }
+
+    @ParameterizedTest
+    @MethodSource("idem.testkit.libraries.LibrariesTest#uses")
+    void theTestedLibrariesAreKnownEvenIfTheyAreShaded(Class<? extends Scenario> use) {
+        assertThat(CodeCheck.check(use.getName(), ProgramSource.ofClass(use)::classFile)
+                        .refusals())
+                .isEmpty();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"true, false, 17", "true, true, 17", "false, false, 8"})
+    void aMultiReleaseJarGivesTheLatestClassesThatJavaWouldRun(
+            boolean isMultiRelease, boolean isNested, String expected) throws IOException {
+        Compiled program = release(8).withManifest("Multi-Release: " + isMultiRelease);
+        for (int release : List.of(11, 17, 99)) {
+            program.entries.put(
+                    "META-INF/versions/" + release + "/rates/Rates.class",
+                    release(release).entries.get("rates/Rates.class"));
+        }
+        if (isNested) {
+            program.withLibrary("META-INF/");
+            program.entries.remove("rates/Rates.class");
+        }
+
+        assertThat(program.onTheReference()).isEqualTo(expected);
+    }
+
+    private Compiled drawing() throws IOException {
+        return new Compiled(folder, EVENTS, Compiled.giving("simulation.Events.draw()"));
+    }
+
+    private Compiled release(int number) throws IOException {
+        return new Compiled(
+                folder,
+                "package rates; public class Rates { public static int of() { return " + number + "; } }",
+                Compiled.giving("rates.Rates.of()"));
+    }
+}
