@@ -8,6 +8,7 @@ import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Function;
@@ -26,6 +27,8 @@ public final class Hierarchy {
     public static final String OBJECT = "java/lang/Object";
 
     private static final int MAX_DEPTH = 200;
+    private static final Map<String, String> LINKED_TABLES =
+            Map.of("java/util/HashMap", "java/util/LinkedHashMap", "java/util/HashSet", "java/util/LinkedHashSet");
 
     private final Function<String, byte @Nullable []> classBytes;
     private final Map<String, Optional<ClassNode>> classes = new HashMap<>();
@@ -84,32 +87,50 @@ public final class Hierarchy {
                 : method;
     }
 
-    /** {@return the method that {@code owner} declares or inherits, or null if there is none} */
+    /** {@return the method that {@code owner} declares or inherits, or null if there is none} See JVMS 5.4.3.3 and 4. */
     public @Nullable Method resolve(String owner, String name, String descriptor) {
-        Method best = null;
-        for (ClassNode type : supertypes(owner)) {
-            for (MethodNode node : type.methods) {
-                if (!node.name.equals(name) || !node.desc.equals(descriptor)) {
-                    continue;
-                }
-                Method found = new Method(type, node);
-                if ((type.access & Opcodes.ACC_INTERFACE) == 0 || type.name.equals(owner)) {
-                    return found;
-                } else if (found.isVirtual() && (best == null || isMoreSpecific(found, best))) {
-                    best = found;
-                }
+        List<Method> declared = declarations(owner, name, descriptor);
+        for (Method method : declared) {
+            if (method.owner().name.equals(owner)
+                    || (!isInterface(method.owner()) && (method.is(Opcodes.ACC_PUBLIC) || !isInterface(find(owner))))) {
+                return method;
             }
         }
-        return best;
+        return mostSpecific(declared);
     }
 
-    /** {@return the field that an instruction names, or null if there is none} */
+    /** {@return the method that runs when {@code resolved} is called on a {@code receiver}, or null} See JVMS 5.4.6. */
+    public @Nullable Method select(String receiver, Method resolved) {
+        if (!resolved.isVirtual()) {
+            return resolved;
+        }
+        List<Method> declared = declarations(receiver, resolved.node().name, resolved.node().desc);
+        List<Method> overriders = new ArrayList<>();
+        for (Method method : declared.reversed()) {
+            if (method.isVirtual()
+                    && !isInterface(method.owner())
+                    && (method.is(Opcodes.ACC_PUBLIC) || !isInterface(find(receiver)))
+                    && (canOverride(method, resolved)
+                            || overriders.stream().anyMatch(above -> canOverride(method, above)))) {
+                overriders.add(method);
+            }
+        }
+        return overriders.isEmpty() ? mostSpecific(declared) : overriders.getLast();
+    }
+
+    /** {@return the field that an instruction names, or null if there is none} See JVMS 5.4.3.2. */
     public @Nullable Field resolve(FieldInsnNode access) {
         for (ClassNode type : supertypes(access.owner)) {
-            for (FieldNode field : type.fields) {
-                if (field.name.equals(access.name) && field.desc.equals(access.desc)) {
-                    return new Field(type, field);
-                }
+            Field field = declaredField(type, access);
+            for (int i = 0; field == null && i < type.interfaces.size(); i++) {
+                field = supertypes(type.interfaces.get(i)).stream()
+                        .map(implemented -> declaredField(implemented, access))
+                        .filter(Objects::nonNull)
+                        .findFirst()
+                        .orElse(null);
+            }
+            if (field != null) {
+                return field;
             }
         }
         return null;
@@ -132,12 +153,75 @@ public final class Hierarchy {
             }
         }
         methods.removeIf(method -> !method.isVirtual());
+        methods.addAll(gainedMethods(type));
         return methods;
     }
 
-    private boolean isMoreSpecific(Method found, Method best) {
-        return isSubtype(found.owner().name, best.owner().name)
-                || (best.is(Opcodes.ACC_ABSTRACT) && !isSubtype(best.owner().name, found.owner().name));
+    /**
+     * {@return the virtual methods that a class will inherit only because a linked table takes the place of its superclass}
+     */
+    public List<Method> gainedMethods(ClassNode type) {
+        List<Method> gained = new ArrayList<>();
+        LINKED_TABLES.forEach((plain, linked) -> {
+            if (isSubtype(type.name, plain) && !isSubtype(type.name, linked)) {
+                gained.addAll(platformMethods(Objects.requireNonNull(find(linked))));
+                gained.removeIf(method -> !method.is(Opcodes.ACC_PUBLIC | Opcodes.ACC_PROTECTED)
+                        || resolve(plain, method.node().name, method.node().desc) != null);
+            }
+        });
+        return gained;
+    }
+
+    /** {@return the methods of that name and descriptor, in the order of {@link #supertypes}} */
+    private List<Method> declarations(String owner, String name, String descriptor) {
+        List<Method> declared = new ArrayList<>();
+        for (ClassNode type : supertypes(owner)) {
+            for (MethodNode node : type.methods) {
+                if (node.name.equals(name) && node.desc.equals(descriptor)) {
+                    declared.add(new Method(type, node));
+                }
+            }
+        }
+        return declared;
+    }
+
+    /** {@return an interface's method that no other of these overrides: a default method, if there is such a one} */
+    private @Nullable Method mostSpecific(List<Method> declared) {
+        List<Method> inherited = declared.stream()
+                .filter(method -> isInterface(method.owner()) && method.isVirtual())
+                .toList();
+        Method best = null;
+        for (Method method : inherited) {
+            if ((best == null || best.is(Opcodes.ACC_ABSTRACT))
+                    && inherited.stream()
+                            .noneMatch(other ->
+                                    !other.equals(method) && isSubtype(other.owner().name, method.owner().name))) {
+                best = method;
+            }
+        }
+        return best;
+    }
+
+    private static boolean canOverride(Method method, Method above) {
+        return above.is(Opcodes.ACC_PUBLIC | Opcodes.ACC_PROTECTED)
+                || packageOf(method.owner()).equals(packageOf(above.owner()));
+    }
+
+    private static String packageOf(ClassNode type) {
+        return type.name.substring(0, type.name.lastIndexOf('/') + 1);
+    }
+
+    private static @Nullable Field declaredField(ClassNode type, FieldInsnNode access) {
+        for (FieldNode field : type.fields) {
+            if (field.name.equals(access.name) && field.desc.equals(access.desc)) {
+                return new Field(type, field);
+            }
+        }
+        return null;
+    }
+
+    private static boolean isInterface(@Nullable ClassNode type) {
+        return type != null && (type.access & Opcodes.ACC_INTERFACE) != 0;
     }
 
     private Set<ClassNode> supertypes(String name, int depth) {

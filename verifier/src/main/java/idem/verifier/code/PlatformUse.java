@@ -102,9 +102,15 @@ final class PlatformUse {
             refuse(creation, Hierarchy.OBJECT, node.name, member + " runs when the garbage collector chooses");
         } else if (member.is(Opcodes.ACC_NATIVE) && member.isVirtual()) {
             refuseNative(creation, member);
-        } else if (member.is(Opcodes.ACC_ABSTRACT)) {
+        } else if (member.isVirtual() && isChangedByALinkedTable(type, member)) {
+            judge.refuse(
+                    RefusalCode.NOT_ALLOWED,
+                    creation,
+                    member + " clashes with a method of the linked table that Idem puts in the place of a hash table",
+                    "give the method another name, or extend LinkedHashMap or LinkedHashSet.");
+        } else if (member.isVirtual() && (member.owner().access & Opcodes.ACC_INTERFACE) != 0) {
             // A program's interface can give a new name to any method that the class inherits from the JDK.
-            Method inherited = hierarchy.resolve(type.name, node.name, node.desc);
+            Method inherited = hierarchy.select(type.name, member);
             if (inherited != null
                     && !inherited.isProgram()
                     && (REWRITTEN_ONLY_WHEN_NAMED.contains(node.name)
@@ -113,6 +119,19 @@ final class PlatformUse {
                 refuse(creation, inherited.owner().name, node.name, member + " would call " + inherited);
             }
         }
+    }
+
+    /** Such a table would call the one method unasked, and its own methods would win over an interface's. */
+    private boolean isChangedByALinkedTable(ClassNode type, Method member) {
+        MethodNode node = member.node();
+        if (hierarchy.gainedMethods(type).stream()
+                .noneMatch(gained -> gained.node().name.equals(node.name)
+                        && gained.node().desc.equals(node.desc))) {
+            return false;
+        }
+        Method selected = hierarchy.select(type.name, member);
+        return node.name.equals("removeEldestEntry")
+                || (selected != null && (selected.owner().access & Opcodes.ACC_INTERFACE) != 0);
     }
 
     private void checkCall(Site site, MethodInsnNode call) {

@@ -34,6 +34,9 @@ final class Reachability {
     private final Set<Method> methods = new LinkedHashSet<>();
     private final Deque<Method> pending = new ArrayDeque<>();
     private final Map<ClassNode, Site> instantiated = new LinkedHashMap<>();
+    /** The instantiated classes, and their interfaces, of which there may be references. */
+    private final Set<ClassNode> receivers = new LinkedHashSet<>();
+
     private final Map<Method, Site> virtualCalls = new LinkedHashMap<>();
     private final Set<ClassNode> initialized = new HashSet<>();
     private final Set<Object> linked = new HashSet<>();
@@ -79,10 +82,25 @@ final class Reachability {
     private void drain() {
         while (!pending.isEmpty()) {
             Method method = pending.remove();
+            nameDirectSuperclass(method);
             lambdas.desugar(method);
             traps.setIn(method);
             for (AbstractInsnNode instruction : method.node().instructions) {
                 follow(new Site(method, instruction));
+            }
+        }
+    }
+
+    /** The JVM starts a {@code super} call from there, whichever superclass it names. Every later pass can now rely on the name. */
+    private void nameDirectSuperclass(Method method) {
+        String parent = method.owner().superName;
+        for (AbstractInsnNode instruction : method.node().instructions) {
+            if (instruction instanceof MethodInsnNode call
+                    && call.getOpcode() == Opcodes.INVOKESPECIAL
+                    && !call.itf
+                    && !call.name.equals("<init>")
+                    && hierarchy.isSubtype(parent, call.owner)) {
+                call.owner = parent;
             }
         }
     }
@@ -114,7 +132,7 @@ final class Reachability {
                 if ((called.owner().access & Opcodes.ACC_INTERFACE) != 0) {
                     reach(called, site);
                 }
-                instantiated.keySet().forEach(type -> dispatch(type, called, site));
+                receivers.forEach(type -> dispatch(type, called, site));
             }
         }
     }
@@ -125,14 +143,16 @@ final class Reachability {
         }
         initialize(type, caller);
         for (ClassNode receiver : hierarchy.selfAndReferences(type)) {
-            hierarchy.platformMethods(receiver).forEach(method -> dispatch(receiver, method, caller));
+            if (receivers.add(receiver)) {
+                hierarchy.platformMethods(receiver).forEach(method -> dispatch(receiver, method, caller));
+                virtualCalls.forEach((called, call) -> dispatch(receiver, called, call));
+            }
         }
-        virtualCalls.forEach((called, call) -> dispatch(type, called, call));
     }
 
     private void dispatch(ClassNode type, Method called, @Nullable Site caller) {
         if (hierarchy.isSubtype(type.name, called.owner().name)) {
-            reach(hierarchy.resolve(type.name, called.node().name, called.node().desc), caller);
+            reach(hierarchy.select(type.name, called), caller);
         }
     }
 

@@ -159,7 +159,7 @@ final class CallGraph {
                 }
             }
         } else {
-            Method target = hierarchy.resolve(receiver, call.name, call.desc);
+            Method target = hierarchy.select(receiver, named);
             if (target != null) {
                 connect(site, target, 1);
             }
@@ -227,7 +227,7 @@ final class CallGraph {
     }
 
     private void callBack(String type, Method overridden, @Nullable Site site) {
-        Method method = hierarchy.resolve(type, overridden.node().name, overridden.node().desc);
+        Method method = hierarchy.select(type, overridden);
         if (method != null && bodies.containsKey(method) && callbacks.add(new Callback(method, site))) {
             if (interfaces.contains(type)) {
                 flow.add(flow.body(method).parameters().getFirst(), REFERENCE);

@@ -76,10 +76,9 @@ final class CodeIndex {
     Set<Method> targetsOf(MethodInsnNode call) {
         return targets.computeIfAbsent(call, _ -> {
             Method named = hierarchy.resolve(call);
-            boolean exact = named != null && (call.getOpcode() == Opcodes.INVOKESPECIAL || !named.isVirtual());
-            Stream<Method> found = exact
-                    ? Stream.of(named)
-                    : subtypesOf(call.owner).map(type -> hierarchy.resolve(type.name, call.name, call.desc));
+            Stream<Method> found = named == null || call.getOpcode() == Opcodes.INVOKESPECIAL || !named.isVirtual()
+                    ? Stream.ofNullable(named)
+                    : subtypesOf(call.owner).map(type -> hierarchy.select(type.name, named));
             // An interface that inherits an abstract method from the JDK's is implemented by other classes.
             return found.filter(Objects::nonNull)
                     .filter(target -> !target.is(Opcodes.ACC_ABSTRACT))

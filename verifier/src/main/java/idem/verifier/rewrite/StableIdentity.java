@@ -4,6 +4,8 @@ import static idem.verifier.rewrite.Substitutes.RUNTIME;
 
 import idem.verifier.classes.Hierarchy;
 import idem.verifier.classes.Method;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 import org.objectweb.asm.MethodVisitor;
 import org.objectweb.asm.Opcodes;
 import org.objectweb.asm.tree.ClassNode;
@@ -32,7 +34,7 @@ public final class StableIdentity {
         if ((root.access & Opcodes.ACC_SYNTHETIC) == 0) {
             addIdentity(root);
         }
-        Method hash = hierarchy.resolve(root.name, "hashCode", "()I");
+        Method hash = selected(root, "hashCode", "()I", hierarchy);
         if (hash != null && !hash.isProgram()) {
             MethodVisitor code = override(root, "hashCode", "()I");
             if (describesContent(hash)) {
@@ -42,7 +44,7 @@ public final class StableIdentity {
             }
             code.visitInsn(Opcodes.IRETURN);
         }
-        Method text = hierarchy.resolve(root.name, "toString", "()Ljava/lang/String;");
+        Method text = selected(root, "toString", "()Ljava/lang/String;", hierarchy);
         if (text != null && describesContent(text)) {
             MethodVisitor code = override(root, "toString", "()Ljava/lang/String;");
             Substitutes.runtime("Texts", "byContent", Calls.TEXT).accept(code);
@@ -54,6 +56,11 @@ public final class StableIdentity {
     static boolean describesContent(Method method) {
         return method.owner().name.startsWith("java/util/")
                 && !method.owner().name.endsWith("Exception");
+    }
+
+    private static @Nullable Method selected(ClassNode root, String name, String descriptor, Hierarchy hierarchy) {
+        return hierarchy.select(
+                root.name, Objects.requireNonNull(hierarchy.resolve(Hierarchy.OBJECT, name, descriptor)));
     }
 
     private static void addIdentity(ClassNode root) {

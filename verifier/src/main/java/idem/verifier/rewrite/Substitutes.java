@@ -50,7 +50,7 @@ public final class Substitutes {
             Method substitute = find(hierarchy, method, true);
             if (substitute != null
                     && substitute.node().name.startsWith(INHERITED)
-                    && method.equals(hierarchy.resolve(root.name, node.name, node.desc))) {
+                    && method.equals(hierarchy.select(root.name, method))) {
                 int access = Opcodes.ACC_PUBLIC | Opcodes.ACC_SYNTHETIC;
                 var code = new GeneratorAdapter(
                         root.visitMethod(access, node.name, node.desc, null, null), access, node.name, node.desc);
