@@ -1,5 +1,6 @@
 package idem.verifier.heap;
 
+import idem.verifier.runtime.Identified;
 import idem.verifier.runtime.StableMap;
 import idem.verifier.runtime.StableSet;
 import idem.verifier.runtime.StableTreeMap;
@@ -15,6 +16,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.SortedSet;
+import java.util.TreeSet;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
@@ -30,6 +32,7 @@ final class FrozenInJdk {
             StableTreeSet.class,
             EnumMap.class);
     private static final long ACCESS_ORDER = Layout.of(StableMap.class).offsetOf("inAccessOrder");
+    private static final long TREE = Layout.of(TreeSet.class).offsetOf("m");
 
     private FrozenInJdk() {}
 
@@ -49,7 +52,10 @@ final class FrozenInJdk {
     /** {@return whether it is a collection that lookups and iteration leave as it was} */
     static boolean isUnchangedByReading(Object object) {
         return (UNCHANGED_BY_READING.contains(object.getClass()) || object instanceof EnumSet)
-                && !(object instanceof StableMap && RawFields.getByte(object, ACCESS_ORDER) != 0);
+                && !(object instanceof StableMap && RawFields.getByte(object, ACCESS_ORDER) != 0)
+                // A range keeps its size once it has been counted, which runs the comparator.
+                && !(object instanceof StableTreeSet
+                        && !(RawFields.getReference(object, TREE) instanceof StableTreeMap));
     }
 
     /** {@return the collection behind an unmodifiable wrapper, if reading leaves that unchanged, and otherwise null} */
@@ -61,6 +67,16 @@ final class FrozenInJdk {
         }
         Object backing = RawFields.getReference(object, Layout.of(type).offsetOf(object instanceof Map ? "m" : "c"));
         return backing != null && (isUnchangedByReading(backing) || isImmutableCollection(backing)) ? backing : null;
+    }
+
+    /** {@return whether it is a map that makes its views when first asked, and runs no code of the program's for that} */
+    static boolean keepsViews(Object object) {
+        Object map = object;
+        while (map instanceof Map && map.getClass().getName().startsWith("java.util.Collections$Unmodifiable")) {
+            map = RawFields.getReference(map, Layout.of(map.getClass()).offsetOf("m"));
+        }
+        return !(map instanceof Identified)
+                && (object.getClass().getClassLoader() == null || object instanceof StableTreeMap);
     }
 
     /** {@return all that reading one of these collections can give out or call} */

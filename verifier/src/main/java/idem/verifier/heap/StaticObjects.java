@@ -1,7 +1,6 @@
 package idem.verifier.heap;
 
 import idem.verifier.runtime.Constants;
-import idem.verifier.runtime.StableTreeMap;
 import java.lang.reflect.Field;
 import java.lang.reflect.Modifier;
 import java.math.BigDecimal;
@@ -132,8 +131,7 @@ public final class StaticObjects {
             while (!pending.isEmpty()) {
                 Object object = pending.remove();
                 visitor.accept(field, object);
-                if (object instanceof Map<?, ?> map
-                        && (map.getClass().getClassLoader() == null || map.getClass() == StableTreeMap.class)) {
+                if (object instanceof Map<?, ?> map && FrozenInJdk.keepsViews(map)) {
                     // A map makes its views when first asked, and keeps them. They are constants too.
                     var _ = List.of(map.keySet(), map.values(), map.entrySet());
                 }
@@ -154,14 +152,16 @@ public final class StaticObjects {
 
     /**
      * Zones, formatters and number formats lead to caches that the whole process fills. A digest makes its working array
-     * only until the JIT has compiled it. A backtrace is its thread's.
+     * only until the JIT has compiled it. A backtrace, and the trace made from it, are their thread's.
      */
     static boolean variesByProcess(Field field) {
         Class<?> owner = field.getDeclaringClass();
         return (owner.getName().startsWith("java.time.") && !owner.isHidden())
                 || owner.getName().startsWith("java.text.")
                 || owner.getName().startsWith("sun.security.provider.")
-                || (owner == Throwable.class && Modifier.isTransient(field.getModifiers()));
+                || (owner == Throwable.class
+                        && (Modifier.isTransient(field.getModifiers())
+                                || field.getName().equals("stackTrace")));
     }
 
     private static void offer(@Nullable Object object, Set<Object> seen, Deque<Object> pending) {

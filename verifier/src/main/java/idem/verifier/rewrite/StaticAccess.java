@@ -24,6 +24,7 @@ import org.objectweb.asm.tree.ClassNode;
 import org.objectweb.asm.tree.FieldInsnNode;
 import org.objectweb.asm.tree.FieldNode;
 import org.objectweb.asm.tree.MethodNode;
+import org.objectweb.asm.tree.TypeInsnNode;
 
 /**
  * Passes each access to a static or enum field through {@link idem.verifier.runtime.StaticField}, so that every active
@@ -39,6 +40,7 @@ public final class StaticAccess {
     private final Hierarchy hierarchy;
     private final Map<Hierarchy.Field, List<Site>> accesses = new LinkedHashMap<>();
     private final Map<FieldNode, List<Site>> reads = new HashMap<>();
+    private final Map<Method, Uses> constructors = new HashMap<>();
     private final Set<MethodNode> enlarged = new HashSet<>();
     private final ClassWriter notes = new ClassWriter(0);
 
@@ -58,7 +60,11 @@ public final class StaticAccess {
 
     private void survey(Method method) {
         String name = method.node().name;
-        if (name.equals("<clinit>") || (name.equals("<init>") && isEnum(method.owner().name))) {
+        if (name.equals("<clinit>")) {
+            return;
+        }
+        refuseLateConstants(method);
+        if (name.equals("<init>") && isEnum(method.owner().name)) {
             return;
         }
         for (AbstractInsnNode instruction : method.node().instructions) {
@@ -70,11 +76,33 @@ public final class StaticAccess {
             accesses.computeIfAbsent(field, _ -> new ArrayList<>()).add(site);
             if (isRead(site)) {
                 reads.computeIfAbsent(field.node(), _ -> new ArrayList<>()).add(site);
-            } else if (instruction.getOpcode() == Opcodes.PUTFIELD && !name.equals("<init>")) {
-                // Old class files may do this to a final field, which would then pass for one that can't change.
+            } else if (instruction.getOpcode() == Opcodes.PUTFIELD
+                    && (field.node().access & Opcodes.ACC_FINAL) != 0
+                    && !initializesItself(site)) {
+                // The JVM allows more of this than Java does, and the field would pass for one that can't change.
                 field.node().access &= ~Opcodes.ACC_FINAL;
             }
         }
+    }
+
+    /** An enum's constructor is left as it is, so it must run only while the classes are initialized. */
+    private void refuseLateConstants(Method method) {
+        for (AbstractInsnNode instruction : method.node().instructions) {
+            if (instruction instanceof TypeInsnNode creation
+                    && creation.getOpcode() == Opcodes.NEW
+                    && isEnum(creation.desc)) {
+                throw new MalformedClassException(method.owner().name, method + " makes a constant of an enum");
+            }
+        }
+    }
+
+    /** {@return whether a write is a constructor's, to nothing but the object that it constructs} */
+    private boolean initializesItself(Site write) {
+        if (!write.method().node().name.equals("<init>")) {
+            return false;
+        }
+        Uses uses = constructors.computeIfAbsent(write.method(), Uses::new);
+        return List.of(uses.parameter(0)).containsAll(uses.originsOf(new Uses.Use(write.instruction(), 0)));
     }
 
     private byte[] rewrite(Collection<ClassNode> classes) {
@@ -139,27 +167,11 @@ public final class StaticAccess {
         String parameters = (isStatic ? "" : "Ljava/lang/Enum;") + OBJECT + (isRead ? "" : OBJECT) + STATIC_FIELD;
         Substitutes.runtime("StaticField", isRead ? "read" : "write", "(" + parameters + ")" + OBJECT)
                 .accept(code);
-        expose(type, site.method().owner());
         code.unbox(type);
         method.instructions.insertBefore(access, replacement.instructions);
         if (isRead) {
             method.instructions.remove(access);
         }
-    }
-
-    /** Code may read a field whose type it has no right to name, but may not cast to that. */
-    private void expose(Type type, ClassNode user) {
-        Type named = type.getSort() == Type.ARRAY ? type.getElementType() : type;
-        if (named.getSort() == Type.OBJECT && !Hierarchy.isPlatform(named.getInternalName())) {
-            ClassNode declared = hierarchy.find(named.getInternalName());
-            if (declared != null && !packageOf(declared).equals(packageOf(user))) {
-                declared.access |= Opcodes.ACC_PUBLIC;
-            }
-        }
-    }
-
-    private static String packageOf(ClassNode type) {
-        return type.name.substring(0, type.name.lastIndexOf('/') + 1);
     }
 
     /** A field whose class is missing can hold only null. */
