@@ -16,6 +16,7 @@ public final class Corpus {
                 Scenario.class,
                 Language.class,
                 Libraries.class,
+                Linking.class,
                 LookupTables.class,
                 Overrides.class,
                 Reports.class,
@@ -61,6 +62,7 @@ public final class Corpus {
                 EqualTwins.class,
                 SharedValues.class,
                 UndeclaredExceptions.class,
+                Loopholes.class,
                 LooseEnds.class);
     }
 

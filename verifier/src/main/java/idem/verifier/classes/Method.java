@@ -1,10 +1,17 @@
 package idem.verifier.classes;
 
+import org.objectweb.asm.LimitExceededException;
+import org.objectweb.asm.MethodTooLargeException;
 import org.objectweb.asm.Opcodes;
 import org.objectweb.asm.tree.AbstractInsnNode;
 import org.objectweb.asm.tree.ClassNode;
 import org.objectweb.asm.tree.LineNumberNode;
 import org.objectweb.asm.tree.MethodNode;
+import org.objectweb.asm.tree.analysis.Analyzer;
+import org.objectweb.asm.tree.analysis.AnalyzerException;
+import org.objectweb.asm.tree.analysis.Frame;
+import org.objectweb.asm.tree.analysis.Interpreter;
+import org.objectweb.asm.tree.analysis.Value;
 
 /** A method and the class that declares it. */
 public record Method(ClassNode owner, MethodNode node) {
@@ -40,6 +47,23 @@ public record Method(ClassNode owner, MethodNode node) {
             first = first.getNext();
         }
         return first == null ? owner.name.replace('/', '.') : location(first);
+    }
+
+    /** {@return the frame before each instruction, or null for one that no path leads to} */
+    public <V extends Value> Frame<V>[] analyze(Interpreter<V> interpreter) {
+        try {
+            return new Analyzer<>(interpreter).analyze(owner.name, node);
+        } catch (LimitExceededException _) {
+            throw tooLarge();
+        } catch (AnalyzerException e) {
+            throw e.getCause() instanceof LimitExceededException
+                    ? tooLarge()
+                    : new MalformedClassException(owner.name, "the code of " + this + " does not verify");
+        }
+    }
+
+    MethodTooLargeException tooLarge() {
+        return new MethodTooLargeException(owner.name, node.name, node.desc, node.instructions.size());
     }
 
     /** {@return a class's name without its package} */

@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 import org.objectweb.asm.Opcodes;
 import org.objectweb.asm.Type;
 import org.objectweb.asm.commons.MethodRemapper;
@@ -71,8 +72,10 @@ final class Outline extends Remapper {
             type.fields.removeIf(field -> !described.contains(field));
             type.methods.removeIf(method -> !described.contains(method));
             type.innerClasses.removeIf(inner -> !classes.containsKey(inner.name));
-            type.outerMethod = null;
-            type.outerMethodDesc = null;
+            if (genericMethodAround(type) == null) {
+                type.outerMethod = null;
+                type.outerMethodDesc = null;
+            }
             if (type.nestMembers != null) {
                 type.nestMembers.removeIf(member -> !classes.containsKey(member));
             }
@@ -124,15 +127,37 @@ final class Outline extends Remapper {
             }
         }
         for (MethodNode node : type.methods) {
-            if (isNeeded(new Method(type, node)) && described.add(node)) {
-                mapMethodDesc(node.desc);
-                mapSignature(node.signature, false);
-                node.exceptions.forEach(this::map);
+            if (isNeeded(new Method(type, node))) {
+                mentionDeclaration(node);
             }
+        }
+        Method around = genericMethodAround(type);
+        if (around != null) {
+            mentionDeclaration(around.node());
         }
         if (type.superName.equals("java/lang/Enum")) {
             reachability.enumerate(type);
         }
+    }
+
+    private void mentionDeclaration(MethodNode node) {
+        if (described.add(node)) {
+            mapMethodDesc(node.desc);
+            mapSignature(node.signature, false);
+            node.exceptions.forEach(this::map);
+        }
+    }
+
+    /** {@return the method that a local class is in, if it declares type variables, which the class's signatures may use} */
+    private @Nullable Method genericMethodAround(ClassNode type) {
+        Method around = type.outerMethod == null
+                ? null
+                : hierarchy.resolve(type.outerClass, type.outerMethod, type.outerMethodDesc);
+        return around != null
+                        && around.node().signature != null
+                        && around.node().signature.startsWith("<")
+                ? around
+                : null;
     }
 
     /** Executors reflect on an interface's requests, on what implements them, and on a record's accessors. */

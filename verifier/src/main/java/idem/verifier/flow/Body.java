@@ -1,6 +1,5 @@
 package idem.verifier.flow;
 
-import idem.verifier.classes.MalformedClassException;
 import idem.verifier.classes.Method;
 import idem.verifier.classes.Site;
 import java.util.ArrayList;
@@ -12,8 +11,6 @@ import org.objectweb.asm.tree.AbstractInsnNode;
 import org.objectweb.asm.tree.InsnNode;
 import org.objectweb.asm.tree.MethodInsnNode;
 import org.objectweb.asm.tree.TryCatchBlockNode;
-import org.objectweb.asm.tree.analysis.Analyzer;
-import org.objectweb.asm.tree.analysis.AnalyzerException;
 import org.objectweb.asm.tree.analysis.Frame;
 import org.objectweb.asm.tree.analysis.SourceInterpreter;
 import org.objectweb.asm.tree.analysis.SourceValue;
@@ -33,11 +30,7 @@ final class Body {
 
     Body(Method method) {
         this.method = method;
-        try {
-            frames = new Analyzer<>(new Origins()).analyze(method.owner().name, method.node());
-        } catch (AnalyzerException e) {
-            throw new MalformedClassException(method.owner().name, "the code of " + method + " does not verify");
-        }
+        frames = method.analyze(new Origins());
         for (int i = 0; i < frames.length; i++) {
             AbstractInsnNode instruction = method.node().instructions.get(i);
             if (frames[i] != null && instruction.getOpcode() >= 0) {

@@ -1,13 +1,10 @@
 package idem.verifier.rewrite;
 
-import idem.verifier.classes.MalformedClassException;
 import idem.verifier.classes.Method;
 import org.objectweb.asm.tree.AbstractInsnNode;
 import org.objectweb.asm.tree.LabelNode;
 import org.objectweb.asm.tree.MethodNode;
 import org.objectweb.asm.tree.TryCatchBlockNode;
-import org.objectweb.asm.tree.analysis.Analyzer;
-import org.objectweb.asm.tree.analysis.AnalyzerException;
 import org.objectweb.asm.tree.analysis.BasicInterpreter;
 import org.objectweb.asm.tree.analysis.Frame;
 
@@ -33,11 +30,7 @@ public final class DeadCode {
 
     /** {@return the frame before each instruction, or null for one that no path leads to} */
     public static Frame<?>[] framesOf(Method method) {
-        try {
-            return new Analyzer<>(new BasicInterpreter()).analyze(method.owner().name, method.node());
-        } catch (AnalyzerException e) {
-            throw new MalformedClassException(method.owner().name, "the code of " + method + " does not verify");
-        }
+        return method.analyze(new BasicInterpreter());
     }
 
     private static boolean isEmpty(TryCatchBlockNode block) {

@@ -1,8 +1,12 @@
 package idem.verifier.rewrite;
 
+import idem.verifier.classes.ClassFiles;
 import idem.verifier.classes.Hierarchy;
 import org.objectweb.asm.ClassWriter;
 import org.objectweb.asm.Opcodes;
+import org.objectweb.asm.signature.SignatureReader;
+import org.objectweb.asm.signature.SignatureVisitor;
+import org.objectweb.asm.signature.SignatureWriter;
 import org.objectweb.asm.tree.AbstractInsnNode;
 import org.objectweb.asm.tree.ClassNode;
 import org.objectweb.asm.tree.FieldInsnNode;
@@ -29,15 +33,41 @@ public final class Rewriter {
         if (type.superName.equals("java/lang/Record")) {
             RawConstructor.addToRecord(type);
         }
-        type.superName = Calls.REPLACED_CLASSES.getOrDefault(type.superName, type.superName);
-        if (type.signature != null && Calls.REPLACED_CLASSES.containsValue(type.superName)) {
-            type.signature = null;
-        }
+        replaceSuperclass(type);
+        // The rewrites cast to classes that the code around them may have no right to name.
+        type.access |= Opcodes.ACC_PUBLIC;
         ClassWriter writer = (type.version & 0xFFFF) < Opcodes.V1_8
                 ? upgrade(type, hierarchy)
                 : new ClassWriter(ClassWriter.COMPUTE_MAXS);
-        type.accept(writer);
-        return writer.toByteArray();
+        return ClassFiles.write(type, writer);
+    }
+
+    /** A replacement has the type parameters of the class that it replaces. */
+    private static void replaceSuperclass(ClassNode type) {
+        String replacement = Calls.REPLACED_CLASSES.get(type.superName);
+        if (replacement == null) {
+            return;
+        }
+        type.superName = replacement;
+        if (type.signature != null) {
+            SignatureWriter signature = new SignatureWriter() {
+                private boolean isSuperclass;
+
+                @Override
+                public SignatureVisitor visitSuperclass() {
+                    isSuperclass = true;
+                    return super.visitSuperclass();
+                }
+
+                @Override
+                public void visitClassType(String name) {
+                    super.visitClassType(isSuperclass ? replacement : name);
+                    isSuperclass = false;
+                }
+            };
+            new SignatureReader(type.signature).accept(signature);
+            type.signature = signature.toString();
+        }
     }
 
     /** Many libraries are compiled for Java 5, without the stack map frames that the engine needs to suspend them. */

@@ -1,6 +1,5 @@
 package idem.verifier.rewrite;
 
-import idem.verifier.classes.MalformedClassException;
 import idem.verifier.classes.Method;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -12,8 +11,8 @@ import org.objectweb.asm.Opcodes;
 import org.objectweb.asm.Type;
 import org.objectweb.asm.tree.AbstractInsnNode;
 import org.objectweb.asm.tree.InsnNode;
-import org.objectweb.asm.tree.analysis.Analyzer;
-import org.objectweb.asm.tree.analysis.AnalyzerException;
+import org.objectweb.asm.tree.TryCatchBlockNode;
+import org.objectweb.asm.tree.analysis.Frame;
 import org.objectweb.asm.tree.analysis.SourceInterpreter;
 import org.objectweb.asm.tree.analysis.SourceValue;
 
@@ -26,11 +25,7 @@ final class Uses {
     private final Map<AbstractInsnNode, Set<Use>> uses = new HashMap<>();
 
     Uses(Method method) {
-        try {
-            new Analyzer<>(new Recorder()).analyze(method.owner().name, method.node());
-        } catch (AnalyzerException e) {
-            throw new MalformedClassException(method.owner().name, "the code of " + method + " does not verify");
-        }
+        var _ = method.analyze(new Recorder());
     }
 
     /** {@return the marker that stands for the origin of a parameter, of which the receiver is the first} */
@@ -57,6 +52,11 @@ final class Uses {
         public SourceValue newParameterValue(boolean isInstanceMethod, int local, Type type) {
             parameters.add(new InsnNode(Opcodes.NOP));
             return new SourceValue(type.getSize(), parameters.getLast());
+        }
+
+        @Override
+        public SourceValue newExceptionValue(TryCatchBlockNode block, Frame<SourceValue> frame, Type type) {
+            return new SourceValue(1, block.handler);
         }
 
         @Override

@@ -2,6 +2,7 @@ package idem.verifier.suspension;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Stream;
 import org.objectweb.asm.Opcodes;
 import org.objectweb.asm.Type;
 import org.objectweb.asm.tree.ClassNode;
@@ -20,6 +21,9 @@ import org.objectweb.asm.tree.VarInsnNode;
 final class FrameCode {
     static final int ADDED_METHOD = Opcodes.ACC_PRIVATE | Opcodes.ACC_STATIC | Opcodes.ACC_SYNTHETIC;
 
+    /** Begins the name of each saving method. */
+    static final String SAVER = "save-frame";
+
     /** A method's arguments may fill 255 slots, and a value fills up to two. */
     private static final int MAX_ARGUMENTS = 127;
 
@@ -28,25 +32,33 @@ final class FrameCode {
     private final ClassNode owner;
     private final Site site;
     private final List<Saver> savers = new ArrayList<>();
+    /** The operands that are too many to be arguments, as the locals that they are moved to. */
+    private final List<Value> spilled = new ArrayList<>();
 
     /**
      * Adds the site's saving methods to {@code owner}.
      *
      * @param resumePoint the {@link ResumeCopy#name name} of the copy that will load the frame
+     * @param spareSlot the first of the locals that are free when a frame is saved
      */
-    FrameCode(ClassNode owner, Site site, String resumePoint) {
+    FrameCode(ClassNode owner, Site site, String resumePoint, int spareSlot) {
         this.owner = owner;
         this.site = site;
-        List<Value> locals =
-                site.locals().stream().filter(local -> !local.isNull()).toList();
-        int taken = Math.clamp(MAX_ARGUMENTS - site.stack().size(), 0, locals.size());
+        List<Value> operands = site.stack().subList(0, Math.min(site.stack().size(), MAX_ARGUMENTS));
+        for (Value operand : site.stack().subList(operands.size(), site.stack().size())) {
+            spilled.add(new Value(spareSlot + operand.slot(), operand.verified()));
+        }
+        List<Value> locals = Stream.concat(spilled.stream(), site.locals().stream())
+                .filter(local -> !local.isNull())
+                .toList();
+        int taken = Math.min(MAX_ARGUMENTS - operands.size(), locals.size());
         var header = new InsnList();
         header.add(new InsnNode(Opcodes.DUP));
         header.add(new LdcInsnNode(resumePoint));
         header.add(new LdcInsnNode(site.line()));
         header.add(new LdcInsnNode(site.number()));
         header.add(Instructions.onStrand("beginFrame", "(Ljava/lang/String;II)V"));
-        addSaver(header, site.stack(), locals.subList(0, taken));
+        addSaver(header, operands, locals.subList(0, taken));
         for (; taken < locals.size(); taken += MAX_ARGUMENTS) {
             addSaver(new InsnList(), List.of(), locals.subList(taken, Math.min(taken + MAX_ARGUMENTS, locals.size())));
         }
@@ -60,6 +72,9 @@ final class FrameCode {
     InsnList save() {
         var code = new InsnList();
         boolean inInterface = (owner.access & Opcodes.ACC_INTERFACE) != 0;
+        for (Value operand : spilled.reversed()) {
+            code.add(new VarInsnNode(operand.kind().getOpcode(Opcodes.ISTORE), operand.slot()));
+        }
         for (Saver saver : savers) {
             for (Value local : saver.locals()) {
                 code.add(new VarInsnNode(local.kind().getOpcode(Opcodes.ILOAD), local.slot()));
@@ -101,7 +116,7 @@ final class FrameCode {
         arguments.addAll(locals);
         Type[] kinds = arguments.stream().map(Value::kind).toArray(Type[]::new);
         String descriptor = Type.getMethodDescriptor(Type.VOID_TYPE, kinds);
-        var method = new MethodNode(ADDED_METHOD, "save$frame" + owner.methods.size(), descriptor, null, null);
+        var method = new MethodNode(ADDED_METHOD, SAVER + owner.methods.size(), descriptor, null, null);
         InsnList code = method.instructions;
         code.add(Instructions.currentStrand());
         code.add(header);

@@ -2,8 +2,8 @@ package idem.verifier.suspension;
 
 /** The static copy of a method that loads a saved frame and carries on from there. */
 public final class ResumeCopy {
-    /** Ends the name of every one. */
-    public static final String SUFFIX = "$resumed";
+    /** Ends the name of every one. Java can't spell it, and a program's method that has it is refused. */
+    public static final String SUFFIX = "-resumed";
 
     /** Given the strand and a site, it returns its method's result, boxed. */
     public static final String DESCRIPTOR = "(L" + Instructions.STRAND + ";I)Ljava/lang/Object;";

@@ -1,5 +1,6 @@
 package idem.verifier.suspension;
 
+import idem.verifier.classes.ClassFiles;
 import idem.verifier.refusal.Refusal;
 import idem.verifier.refusal.RefusalCode;
 import idem.verifier.refusal.RefusedException;
@@ -11,6 +12,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.regex.Pattern;
 import org.objectweb.asm.ClassReader;
 import org.objectweb.asm.ClassTooLargeException;
 import org.objectweb.asm.ClassWriter;
@@ -26,6 +28,10 @@ import org.objectweb.asm.tree.MethodNode;
  * <p>A method that would pass the JVM's limit of 64 KiB is left unable to suspend, unless it may have to wait.
  */
 public final class Suspendable {
+    /** The classes that generated code calls, and those that the engine generates. */
+    private static final Pattern RESERVED_CLASSES = Pattern.compile(
+            "idem\\.(engine\\.(calls\\..*|frames\\.(Strand|Dispatcher|Continuation))|verifier\\.Watchdog)|.*-(Stub|Protocol|Cast-?\\d+)");
+
     private final Map<String, ClassNode> classes = new LinkedHashMap<>();
     private final Hierarchy hierarchy;
     private final Plan plan;
@@ -39,6 +45,7 @@ public final class Suspendable {
         program.forEach((name, bytes) -> {
             var node = new ClassNode();
             new ClassReader(bytes).accept(node, ClassReader.EXPAND_FRAMES);
+            refuseReservedNames(name, node);
             classes.put(name, node);
         });
         this.hierarchy = new Hierarchy(classes.values());
@@ -53,10 +60,6 @@ public final class Suspendable {
      * @throws RefusedException if a class or method cannot be transformed
      */
     public static SortedMap<String, byte[]> transform(SortedMap<String, byte[]> program) {
-        String strand = Instructions.STRAND.replace('/', '.');
-        if (program.containsKey(strand)) {
-            throw refusal(RefusalCode.NOT_ALLOWED, strand, "this name is Idem's own", "rename the class.");
-        }
         Set<String> oversized = new HashSet<>();
         while (true) {
             var attempt = new Suspendable(program, oversized);
@@ -70,6 +73,21 @@ public final class Suspendable {
                         e.getClassName().replace('/', '.'),
                         "the class would have more constants than the JVM allows, once it can be suspended",
                         "split it into smaller classes.");
+            }
+        }
+    }
+
+    private static void refuseReservedNames(String name, ClassNode type) {
+        if (RESERVED_CLASSES.matcher(name).matches()) {
+            throw refusal(RefusalCode.NOT_ALLOWED, name, "this name is Idem's own", "rename the class.");
+        }
+        for (MethodNode method : type.methods) {
+            if (method.name.endsWith(ResumeCopy.SUFFIX) || method.name.startsWith(FrameCode.SAVER)) {
+                throw refusal(
+                        RefusalCode.NOT_ALLOWED,
+                        name + "." + method.name,
+                        "this name is Idem's own",
+                        "rename the method.");
             }
         }
     }
@@ -117,8 +135,7 @@ public final class Suspendable {
                 return hierarchy.commonSuperclass(first, second);
             }
         };
-        node.accept(writer);
-        return writer.toByteArray();
+        return ClassFiles.write(node, writer);
     }
 
     private ProgramMethod giveUpOn(MethodTooLargeException e) {

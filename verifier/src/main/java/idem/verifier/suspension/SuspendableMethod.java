@@ -44,7 +44,7 @@ final class SuspendableMethod {
         method.owner.methods.add(copy);
         String resumePoint = ResumeCopy.name(method.owner.name, copy.name, method.sourceFile());
         List<FrameCode> frames = new ArrayList<>();
-        survey.sites().forEach(site -> frames.add(new FrameCode(method.owner, site, resumePoint)));
+        survey.sites().forEach(site -> frames.add(new FrameCode(method.owner, site, resumePoint, slots.spare())));
         writeNormal(frames);
         writeResuming(copy, frames);
         return List.of(method.code, copy);
