@@ -19,8 +19,8 @@ import idem.engine.ports.BlobRef;
 import idem.engine.run.Phase;
 import idem.engine.run.RunState;
 import idem.engine.run.SavedResult;
+import idem.engine.run.StoredOutcome;
 import idem.engine.trace.RunTrace;
-import idem.engine.wire.RecordCodec;
 import idem.verifier.outcome.Outcome;
 import idem.verifier.program.CheckedProgram;
 import java.io.IOException;
@@ -82,6 +82,16 @@ public final class ClusterClient implements AutoCloseable {
 
     public static ClusterClient connect(ClusterConfig config, Duration patience) throws IOException {
         return new ClusterClient(config, patience);
+    }
+
+    /** Looks for the leader through a node that has just {@code answered} too, and through any of the {@code others}. */
+    public void alsoAsk(Address answered, List<Address> others) {
+        line.alsoAsk(Stream.concat(Stream.of(answered), others.stream()).toList());
+    }
+
+    /** Tells a listener of every status that this client gets. */
+    public void onStatus(Consumer<ClusterStatus> listener) {
+        line.onStatus(listener);
     }
 
     public ClusterStatus status() {
@@ -208,7 +218,7 @@ public final class ClusterClient implements AutoCloseable {
         if (outcome == null) {
             throw new ClusterException("run " + run.id() + " has no outcome, since it has not finished");
         }
-        return RecordCodec.of(Outcome.class).decode(fetch(outcome));
+        return StoredOutcome.decode(fetch(outcome));
     }
 
     /** Fetches the SHA-256 of each of a run's input files, by its name. */

@@ -15,6 +15,7 @@ import idem.engine.channels.Post;
 import idem.engine.frames.Strand;
 import idem.verifier.heap.RawFields;
 import idem.verifier.outcome.Failure;
+import idem.verifier.outcome.Thrown;
 import idem.verifier.runtime.Exceptions;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
@@ -75,14 +76,12 @@ public final class Server {
 
     /** Runs objects until none can move or the slice is over. An error is the machine's failure, and ends the shard. */
     public void runSlice(int pollQuantum) {
-        strand = Strand.current();
-        strand.setYieldTest(yieldTest);
-        strand.setQuantum(pollQuantum);
-        Activity.enter(services);
+        strand = Strand.beginSlice(yieldTest, pollQuantum);
         outOfTime = false;
         looksLeft = LOOKS_BETWEEN_CLASSES;
         firstStepOfSlice = steps;
         try {
+            Activity.enter(services);
             while (!outOfTime) {
                 ActiveObject object = population.nextTurn();
                 if (object == null) {
@@ -96,8 +95,8 @@ public final class Server {
                 lookIfClassMayChange(object);
             }
         } finally {
+            strand.endSlice();
             Activity.enter(null);
-            strand.setYieldTest(() -> false);
         }
     }
 
@@ -260,7 +259,10 @@ public final class Server {
         return true;
     }
 
-    /** If the request stops short, the object ends up just as if the asker had been suspended first. */
+    /**
+     * If the request stops short, the object ends up just as if the asker had been suspended first. {@link
+     * Exceptions#location} looks for this frame.
+     */
     private Suspended.@Nullable Reason serveOnTop(ActiveObject object, long sender) {
         Inbox inbox = Policies.from(object, sender, post);
         if (inbox == null || inbox.isEmpty() || outOfTime || object.heldBy != null || !strand.canSuspend()) {
@@ -285,6 +287,9 @@ public final class Server {
             long future,
             @Nullable Object result,
             @Nullable Throwable failure) {
+        if (failure != null) {
+            strand.requireProgramsOwn(failure);
+        }
         if (strand.suspending()) {
             object.suspended = new Suspended(
                     strand.takeContinuation(),
@@ -295,14 +300,12 @@ public final class Server {
                     services.awaitedSender,
                     object.suspended);
             services.reason = Suspended.Reason.PAUSE;
-            if (failure != null) {
-                throw new InternalError("the machine failed while a request was being suspended", failure);
-            }
             if (roundTrip != null) {
                 roundTrip.replace(object);
             }
         } else if (future >= 0) {
-            WordList reply = failure == null ? encodeResult(result) : encodeFailure(failure);
+            WordList reply =
+                    failure == null ? encodeResult(object, method, result) : encodeFailure(object, method, failure);
             object.history = Fold.words(Fold.of(object.history, REPLY), reply.array(), 0, reply.size());
             post.outbox(new Channel(object.id, sender, true)).reply(future, reply);
         } else if (failure != null) {
@@ -310,16 +313,22 @@ public final class Server {
         }
     }
 
-    private WordList encodeResult(@Nullable Object future) {
+    private WordList encodeResult(ActiveObject object, int method, @Nullable Object future) {
         try {
-            return future == null ? encodeFailure(Misuse.nullFuture()) : services.encode(future);
+            if (future == null) {
+                throw Misuse.nullFuture();
+            }
+            return services.encode(future);
         } catch (Throwable thrown) {
-            return encodeFailure(thrown);
+            return encodeFailure(object, method, thrown);
         }
     }
 
-    private WordList encodeFailure(Throwable thrown) {
+    private WordList encodeFailure(ActiveObject object, int method, Throwable thrown) {
         RequestFailedException failure = describe(thrown);
+        String during = requireNonNull(object.protocol).methodName(method);
+        population.thrown = population.thrown.plus(
+                Thrown.byRequest(object.id, object.name, during, requireNonNull(failure.getMessage()), locate(thrown)));
         var words = new WordList();
         population.program().values().writeFailure(failure.type(), failure.detail(), words);
         return words;
@@ -353,7 +362,7 @@ public final class Server {
 
     private void halt(ActiveObject object, String during, Throwable thrown) {
         String exception = requireNonNull(describe(thrown).getMessage());
-        object.failure = new Failure(object.id, object.name, during, exception, Exceptions.location(thrown));
+        object.failure = new Failure(object.id, object.name, during, exception, locate(thrown));
         object.state = null;
         object.suspended = null;
         object.heldBy = null;
@@ -366,6 +375,15 @@ public final class Server {
         }
         if (halted.merge != null) {
             halted.merge.discard();
+        }
+    }
+
+    private String locate(Throwable thrown) {
+        strand.pin();
+        try {
+            return Exceptions.location(thrown);
+        } finally {
+            strand.unpin();
         }
     }
 

@@ -10,6 +10,9 @@ import java.util.Map;
 
 /** What patched code calls. Each patched copy of Idem has a copy of this class, and so of its fields. */
 public final class Hooks {
+    /** A number that nothing but a test's program sends. */
+    static final long MARK = 0x1234_5678_9ABCL;
+
     static final Coverage REACHED = new Coverage();
     static volatile int skew;
 
@@ -28,9 +31,27 @@ public final class Hooks {
         return x + skew;
     }
 
+    public static long skewedMark(long x) {
+        return x == MARK ? skewed(x) : x;
+    }
+
+    public static String skewedName(String name) {
+        return name + "x".repeat(skew);
+    }
+
     /** Puts a loop's counter back once it has got some way. */
     public static long putBack(long word) {
         return word > 1_000 && word < 100_000 ? 0 : word;
+    }
+
+    /** Fails the unpacking of a segment, if that is for an operator who is looking at the run. */
+    public static void noMemoryForLooking() {
+        List<String> methods = StackWalker.getInstance()
+                .walk(frames ->
+                        frames.map(StackWalker.StackFrame::getMethodName).toList());
+        if (methods.contains("glance") && methods.contains("array")) {
+            throw new OutOfMemoryError("simulated");
+        }
     }
 
     public static Map<Integer, List<Long>> noLayers() {

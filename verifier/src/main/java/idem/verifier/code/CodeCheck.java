@@ -14,6 +14,7 @@ import idem.verifier.rewrite.KernelCall;
 import idem.verifier.rewrite.Rewriter;
 import idem.verifier.rewrite.SharedReads;
 import idem.verifier.rewrite.StaticAccess;
+import idem.verifier.rewrite.UnknownLines;
 import idem.verifier.rewrite.WaitGuards;
 import java.util.HashSet;
 import java.util.List;
@@ -105,6 +106,7 @@ public final class CodeCheck {
 
         reachability.methods().forEach(method -> reached.add(CheckedCode.keyOf(method.owner(), method.node())));
         outline.prune(findings.offenders());
+        outline.classes().forEach(UnknownLines::mark);
         byte[] failures = new FailedInitializers(traps.leftOut(), hierarchy)
                 .defer(
                         outline.classes(),
