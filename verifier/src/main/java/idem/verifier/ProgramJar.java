@@ -1,6 +1,7 @@
 package idem.verifier;
 
 import java.io.ByteArrayInputStream;
+import java.io.File;
 import java.io.IOException;
 import java.io.InputStream;
 import java.net.URI;
@@ -14,7 +15,9 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.jar.Attributes;
 import java.util.jar.JarFile;
 import java.util.jar.Manifest;
@@ -38,10 +41,27 @@ final class ProgramJar {
 
     private final Map<String, byte[]> classFiles = new LinkedHashMap<>();
     private final Set<String> ownClasses = new LinkedHashSet<>();
+    private final List<Folder> folders = new ArrayList<>();
+    private final Map<String, Optional<byte[]>> chosen = new ConcurrentHashMap<>();
     private final Set<Path> visited = new HashSet<>();
     private Attributes attributes = new Attributes();
     private int unpackedBytes;
     private int entries;
+
+    /** It may hold anything, so its files are read only when asked for. The jars before it have the {@code hidden} ones. */
+    private record Folder(Path root, Set<String> hidden) {
+        Optional<byte[]> classFile(String path) {
+            File file = new File(root.toFile(), path);
+            if (hidden.contains(path) || !file.isFile()) {
+                return Optional.empty();
+            }
+            try (InputStream in = Files.newInputStream(file.toPath())) {
+                return Optional.of(in.readNBytes(MAX_CLASS_BYTES));
+            } catch (IOException e) {
+                throw new BadProgramException("can't read " + file + ": " + e.getMessage(), e);
+            }
+        }
+    }
 
     private ProgramJar() {}
 
@@ -53,7 +73,9 @@ final class ProgramJar {
         List<Path> classPath = new ArrayList<>(List.of(jar));
         for (int i = 0; i < classPath.size(); i++) {
             try {
-                classPath.addAll(contents.readFile(classPath.get(i), i == 0));
+                // Like the JVM, this looks beside the program's real file, and at what a library names before the next
+                // library.
+                classPath.addAll(i + 1, contents.readFile(i == 0 ? jar.toRealPath() : classPath.get(i), i == 0));
             } catch (IOException | IllegalArgumentException e) {
                 throw new BadProgramException(
                         classPath.get(i) + " is not a usable jar (" + e.getMessage() + "); build or copy it again", e);
@@ -66,7 +88,13 @@ final class ProgramJar {
     }
 
     byte @Nullable [] classFile(String path) {
-        return classFiles.get(path);
+        return chosen.computeIfAbsent(
+                        path,
+                        _ -> folders.stream()
+                                .flatMap(folder -> folder.classFile(path).stream())
+                                .findFirst()
+                                .or(() -> Optional.ofNullable(classFiles.get(path))))
+                .orElse(null);
     }
 
     /** Returns the paths of the class files that are in the jar itself, rather than in a library. */
@@ -87,9 +115,12 @@ final class ProgramJar {
         return attributes.getValue(name);
     }
 
-    /** Reads one jar on the class path, and returns those that its manifest adds. */
+    /** Reads one jar or folder on the class path, and returns those that its manifest adds. */
     private List<Path> readFile(Path jar, boolean own) throws IOException {
         if (!visited.add(jar.toRealPath())) {
+            return List.of();
+        } else if (Files.isDirectory(jar)) {
+            folders.add(new Folder(jar.normalize(), Set.copyOf(classFiles.keySet())));
             return List.of();
         }
         Attributes manifest = new Attributes();
@@ -194,9 +225,14 @@ final class ProgramJar {
     private static List<Path> libraries(Path jar, Attributes manifest) {
         String classPath = manifest.getValue(Attributes.Name.CLASS_PATH);
         List<Path> libraries = new ArrayList<>();
-        for (String name : classPath == null ? new String[0] : classPath.trim().split(" +", -1)) {
+        for (String name : classPath == null || classPath.isBlank()
+                ? new String[0]
+                : classPath.trim().split(" +", -1)) {
             URI location = jar.toUri().resolve(name);
-            if ("file".equals(location.getScheme()) && Files.isRegularFile(Path.of(location))) {
+            if ("file".equals(location.getScheme())
+                    && (location.getPath().endsWith("/")
+                            ? Files.isDirectory(Path.of(location))
+                            : Files.isRegularFile(Path.of(location)))) {
                 libraries.add(Path.of(location));
             }
         }

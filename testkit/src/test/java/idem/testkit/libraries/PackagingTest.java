@@ -1,18 +1,26 @@
 package idem.testkit.libraries;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import idem.corpus.Scenario;
 import idem.verifier.ProgramSource;
 import idem.verifier.code.CodeCheck;
 import java.io.IOException;
+import java.io.InputStream;
+import java.net.URL;
+import java.net.URLClassLoader;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
+import java.util.jar.JarFile;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class PackagingTest {
     private static final String EVENTS = """
@@ -63,6 +71,41 @@ class PackagingTest {
         }
 
         assertThat(program.onTheReference()).isEqualTo(expected);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"first.jar old.jar", "patch/ old.jar", "new.jar stale/", "patch old.jar"})
+    void theClassPathIsSearchedAsJavaSearchesIt(String classPath) throws Exception {
+        String rates = "rates/Rates.class";
+        Compiled program = release(1);
+        Map<String, byte[]> old = Map.of(rates, program.entries.remove(rates));
+        Map<String, byte[]> later = Map.of(rates, release(2).entries.get(rates));
+        Map<String, byte[]> files = Map.of(
+                "old.jar",
+                Compiled.zip(old),
+                "new.jar",
+                Compiled.zip(later),
+                "first.jar",
+                Compiled.zip(Map.of(JarFile.MANIFEST_NAME, "Class-Path: new.jar\n".getBytes(UTF_8))),
+                "patch/" + rates,
+                later.get(rates),
+                "stale/" + rates,
+                old.get(rates),
+                "app.jar",
+                Compiled.zip(program.withManifest("Class-Path: " + classPath).entries));
+        for (Map.Entry<String, byte[]> file : files.entrySet()) {
+            Path place = folder.resolve("real").resolve(file.getKey());
+            Files.createDirectories(place.getParent());
+            Files.write(place, file.getValue());
+        }
+        Path jar = folder.resolve("real/app.jar");
+        Path link = Files.createSymbolicLink(folder.resolve("app.jar"), jar);
+
+        try (var java = new URLClassLoader(new URL[] {jar.toUri().toURL()}, null);
+                InputStream expected = java.getResourceAsStream(rates)) {
+            assertThat(ProgramSource.ofJar(link, "model.Main").classFile("rates.Rates"))
+                    .isEqualTo(expected.readAllBytes());
+        }
     }
 
     private Compiled drawing() throws IOException {
