@@ -3,7 +3,13 @@ package idem.corpus;
 import java.time.Duration;
 import java.time.LocalDate;
 import java.time.format.DateTimeFormatter;
+import java.time.temporal.TemporalAdjusters;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
 import java.util.Locale;
+import java.util.Set;
 import java.util.regex.Pattern;
 
 /** Objects of the JDK's that hold a constant which it compares by identity, kept across a wait or made by the wiring. */
@@ -38,6 +44,24 @@ final class Singletons {
             Object units = Duration.ZERO.getUnits();
             pause(1);
             return units == Duration.ZERO.getUnits();
+        }
+    }
+
+    public static final class AlikeButNotTheSame extends Scenario {
+        @Override
+        @SuppressWarnings("ReferenceEquality")
+        public Object compute() {
+            Object first = TemporalAdjusters.firstDayOfMonth();
+            Object stack = Collections.asLifoQueue(new ArrayDeque<>());
+            Object view = Collections.unmodifiableList(new ArrayList<>());
+            Object none = Set.of();
+            pause(1);
+            return List.of(
+                    first == TemporalAdjusters.lastDayOfMonth(),
+                    first == TemporalAdjusters.firstDayOfMonth(),
+                    stack == Collections.asLifoQueue(new ArrayDeque<>()),
+                    view == Collections.unmodifiableList(new ArrayList<>()),
+                    none == Set.of());
         }
     }
 }

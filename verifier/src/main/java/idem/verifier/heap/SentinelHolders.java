@@ -10,8 +10,11 @@ import java.time.chrono.JapaneseEra;
 import java.time.temporal.TemporalAdjusters;
 import java.time.temporal.WeekFields;
 import java.util.ArrayList;
+import java.util.Collections;
+import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.SortedSet;
 import java.util.TreeMap;
@@ -28,7 +31,7 @@ import java.util.stream.Gatherer;
 import org.objectweb.asm.ClassReader;
 
 /** Finds the classes outside a program whose constants its objects may come to hold. */
-final class SentinelHolders {
+public final class SentinelHolders {
     private static final int CONSTANT_CLASS = 7;
 
     /**
@@ -132,7 +135,18 @@ final class SentinelHolders {
             OrderedCollectors.toSet(),
             OrderedCollectors.toUnmodifiableSet());
 
+    private static final Set<Object> UNNAMED = Collections.newSetFromMap(new IdentityHashMap<>());
+
+    static {
+        UNNAMED.addAll(unnamed());
+    }
+
     private SentinelHolders() {}
+
+    /** Says whether the object is one of the {@link #unnamed} ones, which every copy keeps as they are. */
+    public static boolean isUnnamed(Object object) {
+        return UNNAMED.contains(object);
+    }
 
     /** Returns the objects that the JDK shares, although no static field holds them directly. */
     static List<Object> unnamed() {

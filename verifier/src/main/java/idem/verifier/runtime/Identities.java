@@ -4,6 +4,7 @@ import idem.api.Future;
 import idem.api.Sender;
 import idem.api.spi.NamedFuture;
 import idem.api.spi.Ready;
+import idem.verifier.heap.SentinelHolders;
 import java.nio.charset.Charset;
 import java.util.Arrays;
 import java.util.Collection;
@@ -126,16 +127,17 @@ public final class Identities {
 
     private static boolean isSingleton(Object object) {
         String name = object.getClass().getName();
-        if (name.startsWith("java.util.ImmutableCollections$") || name.startsWith("java.util.Collections$")) {
+        if (name.startsWith("java.util.ImmutableCollections$")) {
             return (object instanceof Collection<?> collection && collection.isEmpty())
-                    || (object instanceof Map<?, ?> map && map.isEmpty())
-                    || name.contains("$Empty")
-                    || name.endsWith("$ReverseComparator");
+                    || (object instanceof Map<?, ?> map && map.isEmpty());
         }
-        return false;
+        return name.startsWith("java.util.Collections$Empty") || name.equals("java.util.Collections$ReverseComparator");
     }
 
+    /** Those that keep their identity in a copy need no guess. */
     private static boolean isStatelessLambda(Object object) {
-        return object.getClass().isHidden() && object.getClass().getDeclaredFields().length == 0;
+        return object.getClass().isHidden()
+                && object.getClass().getDeclaredFields().length == 0
+                && !SentinelHolders.isUnnamed(object);
     }
 }

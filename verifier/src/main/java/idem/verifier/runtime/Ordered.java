@@ -39,7 +39,7 @@ public final class Ordered {
         for (Object element : elements) {
             set.add(Objects.requireNonNull(element));
         }
-        return Collections.unmodifiableSet(set);
+        return set.isEmpty() ? Set.of() : Collections.unmodifiableSet(set);
     }
 
     /** Replaces {@code Map.of}. */
@@ -62,7 +62,7 @@ public final class Ordered {
                 throw new IllegalArgumentException("duplicate key: " + Texts.of(entry.getKey()));
             }
         }
-        return Collections.unmodifiableMap(map);
+        return map.isEmpty() ? Map.of() : Collections.unmodifiableMap(map);
     }
 
     /** Replaces {@code Stream.distinct}. */
