@@ -12,6 +12,9 @@ descriptor for an override.
 `Hierarchy.select`. A `super` call is made to name the direct superclass before any pass sees it, so the suspension finds the
 method that the JVM runs.
 
+The new test found one more case: a method that widens one private to its package was deleted if it never ran, and
+overrides in other packages were then not called. Its declaration is kept now.
+
 **Test.** `Linking.ConstantNamedLikeAPrivateField` in the corpus, and two cases of `UnusualCodeTest`. They failed before.
 
 **Cost.** None.

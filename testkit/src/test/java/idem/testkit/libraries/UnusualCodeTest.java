@@ -146,28 +146,13 @@ class UnusualCodeTest {
     }
 
     @Test
-    void hundredsOfFormulasInOneMethodAreAccepted() throws Exception {
-        String formulas = IntStream.rangeClosed(1, 400)
-                .mapToObj(i -> "double v%d = Math.max(0, x[1] * v%d - x[2]) > 1 ? x[1] : Math.min(x[2], 3.5);"
-                        .formatted(i, i - 1))
-                .collect(Collectors.joining("\n"));
-
-        new Compiled(
-                        folder,
-                        main(
-                                "double of(double[] x, double v0) { " + formulas + " return v400; }",
-                                "of(new double[] {1, 2, 3}, 1)"))
-                .assertRunsAsPlainJava();
+    void aHundredWaitsAmongTheOperandsOfOneCallAreAccepted() throws Exception {
+        rowOf(100).assertRunsAsPlainJava();
     }
 
     @Test
-    void aMethodWithTooManyWaitsAmongItsOperandsIsRefusedByName() throws IOException {
-        String columns = IntStream.range(0, 120).mapToObj(i -> "double c" + i).collect(Collectors.joining(", "));
-        String row = "new Row(" + String.join(", ", Collections.nCopies(120, "pause(1)")) + ")";
-        Compiled program = new Compiled(
-                folder, main("record Row(" + columns + ") {} Row row() { return " + row + "; }", "row().c5()"));
-
-        assertThat(program.refusals())
+    void aMethodWithTooManyOfThemIsRefusedByName() throws IOException {
+        assertThat(rowOf(250).refusals())
                 .singleElement()
                 .asString()
                 .startsWith("too-large")
@@ -187,6 +172,13 @@ class UnusualCodeTest {
         StaticObjects elsewhere = StaticObjects.of(checked.classes(), new ProgramLoader(checked.classes()));
 
         assertThat(elsewhere.size()).isEqualTo(checked.statics().size());
+    }
+
+    private Compiled rowOf(int waits) throws IOException {
+        String columns = IntStream.range(0, waits).mapToObj(i -> "int c" + i).collect(Collectors.joining(", "));
+        String row = "new Row(" + String.join(", ", Collections.nCopies(waits, "pause(1)")) + ")";
+        return new Compiled(
+                folder, main("record Row(" + columns + ") {} Row row() { return " + row + "; }", "row().c5()"));
     }
 
     private static String main(String members, String expression) {

@@ -173,7 +173,7 @@ public final class Hierarchy {
     }
 
     /** {@return the methods of that name and descriptor, in the order of {@link #supertypes}} */
-    private List<Method> declarations(String owner, String name, String descriptor) {
+    public List<Method> declarations(String owner, String name, String descriptor) {
         List<Method> declared = new ArrayList<>();
         for (ClassNode type : supertypes(owner)) {
             for (MethodNode node : type.methods) {

@@ -153,6 +153,12 @@ final class Reachability {
     private void dispatch(ClassNode type, Method called, @Nullable Site caller) {
         if (hierarchy.isSubtype(type.name, called.owner().name)) {
             reach(hierarchy.select(type.name, called), caller);
+            // From another package, such a method is overridden only through one in between, which must stay declared.
+            if (!called.is(Opcodes.ACC_PUBLIC | Opcodes.ACC_PROTECTED)) {
+                hierarchy
+                        .declarations(type.name, called.node().name, called.node().desc)
+                        .forEach(method -> linked.add(method.node()));
+            }
         }
     }
 
