@@ -1,0 +1,5 @@
+/** Keeps Idem's own open bugs in sight, as tests that run and are expected to fail. */
+@NullMarked
+package idem.testkit.bugs;
+
+import org.jspecify.annotations.NullMarked;
