@@ -1,6 +1,5 @@
 package idem.cluster.local;
 
-import idem.cluster.transport.Era;
 import idem.cluster.client.AwakeDeadline;
 import idem.cluster.client.ClusterClient;
 import idem.cluster.client.ClusterException;
@@ -10,6 +9,7 @@ import idem.cluster.node.Node;
 import idem.cluster.protocol.ClusterStatus;
 import idem.cluster.transport.Address;
 import idem.cluster.transport.ClusterConfig;
+import idem.cluster.transport.Era;
 import idem.cluster.transport.FaultInjection;
 import idem.cluster.transport.Faults;
 import idem.cluster.transport.FreePorts;

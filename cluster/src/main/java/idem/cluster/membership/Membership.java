@@ -266,7 +266,8 @@ public final class Membership {
             Mark mark = seats.mark().get();
             if (later.includes(mark)) {
                 seats.mark().raise(later.mark());
-            } else if (later.stamp().version() >= mark.version() || later.leader().term() != mark.log().term()) {
+            } else if (later.stamp().version() >= mark.version()
+                    || later.leader().term() != mark.log().term()) {
                 // The view is of another history, or this node has missed many leaders. Only the leader can tell.
                 joiner.seek();
                 return;

@@ -3,6 +3,7 @@ package idem.testkit.cluster;
 import static idem.testkit.cluster.Scene.seconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import idem.testkit.bugs.OpenBug;
 import java.util.List;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
@@ -36,6 +37,27 @@ class OldDisksTest {
         later.forEach(world::boot);
 
         scene.finish();
+    }
+
+    @Test
+    @OpenBug(name = "two-old-founders-of-a-grown-cluster", symptom = "was committed, and the leader of term")
+    void twoOldDisksOfAGroupThatHasGrownToFiveDoNotReviveTheFirstThree() {
+        var scene = new Scene(Periods.on(2, 400), 3, 1);
+        World world = scene.world;
+        List<Server> founders = List.copyOf(world.servers);
+        List<Server> old = List.of(world.leader(), scene.followers().getFirst());
+        List<ModelDisk> backups = old.stream().map(server -> server.disk.copy()).toList();
+        world.kill(scene.followers().getLast(), false);
+        List<Server> later = List.of(world.addServer(), world.addServer(), world.addServer());
+        later.forEach(world::boot);
+        scene.await("the later voters", 30, () -> scene.voters().containsAll(later));
+
+        scene.cutPower();
+        old.getFirst().disk = backups.getFirst();
+        old.getLast().disk = backups.getLast();
+        founders.forEach(world::boot);
+
+        scene.pass(15);
     }
 
     @Test

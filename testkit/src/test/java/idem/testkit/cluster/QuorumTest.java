@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import idem.cluster.protocol.Reply;
 import idem.cluster.protocol.Request;
 import idem.cluster.transport.ClusterConfig;
+import idem.testkit.bugs.OpenBug;
 import idem.testkit.simulation.Conditions;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -146,6 +147,29 @@ class QuorumTest {
         scene.await("the drain", 10, asked::isDone);
 
         scene.restart(drained);
+    }
+
+    /** Ratis lets no seat stand once its own log says that it is leaving. */
+    @Test
+    @OpenBug(name = "longest-log-on-a-leaving-seat", symptom = "a leader did not come")
+    void aSeatThatAloneHasLoggedItsOwnLeavingDoesNotStopTheGroup() {
+        Scene scene = idle(2);
+        World world = scene.world;
+        Server leader = world.leader();
+        Server leaving = scene.followers().getFirst();
+        ModelDisk backup = leader.disk.copy();
+        var _ = scene.simulation.client.ask(new Request.Remove(leaving.address), Reply.Done.class);
+        while (leaving.disk.seats.values().stream()
+                .noneMatch(seat -> seat.last().seating.isChanging())) {
+            world.timeline.step();
+        }
+
+        scene.cutPower();
+        leader.disk = backup;
+        long term = scene.term();
+        world.servers.forEach(world::boot);
+
+        scene.await("a leader", 30, () -> scene.term() > term);
     }
 
     private static Scene idle(int nodes) {
