@@ -9,7 +9,7 @@
 **Fix.** Every disk keeps a mark (`DiskMark`): how far a leader has told it that the log is committed. It is synced before a join counts and before a seat is deleted.
 A survey now asks nodes instead of seats, and fails while any mark is beyond its floor. Each leader's first entry is a random number (`Lineage`), which marks carry.
 A leader whose ledger lacks a node's mark retires nothing there, and halts the group until `idem cluster recover`. A node does not follow a view that lacks its mark.
-Left: two stale disks among a former group of three, whose third node is sound but was down ever since, can still reopen that group until a later node meets it.
+Two old disks among a former group of three have [a fix of their own](bug-two-old-founders-of-a-grown-cluster.md).
 
 **Test.** `OldDisksTest.oneOldDiskAndOneThatWasOnlyDownDoNotReviveTheirGroup`, `SecondHistoryTest.aHistoryThatMeetsADiskFromAnotherHaltsUntilARecoveryHasKeptTheRunsOfBoth`, `SurveyTest`, and the random schedules of `GroupSchedulesTest`.
 

@@ -1,10 +1,13 @@
 package idem.cluster.consensus;
 
+import idem.cluster.protocol.LogPosition;
 import idem.cluster.protocol.Mark;
 import idem.cluster.time.Loop;
 import idem.cluster.time.Tasks;
+import idem.cluster.transport.Address;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicReference;
@@ -18,11 +21,13 @@ public final class DiskMark {
     private final AtomicReference<Mark> latest;
     private final AtomicBoolean syncing = new AtomicBoolean();
     private volatile Mark synced;
+    private volatile Growth growth;
 
     DiskMark(SeatDisk disk, Loop loop) {
         this.disk = disk;
         this.loop = loop;
         synced = disk.mark();
+        growth = disk.growth();
         latest = new AtomicReference<>(synced);
     }
 
@@ -40,6 +45,21 @@ public final class DiskMark {
     public void raiseAndSync(Mark told) throws IOException {
         latest.accumulateAndGet(told, Mark::max);
         sync();
+    }
+
+    /** Returns the latest position that this node knows to be committed, though its data folder may have forgotten it. */
+    LogPosition position() {
+        return LogPosition.max(get().log(), growth.at());
+    }
+
+    /** Takes note of voters beyond the first. It blocks if one is new, and tries only once, since the folder may be read-only. */
+    void grown(List<Address> voters, LogPosition committed) throws IOException {
+        if (!growth.voters().containsAll(voters)) {
+            synchronized (this) {
+                growth = growth.with(voters, committed);
+                disk.keepGrowth(growth);
+            }
+        }
     }
 
     synchronized Mark sync() throws IOException {

@@ -58,6 +58,10 @@ public interface SeatDisk extends AutoCloseable {
     /** Syncs the partner's address, or that there is none. */
     void keepPartner(@Nullable Address partner) throws IOException;
 
+    Growth growth();
+
+    void keepGrowth(Growth growth) throws IOException;
+
     /** Is called regularly while the node has a seat, to keep room for its log. */
     void keepRoom();
 

@@ -56,6 +56,7 @@ public final class Seats implements AutoCloseable {
     private final Calls calls;
     private final Runnable onChange;
     private final Map<String, HeldSeat> held = new ConcurrentHashMap<>();
+    private final List<Address> firstVoters;
     private final DiskMark mark;
     private final Reopening reopening;
     private final Stalemate stalemate;
@@ -74,6 +75,7 @@ public final class Seats implements AutoCloseable {
         this.calls = calls;
         this.loop = loop;
         this.onChange = onChange;
+        firstVoters = Seat.founding(config).stream().map(Seat::address).toList();
         mark = new DiskMark(disk, loop);
         reopening = new Reopening(address, calls, loop);
         stalemate = new Stalemate(address, PATIENCE, loop);
@@ -223,9 +225,23 @@ public final class Seats implements AutoCloseable {
 
     private CompletableFuture<?> review(HeldSeat seat, Mandate mandate) {
         seat.closeIfStopped();
+        seat.voter().ifPresent(this::noteGrowth);
         return seat.voter()
                 .<CompletableFuture<?>>map(mandate::renewOrResign)
                 .orElse(CompletableFuture.completedFuture(null));
+    }
+
+    private void noteGrowth(Replica voter) {
+        List<Address> later = voter.committedSeating().stream()
+                .flatMap(seating -> seating.seats().stream().map(Seat::address))
+                .filter(node -> !firstVoters.contains(node))
+                .toList();
+        try {
+            mark.grown(later, voter.applied());
+        } catch (IOException e) {
+            log.report(address
+                    + ": could not note the new voters in the cluster's folder, so old disks are a greater risk: " + e);
+        }
     }
 
     private void reopenIfNeeded(HeldSeat seat, boolean founding) {
@@ -267,7 +283,7 @@ public final class Seats implements AutoCloseable {
                 seat.report().ifPresent(seats::add);
             }
         }
-        return new NodeReport(seats, mark.get().log());
+        return new NodeReport(seats, mark.position());
     }
 
     private void conclude(Survey survey, Map<HeldSeat, Fence> fences) {
@@ -288,7 +304,7 @@ public final class Seats implements AutoCloseable {
     private void remakeIfLost(String id, Fence.Floor floor, Set<HeldSeat> surveyed) {
         HeldSeat seat =
                 surveyed.stream().filter(old -> old.id().equals(id)).findAny().orElse(null);
-        if (floor.log().isBefore(mark.get().log())) {
+        if (floor.log().isBefore(mark.position())) {
             return;
         }
         if (seat == null) {

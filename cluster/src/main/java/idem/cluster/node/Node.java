@@ -1,6 +1,7 @@
 package idem.cluster.node;
 
 import idem.cluster.consensus.SeatDisk;
+import idem.cluster.consensus.ratis.GrowthFile;
 import idem.cluster.consensus.ratis.PartnerFile;
 import idem.cluster.consensus.ratis.SeatFolders;
 import idem.cluster.index.ResultIndex;
@@ -58,6 +59,7 @@ public final class Node implements AutoCloseable {
     public static void format(ClusterConfig config, Address address, Path data) throws IOException {
         try (DataFolder folder = new DataFolder(data, config)) {
             if (folder.identity().history() == 0 && folder.era().equals(Era.FIRST)) {
+                new GrowthFile(NodeSettings.clusterFolder(config, data), address, Era.FIRST).delete();
                 SeatFolders.format(folder.control(), config, address);
             }
         }
@@ -97,9 +99,11 @@ public final class Node implements AutoCloseable {
                 settings.address(),
                 settings.machine(),
                 settings.cores());
-        var partner = new PartnerFile(settings.clusterFolder(), settings.address(), transport.era());
+        Path apart = NodeSettings.clusterFolder(settings.config(), settings.data());
+        var partner = new PartnerFile(apart, settings.address(), transport.era());
+        var growth = new GrowthFile(apart, settings.address(), transport.era());
         var machine = new RealMachine(
-                new SeatFolders(data.control(), data.mark(), settings.config(), new Calls(transport), partner));
+                new SeatFolders(data.control(), data.mark(), settings.config(), new Calls(transport), partner, growth));
         member = new ClusterMember(settings.config(), who, transport, machine);
         watchdog = new Watchdog(settings, data, transport, this::breakdown, workers.suspects(), System::nanoTime);
         warmUp = new WarmUp(settings.config(), member, this::newHost);

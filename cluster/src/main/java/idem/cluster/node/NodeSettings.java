@@ -29,7 +29,7 @@ public record NodeSettings(
     }
 
     /** Returns where the node keeps what must not go back with its data. A cluster that has no folder uses the one above. */
-    Path clusterFolder() {
+    static Path clusterFolder(ClusterConfig config, Path data) {
         return Objects.requireNonNullElse(config.folder(), data.resolve(".."));
     }
 }

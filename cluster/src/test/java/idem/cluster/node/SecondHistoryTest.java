@@ -54,6 +54,28 @@ class SecondHistoryTest {
     }
 
     @Test
+    void twoOldDisksOfAGroupThatHasGrownToFiveDoNotReviveTheFirstThree() throws IOException {
+        try (var cluster = new InProcessCluster(root, 3)) {
+            List<Address> founders = cluster.addresses();
+            List<Path> backups = List.of(cluster.backUp(founders.get(0)), cluster.backUp(founders.get(1)));
+            cluster.kill(founders.subList(2, 3));
+            List<Address> later = List.of(cluster.newAddress(), cluster.newAddress(), cluster.newAddress());
+            cluster.start(later);
+            cluster.awaitSettled(5);
+            cluster.record("saved");
+            cluster.kill(
+                    Stream.concat(founders.stream().limit(2), later.stream()).toList());
+            cluster.restore(founders.get(0), backups.get(0));
+            cluster.restore(founders.get(1), backups.get(1));
+
+            cluster.start(founders);
+            assertThat(cluster.answersWithin(LONG_ENOUGH_TO_GO_WRONG)).isFalse();
+            cluster.start(later);
+            assertThat(cluster.recorded()).containsExactly("saved");
+        }
+    }
+
+    @Test
     void oneOfTwoCatchesUpFromAnEmptyDisk() throws IOException {
         try (var cluster = new InProcessCluster(root, 2)) {
             cluster.record("saved");
@@ -93,7 +115,7 @@ class SecondHistoryTest {
             cluster.kill(cluster.addresses());
             cluster.restore(founder, backup);
             try (Stream<Path> files = Files.list(root)) {
-                files.filter(file -> file.getFileName().toString().startsWith("partner-"))
+                files.filter(file -> file.getFileName().toString().matches("(partner|growth)-.*"))
                         .forEach(file -> file.toFile().delete());
             }
             cluster.start(List.of(founder));

@@ -1,6 +1,7 @@
 package idem.testkit.cluster;
 
 import idem.cluster.consensus.Fence;
+import idem.cluster.consensus.Growth;
 import idem.cluster.consensus.Replica;
 import idem.cluster.consensus.SeatDisk;
 import idem.cluster.protocol.Mark;
@@ -93,6 +94,16 @@ final class ModelSeats implements SeatDisk {
     @Override
     public void keepPartner(@Nullable Address partner) {
         server.partner = partner;
+    }
+
+    @Override
+    public Growth growth() {
+        return server.growth;
+    }
+
+    @Override
+    public void keepGrowth(Growth growth) {
+        server.growth = growth;
     }
 
     @Override

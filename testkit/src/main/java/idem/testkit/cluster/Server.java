@@ -1,5 +1,6 @@
 package idem.testkit.cluster;
 
+import idem.cluster.consensus.Growth;
 import idem.cluster.transport.Address;
 import java.util.HashMap;
 import java.util.Map;
@@ -16,6 +17,8 @@ final class Server {
     /** Is kept in the cluster's folder, and so outlives the disk. */
     @Nullable
     Address partner;
+
+    Growth growth = Growth.NONE;
 
     /** How many times as long as a usual machine this one takes. */
     double slowness;

@@ -52,6 +52,9 @@ final class GroupFaults {
     private final long gapNs;
     private LogPosition committed = LogPosition.EMPTY;
     private int left;
+    /** Whether either list of the committed seats is a group of one, which tolerates no stale disk. */
+    private boolean votesAlone;
+
     private boolean removing;
     private long lastEndsNs;
 
@@ -76,6 +79,8 @@ final class GroupFaults {
 
     private void committed(LogEntry entry) {
         committed = entry.position;
+        votesAlone =
+                entry.seating.seats().size() == 1 || entry.seating.outgoing().size() == 1;
         note(entry.seating);
         if (entry.change instanceof Entry.Remove(int disk)) {
             Server gone = world.serverAt(entry.ledger.roster().disks().get(disk).address());
@@ -163,7 +168,7 @@ final class GroupFaults {
                         >= 0;
         return !committed.equals(LogPosition.EMPTY)
                 && !removing
-                && world.history.seats().size() > 1
+                && !votesAlone
                 && everVoted.stream()
                         .allMatch(voters -> voters.size() == 1
                                 || voters.stream().filter(stale).count() <= voters.size() / 2);

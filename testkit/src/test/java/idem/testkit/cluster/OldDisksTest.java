@@ -3,7 +3,6 @@ package idem.testkit.cluster;
 import static idem.testkit.cluster.Scene.seconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import idem.testkit.bugs.OpenBug;
 import java.util.List;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
@@ -40,7 +39,6 @@ class OldDisksTest {
     }
 
     @Test
-    @OpenBug(name = "two-old-founders-of-a-grown-cluster", symptom = "was committed, and the leader of term")
     void twoOldDisksOfAGroupThatHasGrownToFiveDoNotReviveTheFirstThree() {
         var scene = new Scene(Periods.on(2, 400), 3, 1);
         World world = scene.world;
@@ -51,13 +49,16 @@ class OldDisksTest {
         List<Server> later = List.of(world.addServer(), world.addServer(), world.addServer());
         later.forEach(world::boot);
         scene.await("the later voters", 30, () -> scene.voters().containsAll(later));
+        scene.pass(1);
 
         scene.cutPower();
         old.getFirst().disk = backups.getFirst();
         old.getLast().disk = backups.getLast();
         founders.forEach(world::boot);
-
         scene.pass(15);
+        later.forEach(world::boot);
+
+        scene.finish();
     }
 
     @Test

@@ -17,9 +17,8 @@ public final class PartnerFile {
     private final Path file;
     private volatile @Nullable Address partner;
 
-    /** Several nodes may share the folder, and each era has a group of its own. */
     public PartnerFile(Path folder, Address node, Era era) throws IOException {
-        file = folder.resolve("partner-" + era + "-" + node.toString().replaceAll("[^\\w.-]", "_"));
+        file = folder.resolve("partner-" + suffix(node, era));
         partner = MirroredFile.readAndMend(file)
                 .map(bytes -> Address.parse(new String(bytes, StandardCharsets.UTF_8)))
                 .orElse(null);
@@ -28,6 +27,11 @@ public final class PartnerFile {
             throw new IOException(
                     "neither copy of " + file + " can be read; delete them if this node's data folder is its latest");
         }
+    }
+
+    /** Several nodes may share the folder, and each era has a group of its own. */
+    static String suffix(Address node, Era era) {
+        return era + "-" + node.toString().replaceAll("[^\\w.-]", "_");
     }
 
     Optional<Address> get() {

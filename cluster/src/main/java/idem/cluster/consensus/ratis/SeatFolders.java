@@ -1,6 +1,7 @@
 package idem.cluster.consensus.ratis;
 
 import idem.cluster.consensus.Fence;
+import idem.cluster.consensus.Growth;
 import idem.cluster.consensus.Replica;
 import idem.cluster.consensus.SeatDisk;
 import idem.cluster.protocol.Calls;
@@ -47,6 +48,7 @@ public final class SeatFolders implements SeatDisk {
     private final Path root;
     private final Path markFile;
     private final PartnerFile partner;
+    private final GrowthFile growth;
     private final int founders;
     private final Calls calls;
     private final Reserve reserve;
@@ -56,10 +58,12 @@ public final class SeatFolders implements SeatDisk {
     private final ExecutorService threads = Executors.newCachedThreadPool(
             Thread.ofPlatform().name("seat").daemon().factory());
 
-    public SeatFolders(Path root, Path markFile, ClusterConfig config, Calls calls, PartnerFile partner)
+    public SeatFolders(
+            Path root, Path markFile, ClusterConfig config, Calls calls, PartnerFile partner, GrowthFile growth)
             throws IOException {
         this.markFile = markFile;
         this.partner = partner;
+        this.growth = growth;
         this.root = Files.createDirectories(root);
         this.founders = config.founders().size();
         this.calls = calls;
@@ -178,6 +182,17 @@ public final class SeatFolders implements SeatDisk {
     public synchronized void keepPartner(@Nullable Address next) throws IOException {
         requireOpen();
         partner.set(next);
+    }
+
+    @Override
+    public Growth growth() {
+        return growth.read();
+    }
+
+    @Override
+    public synchronized void keepGrowth(Growth next) throws IOException {
+        requireOpen();
+        growth.write(next);
     }
 
     @Override

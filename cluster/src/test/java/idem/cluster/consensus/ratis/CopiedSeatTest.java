@@ -58,7 +58,12 @@ class CopiedSeatTest {
             }
             var calls = new Calls(own);
             var disk = new SeatFolders(
-                    control, folder.resolve("mark"), config, calls, new PartnerFile(folder, address, Era.FIRST));
+                    control,
+                    folder.resolve("mark"),
+                    config,
+                    calls,
+                    new PartnerFile(folder, address, Era.FIRST),
+                    new GrowthFile(folder, address, Era.FIRST));
             try (var node = new Seats(disk, config, address, calls, own.loop(), () -> {})) {
                 node.start();
                 var _ = node.survey(new Request.Survey("0-0", seats.getLast()));

@@ -88,7 +88,12 @@ class NeglectedSeatTest {
         var calls = new Calls(transport);
         var seats = new Seats(
                 new SeatFolders(
-                        folder, folder.resolve("mark"), config, calls, new PartnerFile(root, address, Era.FIRST)),
+                        folder,
+                        folder.resolve("mark"),
+                        config,
+                        calls,
+                        new PartnerFile(root, address, Era.FIRST),
+                        new GrowthFile(root, address, Era.FIRST)),
                 config,
                 address,
                 calls,
