@@ -148,6 +148,8 @@ class SecondHistoryTest {
             cluster.start(List.of(old));
 
             InProcessCluster.await(() -> Files.exists(cluster.data(old).resolve("era")));
+            // It has no port while it changes eras, so it can't be cut off as the closing cluster would do.
+            cluster.kill(List.of(old));
         }
     }
 
