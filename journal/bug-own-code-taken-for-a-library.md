@@ -12,4 +12,7 @@ or the manifest names its package in `Idem-Libraries`. A refusal in another root
 **Test.** `PackagingTest`. Its first case failed before. Another checks that the tested libraries are still accepted if they
 are shaded.
 
+A case of `CheckCommandTest` expected the old rule. It now expects a refusal first, and all that it did before once the manifest
+names the library.
+
 **Cost.** A shaded library that Idem does not know, and that has a forbidden call, is refused until the manifest names it.

@@ -9,6 +9,7 @@ import idem.verifier.refusal.RefusalCode;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.StringWriter;
+import java.nio.file.FileSystems;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -95,6 +96,14 @@ class CheckCommandTest {
         assertThat(Invocation.of("check", jar, "--program", "eeded").exitCode()).isEqualTo(2);
         assertThat(Invocation.of("check", jar, "--program", "com.acme.Timed").exitCode())
                 .isEqualTo(3);
+        Invocation undeclared = Invocation.of("check", jar, "--program", "Seeded");
+        assertThat(undeclared.exitCode()).isEqualTo(3);
+        assertThat(undeclared.err()).contains("Idem-Libraries");
+
+        try (var contents = FileSystems.newFileSystem(jar)) {
+            Path manifest = Files.createDirectory(contents.getPath("META-INF")).resolve("MANIFEST.MF");
+            Files.writeString(manifest, "Idem-Libraries: com.vendor\n");
+        }
         Invocation seeded = Invocation.of("check", jar, "--program", "Seeded", "--json");
         assertThat(seeded.exitCode()).isZero();
         assertThat(seeded.err())
