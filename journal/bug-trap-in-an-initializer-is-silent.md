@@ -13,6 +13,10 @@ the trap, and groups the classes whose static state an initializer could change 
 of its whole group unreadable, or stops the check if the group has an enum. Left as they were: the libraries of
 `caching.txt`, which keep only constants and caches, and a library that catches the error itself.
 
+A tester then got two variants through: `Class.forName` of a class that registers itself, and `EnumSet.allOf` of an enum with a
+field to set. An enum's class literal now counts as a read of its constants. If a failed initializer uses reflection, its class's
+static methods and constructors throw, as they would in plain Java. Each variant has a case in the test, which failed before.
+
 **Test.** `InitializersTest`: seven ways to leave state half done, all of which gave an answer before, and two programs that
 must still run.
 

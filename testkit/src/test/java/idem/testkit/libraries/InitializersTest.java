@@ -1,9 +1,11 @@
 package idem.testkit.libraries;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
 import java.nio.file.Path;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -54,6 +56,23 @@ class InitializersTest {
             """)
     void whatItLeftWholeCanBeRead(String initializer, String read) throws Exception {
         program(initializer, read).assertRunsAsPlainJava();
+    }
+
+    @Test
+    void anInitializerThatUsesReflectionMayHaveMeantAnythingSoItsClassCannotBeUsed() throws Exception {
+        String initializer =
+                "static { try { Class.forName(\"perils.Unrelated$\".concat(\"Late\")); } catch (Exception e) {} }";
+
+        assertThat(program(initializer, "Registry.ALL").onTheReference()).contains("halted", "can't run in Idem");
+    }
+
+    @Test
+    void anEnumThatItWouldHaveChangedThroughTheJdkStopsTheCheck() throws Exception {
+        String initializer = "public enum Kind { WIND; public int weight; }"
+                + " static { for (Kind kind : java.util.EnumSet.allOf(Kind.class)) { kind.weight = Integer.getInteger(\"w\", 7); } }";
+
+        assertThatThrownBy(program(initializer, "Flood.Kind.WIND.weight")::check)
+                .hasMessageContaining("can't run in Idem");
     }
 
     private Compiled program(String initializer, String read) throws IOException {

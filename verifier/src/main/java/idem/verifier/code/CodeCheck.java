@@ -107,11 +107,9 @@ public final class CodeCheck {
         reachability.methods().forEach(method -> reached.add(CheckedCode.keyOf(method.owner(), method.node())));
         outline.prune(findings.offenders());
         outline.classes().forEach(UnknownLines::mark);
+        Footprints footprints = Footprints.of(outline.classes(), new Hierarchy(classBytes), libraries);
         byte[] failures = new FailedInitializers(traps.leftOut(), hierarchy)
-                .defer(
-                        outline.classes(),
-                        Footprints.of(outline.classes(), new Hierarchy(classBytes), libraries),
-                        libraries);
+                .defer(outline.classes(), footprints.groups(), footprints.reflective(), libraries);
         if (failures != null) {
             rewritten.put(FailedInitializers.CLASS, failures);
         }

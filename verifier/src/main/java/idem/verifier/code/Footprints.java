@@ -23,6 +23,7 @@ import org.objectweb.asm.tree.AbstractInsnNode;
 import org.objectweb.asm.tree.ClassNode;
 import org.objectweb.asm.tree.FieldInsnNode;
 import org.objectweb.asm.tree.InvokeDynamicInsnNode;
+import org.objectweb.asm.tree.LdcInsnNode;
 import org.objectweb.asm.tree.MethodInsnNode;
 import org.objectweb.asm.tree.TypeInsnNode;
 
@@ -36,25 +37,39 @@ import org.objectweb.asm.tree.TypeInsnNode;
  * {@linkplain Libraries#onlyCaches only caches} are not entered.
  */
 final class Footprints {
+    private static final Pattern REFLECTION = Pattern.compile(
+            "java/lang/(Class\\.(forName|newInstance)|ClassLoader\\.loadClass|reflect/(Method|Field|Constructor)\\..*|invoke/.*)"
+                    + "|java/util/ServiceLoader\\..*|sun/misc/Unsafe\\..*");
+
     private final Hierarchy compiled;
     private final Libraries libraries;
     private final Set<String> loaded = new TreeSet<>();
     private final Map<String, Set<String>> groups = new HashMap<>();
+    private final Set<String> reflective = new HashSet<>();
 
     private Footprints(Hierarchy compiled, Libraries libraries) {
         this.compiled = compiled;
         this.libraries = libraries;
     }
 
-    /** {@return for each of the classes, the names of all that fall with it, its own among them} */
-    static Map<String, Set<String>> of(Collection<ClassNode> classes, Hierarchy compiled, Libraries libraries) {
+    static Footprints of(Collection<ClassNode> classes, Hierarchy compiled, Libraries libraries) {
         Footprints footprints = new Footprints(compiled, libraries);
         classes.forEach(type -> footprints.loaded.add(type.name));
         footprints.loaded.forEach(footprints::groupOf);
         if (footprints.loaded.stream().anyMatch(name -> libraries.contains(name) && !libraries.onlyCaches(name))) {
             footprints.loaded.forEach(name -> footprints.new Search(name).run());
         }
-        return footprints.groups;
+        return footprints;
+    }
+
+    /** {@return for each of the classes, the names of all that fall with it, its own among them} */
+    Map<String, Set<String>> groups() {
+        return groups;
+    }
+
+    /** {@return the classes whose initializers use reflection, and so could have been meant to change anything} */
+    Set<String> reflective() {
+        return reflective;
     }
 
     /** {@return whether a field of this type leads to nothing that can change, and to no code of the program's} */
@@ -124,6 +139,10 @@ final class Footprints {
                 case MethodInsnNode call -> call(call.owner, call.name, call.desc);
                 case TypeInsnNode creation when creation.getOpcode() == Opcodes.NEW -> create(creation.desc);
                 case FieldInsnNode access when access.getOpcode() <= Opcodes.PUTSTATIC -> touch(access);
+                // The JDK hands out an enum's constants for its class.
+                case LdcInsnNode literal
+                when literal.cst instanceof Type type && compiled.isSubtype(type.getInternalName(), "java/lang/Enum") ->
+                    read(type.getInternalName(), type);
                 case InvokeDynamicInsnNode site -> {
                     for (Object argument : site.bsmArgs) {
                         if (argument instanceof Handle target) {
@@ -143,6 +162,8 @@ final class Footprints {
             if (isEntered(owner)) {
                 initialize(owner);
                 enter(compiled.resolve(owner, name, descriptor));
+            } else if (REFLECTION.matcher(owner + "." + name).matches()) {
+                reflective.add(origin);
             }
         }
 
@@ -170,7 +191,13 @@ final class Footprints {
             Type held = isTable ? type.getElementType() : type;
             if (access.getOpcode() == Opcodes.PUTSTATIC) {
                 link(origin, owner);
-            } else if (held.getSort() == Type.OBJECT && isPlainEnum(held.getInternalName())) {
+            } else {
+                read(owner, held);
+            }
+        }
+
+        private void read(String owner, Type held) {
+            if (held.getSort() == Type.OBJECT && isPlainEnum(held.getInternalName())) {
                 withBodies(Objects.requireNonNull(compiled.find(held.getInternalName())))
                         .forEach(body -> create(body.name));
             } else if (isEntered(owner) && !isValue(held)) {

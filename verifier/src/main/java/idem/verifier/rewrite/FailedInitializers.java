@@ -51,9 +51,13 @@ public final class FailedInitializers {
      * Rewrites the classes, and returns the class file of {@link #CLASS}, or null if it is not needed.
      *
      * @param groups for each class, all those whose static state is in doubt if its initializer fails
+     * @param reflective the classes for which that is not known, so that after a failure they can't be used at all
      */
     public byte @Nullable [] defer(
-            Collection<ClassNode> classes, Map<String, Set<String>> groups, Libraries libraries) {
+            Collection<ClassNode> classes,
+            Map<String, Set<String>> groups,
+            Set<String> reflective,
+            Libraries libraries) {
         if (hierarchy.find(FAILURES) != null) {
             throw new MalformedClassException(FAILURES, "its name is reserved");
         }
@@ -67,6 +71,9 @@ public final class FailedInitializers {
                         && libraries.contains(type.name)
                         && group.stream().noneMatch(member -> hierarchy.isSubtype(member, "java/lang/Enum"))) {
                     keepFailure(type, method, fieldOf(type, group));
+                    if (reflective.contains(type.name)) {
+                        guardUses(type, fieldOf(type, group));
+                    }
                 }
             }
         }
@@ -100,6 +107,18 @@ public final class FailedInitializers {
         initializer.instructions.add(new InsnNode(Opcodes.RETURN));
         initializer.tryCatchBlocks.add(new TryCatchBlockNode(start, handler, handler, THROWABLE));
         initializer.maxStack = Math.max(1, initializer.maxStack);
+    }
+
+    /** Guards the methods whose first call would have run the initializer in plain Java. */
+    private static void guardUses(ClassNode type, String field) {
+        for (MethodNode method : type.methods) {
+            if (method.name.equals("<init>")
+                    || ((method.access & Opcodes.ACC_STATIC) != 0 && !method.name.equals("<clinit>"))) {
+                method.instructions.insert(Substitutes.runtime("Constants", "requireNoFailure", "(" + STRING + ")V"));
+                method.instructions.insert(new FieldInsnNode(Opcodes.GETSTATIC, FAILURES, field, STRING));
+                method.maxStack = Math.max(1, method.maxStack);
+            }
+        }
     }
 
     /** The test follows the read, which may be what starts the initializer. */
