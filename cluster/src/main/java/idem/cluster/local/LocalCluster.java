@@ -9,6 +9,7 @@ import idem.cluster.node.Node;
 import idem.cluster.protocol.ClusterStatus;
 import idem.cluster.transport.Address;
 import idem.cluster.transport.ClusterConfig;
+import idem.cluster.transport.Era;
 import idem.cluster.transport.FaultInjection;
 import idem.cluster.transport.Faults;
 import idem.cluster.transport.FreePorts;
@@ -289,7 +290,8 @@ public final class LocalCluster implements AutoCloseable {
     private void awaitJoined(List<LocalNode> awaited, Predicate<ClusterStatus> ready)
             throws IOException, InterruptedException {
         AwakeDeadline deadline = new AwakeDeadline(START_TIMEOUT);
-        try (ClusterClient client = ClusterClient.connect(config, Duration.ofSeconds(1))) {
+        // Data folders from before a recovery must come up too, so that they can be recovered again.
+        try (ClusterClient client = ClusterClient.connect(config.in(Era.FIRST), Duration.ofSeconds(1))) {
             while (!haveJoined(awaited, ready, client)) {
                 pauseUnlessLate(deadline, "the " + awaited.size() + " nodes did not all join");
                 // Each answer lists every node.
