@@ -27,9 +27,13 @@ final class Connection extends ChannelInboundHandlerAdapter {
     /** How many buffers one connection may write before others get their turn. */
     private static final int BUFFERS_PER_TURN = 8;
 
+    private static final String UNCHALLENGED =
+            "it runs Idem of a build that greets in another way; use the same build everywhere (see `idem --version`)";
+
     private final TcpLinks links;
     private final EventLoop loop;
     private final boolean dialled;
+    private final @Nullable Challenge challenge;
     private final SendQueue queue;
     private final FrameReader reader = new FrameReader();
     private final PendingCalls calls;
@@ -49,6 +53,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
         this.loop = loop;
         this.route = route;
         this.dialled = route != null;
+        this.challenge = links.newChallenge(dialled);
         this.queue = queue;
         this.calls = new PendingCalls(links.loop());
     }
@@ -132,6 +137,15 @@ final class Connection extends ChannelInboundHandlerAdapter {
         onLoop(() -> fail(new IOException(why)));
     }
 
+    /** Makes way for a later caller, from any thread. */
+    void resetUnlessGreeted() {
+        onLoop(() -> {
+            if (peer == null) {
+                fail(new IOException("too many callers have yet to greet"));
+            }
+        });
+    }
+
     @Override
     public void channelActive(ChannelHandlerContext context) {
         channel = context.channel();
@@ -141,7 +155,8 @@ final class Connection extends ChannelInboundHandlerAdapter {
         }
         Route to = route;
         if (to != null) {
-            writeNow(context, links.hello(to.lane()).toFrame());
+            Hello ours = links.hello(to.lane());
+            writeNow(context, (challenge == null ? ours : challenge.pose(ours)).toFrame());
         }
         loop.schedule(this::failUnlessGreeted, HANDSHAKE_TIMEOUT_S, TimeUnit.SECONDS);
     }
@@ -161,7 +176,11 @@ final class Connection extends ChannelInboundHandlerAdapter {
                 Peer from = peer;
                 Frame frame = reader.next(in, from == null ? Hello.MAX_BYTES : MAX_BODY_BYTES);
                 if (frame != null && from == null) {
-                    greet(context, frame);
+                    if (challenge != null && !challenge.isExchanged()) {
+                        takeUp(challenge, context, frame);
+                    } else {
+                        greet(context, frame);
+                    }
                 } else if (frame != null && from != null) {
                     receive(from, frame);
                 }
@@ -217,13 +236,29 @@ final class Connection extends ChannelInboundHandlerAdapter {
         }
     }
 
+    private void takeUp(Challenge open, ChannelHandlerContext context, Frame frame) throws IOException {
+        if (dialled && frame.kind() == Frame.Kind.TURNED_AWAY) {
+            throw new TurnedAwayException(UNCHALLENGED);
+        }
+        Hello theirs = Hello.parse(frame);
+        if (!Challenge.isOne(theirs)) {
+            writeNow(context, Frame.ofHandshake(Frame.Kind.TURNED_AWAY, UNCHALLENGED));
+            throw new TurnedAwayException(UNCHALLENGED);
+        }
+        open.hear(theirs, context.channel().localAddress(), context.channel().remoteAddress());
+        Route to = route;
+        Hello next = to == null ? open.pose(links.hello(theirs.lane())) : open.prove(links.hello(to.lane()));
+        writeNow(context, next.toFrame());
+    }
+
     private void greet(ChannelHandlerContext context, Frame frame) throws IOException {
         if (dialled && frame.kind() == Frame.Kind.TURNED_AWAY) {
             throw new TurnedAwayException(frame.text());
         }
         Hello theirs = Hello.parse(frame);
         Hello ours = links.hello(theirs.lane());
-        String objection = ours.objectionTo(theirs);
+        String objection = (challenge == null ? ours : challenge.expect(ours)).objectionTo(theirs);
+        Frame answer = (challenge == null ? ours : challenge.prove(ours)).toFrame();
         if (objection != null) {
             writeNow(context, Frame.ofHandshake(Frame.Kind.TURNED_AWAY, objection));
             throw new TurnedAwayException("it differs in cluster, JDK or build");
@@ -231,7 +266,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
         if (ours.isAcrossRecoveryFrom(theirs)) {
             // Either end may be the one that is behind, so both must hear the other's era.
             if (!dialled) {
-                writeNow(context, ours.toFrame());
+                writeNow(context, answer);
             }
             links.receiver().met(theirs.era());
             throw new TurnedAwayException("only one of the two nodes has followed the cluster's last recovery");
@@ -241,7 +276,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
         if (!dialled) {
             Address address = theirs.peer().address();
             route = address == null ? null : new Route(address, theirs.lane());
-            writeNow(context, ours.toFrame());
+            writeNow(context, answer);
             links.accepted(this, theirs.peer());
         }
         drain();

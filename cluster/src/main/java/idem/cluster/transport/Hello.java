@@ -7,7 +7,7 @@ import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The first frame in each direction. The dialler speaks first, so a stranger learns nothing.
+ * The first frame in each direction. The dialler speaks first. Without TLS, a {@link Challenge} stands in for the id.
  *
  * <pre>
  * UTF-8 lines: cluster id | JDK version | Idem's build | lane | life | address, or "client" | era
@@ -33,6 +33,10 @@ record Hello(String cluster, String jdk, String build, Lane lane, Peer peer, Era
         } catch (IllegalArgumentException e) {
             throw new ProtocolException("a greeting is malformed");
         }
+    }
+
+    Hello withCluster(String other) {
+        return new Hello(other, jdk, build, lane, peer, era);
     }
 
     Frame toFrame() {

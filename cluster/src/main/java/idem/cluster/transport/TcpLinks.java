@@ -39,6 +39,7 @@ final class TcpLinks implements Links {
     private final Map<Route, Connection> routes = new ConcurrentHashMap<>();
     private final Map<Route, Long> failedDialsNs = new ConcurrentHashMap<>();
     private final Set<Connection> open = ConcurrentHashMap.newKeySet();
+    private final Strangers strangers = new Strangers();
     private final Map<Address, Tally> tallies = new ConcurrentHashMap<>();
 
     private volatile @Nullable Receiver receiver;
@@ -60,6 +61,7 @@ final class TcpLinks implements Links {
 
     /** Opens a node's port. */
     void listen(Address address) throws IOException {
+        strangers.fitToProcess();
         sockets.listen(address, this::accept);
         loop.every(() -> IDLE_SWEEP, this::closeIdle);
     }
@@ -157,6 +159,12 @@ final class TcpLinks implements Links {
         return Hello.of(config, lane, self);
     }
 
+    /** Returns null if TLS keeps the id from strangers. */
+    @Nullable
+    Challenge newChallenge(boolean dialled) {
+        return config.credentials() == null ? new Challenge(config.id(), dialled) : null;
+    }
+
     private Connection to(Route route) {
         Connection known = routes.get(route);
         return known != null ? known : routes.computeIfAbsent(route, this::dial);
@@ -164,6 +172,7 @@ final class TcpLinks implements Links {
 
     /** Adopts a connection whose caller has greeted us. */
     void accepted(Connection connection, Peer caller) {
+        strangers.remove(connection);
         Route route = connection.route();
         if (route == null) {
             return;
@@ -178,6 +187,7 @@ final class TcpLinks implements Links {
     }
 
     void lost(Connection connection, IOException cause, IOException located) {
+        strangers.remove(connection);
         open.remove(connection);
         Route route = connection.route();
         boolean wasEstablished = connection.peer() != null;
@@ -250,6 +260,7 @@ final class TcpLinks implements Links {
 
     private Connection accept(EventLoop thread) {
         Connection connection = create(thread, null);
+        strangers.add(connection);
         if (isolated) {
             connection.reset(ISOLATED);
         }
