@@ -39,7 +39,8 @@ final class DashboardCommand extends ClientCommand {
                 LoopbackServer server =
                         Setup.attempt(() -> new LoopbackServer(port, new DashboardRoutes(client, lookout)))) {
             json.print(
-                    "the dashboard is at " + server.address() + ", and its metrics at " + server.address() + "metrics",
+                    "the dashboard is at " + server.address() + ", and its metrics at " + server.openAddress()
+                            + "metrics",
                     new Json().put("url", server.address()));
             stdout().flush();
             Thread.sleep(Long.MAX_VALUE);

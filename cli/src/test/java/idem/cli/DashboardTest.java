@@ -56,13 +56,22 @@ class DashboardTest {
 
     @Test
     void aResultIsADownloadAndNeverAPage() throws IOException {
-        assertThat(request("GET /runs/1/results/page.html", "localhost"))
+        assertThat(request("GET " + server.address().getPath() + "runs/1/results/page.html", "localhost"))
                 .startsWith("HTTP/1.1 200")
                 .containsIgnoringCase("Content-Disposition: attachment")
                 .containsIgnoringCase("Content-Type: application/octet-stream")
                 .endsWith("\r\n\r\n" + Jam.MARKUP);
         assertThat(request("GET /runs/1/results/../../page.js", "localhost")).startsWith("HTTP/1.1 404");
         assertThat(request("GET /runs/7", "localhost")).startsWith("HTTP/1.1 404");
+    }
+
+    @Test
+    void anotherUserOfTheMachineCanNotDownloadAResult() throws IOException {
+        assertThat(request("GET /runs/1/results/page.html", "localhost"))
+                .startsWith("HTTP/1.1 403")
+                .doesNotContain(Jam.MARKUP);
+        assertThat(request("GET /", "evil.example"))
+                .doesNotContain(server.address().getPath());
     }
 
     @Test

@@ -3,8 +3,11 @@ package idem.cli.dashboard;
 import idem.cluster.client.ClusterClient;
 import idem.cluster.client.Inspection;
 import idem.cluster.client.RunInspection;
+import idem.cluster.protocol.RunStatus;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.ConcurrentNavigableMap;
 import java.util.concurrent.ConcurrentSkipListMap;
 
@@ -14,6 +17,7 @@ public final class Lookout implements AutoCloseable {
 
     private final ClusterClient client;
     private final ConcurrentNavigableMap<Long, Timeline> timelines = new ConcurrentSkipListMap<>();
+    private final Map<Long, String> identities = new HashMap<>();
     private final Thread thread;
     private volatile Sight sight;
 
@@ -62,6 +66,12 @@ public final class Lookout implements AutoCloseable {
         // The counts come from the leader, before any slow node is waited for.
         long atMs = System.currentTimeMillis();
         Inspection inspection = client.inspect(_ -> true);
+        for (RunStatus run : inspection.status().runs()) {
+            // After a restore from a backup, a number may be another run's.
+            if (!run.identity().equals(identities.put(run.id(), run.identity()))) {
+                timelines.remove(run.id());
+            }
+        }
         for (RunInspection run : inspection.runs()) {
             timelines.computeIfAbsent(run.status().id(), _ -> new Timeline()).add(Timeline.Point.of(atMs, run));
         }

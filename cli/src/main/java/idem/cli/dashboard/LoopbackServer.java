@@ -4,17 +4,23 @@ import com.sun.net.httpserver.Headers;
 import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpServer;
 import idem.cluster.client.ClusterException;
+import idem.cluster.transport.Secrets;
 import java.io.IOException;
 import java.net.BindException;
 import java.net.HttpURLConnection;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.URI;
+import java.nio.charset.StandardCharsets;
+import java.security.MessageDigest;
 import java.util.List;
 import java.util.function.Function;
 import java.util.regex.Pattern;
 
-/** Answers GET requests from this machine, and from no web page but its own. */
+/**
+ * Answers GET requests from this machine, and from no web page but its own. Any of the machine's users can call it, so
+ * it gives a download only under a path that begins with a secret, which is in its {@link #address}.
+ */
 public final class LoopbackServer implements AutoCloseable {
     private static final String HOST = "127.0.0.1";
 
@@ -25,6 +31,7 @@ public final class LoopbackServer implements AutoCloseable {
     private static final Pattern OWN_NAMES =
             Pattern.compile("(localhost|127\\.0\\.0\\.1|\\[::1])(:\\d{1,5})?", Pattern.CASE_INSENSITIVE);
 
+    private final String secretPath = "/" + Secrets.draw() + "/";
     private final HttpServer server;
     private final Function<String, Response> routes;
 
@@ -42,6 +49,11 @@ public final class LoopbackServer implements AutoCloseable {
     }
 
     public URI address() {
+        return openAddress().resolve(secretPath);
+    }
+
+    /** Returns where everything but the downloads is, at every start. */
+    public URI openAddress() {
         return URI.create("http://" + HOST + ":" + server.getAddress().getPort() + "/");
     }
 
@@ -74,16 +86,31 @@ public final class LoopbackServer implements AutoCloseable {
     private Response answer(HttpExchange exchange) {
         List<String> hosts = exchange.getRequestHeaders().getOrDefault("Host", List.of());
         if (hosts.size() != 1 || !OWN_NAMES.matcher(hosts.getFirst()).matches()) {
-            return Response.text(HttpURLConnection.HTTP_FORBIDDEN, "open this page as " + address());
+            return Response.text(HttpURLConnection.HTTP_FORBIDDEN, "open this page as " + openAddress());
         }
         if (!List.of("GET", "HEAD").contains(exchange.getRequestMethod())) {
             exchange.getResponseHeaders().set("Allow", "GET, HEAD");
             return Response.text(HttpURLConnection.HTTP_BAD_METHOD, "this page is read-only");
         }
         try {
-            return routes.apply(exchange.getRequestURI().getPath());
+            String path = exchange.getRequestURI().getPath();
+            if (beginsWithSecret(path)) {
+                return routes.apply(path.substring(secretPath.length() - 1));
+            }
+            Response response = routes.apply(path);
+            return response.type().equals(Response.DOWNLOAD)
+                    ? Response.text(
+                            HttpURLConnection.HTTP_FORBIDDEN,
+                            "to download results, open the whole address that `idem dashboard` printed")
+                    : response;
         } catch (ClusterException e) {
             return Response.text(HttpURLConnection.HTTP_UNAVAILABLE, String.valueOf(e.getMessage()));
         }
+    }
+
+    private boolean beginsWithSecret(String path) {
+        String start = path.substring(0, Math.min(path.length(), secretPath.length()));
+        return MessageDigest.isEqual(
+                secretPath.getBytes(StandardCharsets.UTF_8), start.getBytes(StandardCharsets.UTF_8));
     }
 }
