@@ -20,11 +20,14 @@ export IDEM_CLUSTER=$PWD/idem-cluster-$SLURM_JOB_ID
 mapfile -t hosts < <(scontrol show hostnames "$SLURM_JOB_NODELIST")
 "$idem" cluster init "${hosts[@]/%/:$port}"
 
+# Another user may have made a folder of that name first. The data is left behind, since it may be a result's only copy.
+in_new_folder='umask 077 && mkdir -p "$(dirname "$1")" && mkdir "$1" && shift && exec "$@"'
+
 # A step for each node, so that Slurm does not end them all when one machine fails.
 steps=()
 for host in "${hosts[@]}"; do
   srun --nodes=1 --ntasks=1 --nodelist="$host" --cpu-bind=none --output="$IDEM_CLUSTER/$host.log" \
-    "$idem" node --address "$host:$port" --data "$data/$host" --found &
+    bash -c "$in_new_folder" bash "$data-$host" "$idem" node --address "$host:$port" --data "$data-$host" --found &
   steps+=($!)
 done
 trap 'kill "${steps[@]}" 2>/dev/null || true' EXIT

@@ -8,6 +8,8 @@ import idem.cluster.local.NodeOptions;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -39,26 +41,41 @@ final class ClusterUpCommand extends Subcommand {
         int founders = local.foundersIn(folder);
         NodeOptions options = local.forEachOf(founders);
         Training.beforeStarting(founders);
-        try (LocalCluster up = Setup.attempt(
-                () -> LocalCluster.start(folder, options, foreground ? Lifetime.TIED : Lifetime.DETACHED))) {
+        Lifetime lifetime = foreground ? Lifetime.TIED : Lifetime.DETACHED;
+        List<String> failures = new ArrayList<>();
+        try (LocalCluster up = Setup.attempt(() -> LocalCluster.resume(folder, options, lifetime, failures::add))) {
             local.recordSizeIn(folder);
+            failures.forEach(failure -> Errors.say(stderr(), failure));
             json.print(
-                    "the cluster in " + folder + " is up (nodes: " + up.nodes().size()
-                            + "); stop it with `idem cluster down`" + System.lineSeparator()
-                            + "each node counts as a machine, so results outlive the loss of a node, but not of this machine's disk",
+                    failures.isEmpty() ? whole(up, folder) : partial(up, folder),
                     new Json()
                             .put(
                                     "nodes",
                                     up.nodes().stream()
                                             .map(ClusterUpCommand::describe)
-                                            .toList()));
+                                            .toList())
+                            .put("failures", failures));
             while (foreground
                     && up.nodes().stream().anyMatch(node -> node.process().isPresent())) {
                 Thread.sleep(Duration.ofSeconds(1));
             }
             up.leaveRunning();
         }
-        return ExitCode.DONE;
+        return failures.isEmpty() ? ExitCode.DONE : ExitCode.RUN_FAILED;
+    }
+
+    private static String whole(LocalCluster up, Path folder) {
+        return "the cluster in " + folder + " is up (nodes: " + up.nodes().size()
+                + "); stop it with `idem cluster down`"
+                + System.lineSeparator()
+                + "each node counts as a machine, so results outlive the loss of a node, but not of this machine's disk";
+    }
+
+    private static String partial(LocalCluster up, Path folder) {
+        long running =
+                up.nodes().stream().filter(node -> node.process().isPresent()).count();
+        return running + " of the " + up.nodes().size() + " nodes in " + folder
+                + " are left running; `idem status` shows whether they answer, and `idem cluster down` stops them";
     }
 
     static Json describe(LocalNode node) {

@@ -1,9 +1,12 @@
 package idem.cli;
 
+import idem.cluster.local.FolderLock;
 import idem.cluster.local.NodeOptions;
+import idem.cluster.transport.Address;
 import idem.cluster.transport.ClusterConfig;
 import idem.cluster.transport.Faults;
 import idem.cluster.transport.FreePorts;
+import idem.cluster.transport.Secrets;
 import java.io.IOException;
 import java.io.StringReader;
 import java.nio.file.Files;
@@ -88,7 +91,7 @@ public final class LocalOptions {
     /** Writes a cluster's folder unless there is one, and returns how many founders it has. */
     int foundersIn(Path folder) {
         if (!ClusterConfig.existsIn(folder)) {
-            Setup.attempt(() -> ClusterConfig.create(folder, FreePorts.onLoopback(nodes()), false));
+            Setup.attempt(() -> createOnce(folder));
         }
         int founders =
                 Setup.attempt(() -> ClusterConfig.load(folder)).founders().size();
@@ -130,6 +133,16 @@ public final class LocalOptions {
                     allowFaults || !faults.equals(Faults.NONE) ? faults : null,
                     jvmOptions);
         });
+    }
+
+    /** Another command may be making the same cluster. */
+    private ClusterConfig createOnce(Path folder) throws IOException, InterruptedException {
+        List<Address> founders = FreePorts.onLoopback(nodes());
+        try (var _ = FolderLock.take(Files.isDirectory(folder) ? folder : Secrets.createPrivateFolder(folder))) {
+            return ClusterConfig.existsIn(folder)
+                    ? ClusterConfig.load(folder)
+                    : ClusterConfig.create(folder, founders, false);
+        }
     }
 
     private static Properties read(Path file) throws IOException {

@@ -7,6 +7,7 @@ import idem.cluster.node.NodeRunner;
 import idem.cluster.node.NodeSettings;
 import idem.cluster.transport.Address;
 import idem.cluster.transport.ClusterConfig;
+import idem.cluster.transport.FoundingRight;
 import idem.cluster.transport.Reach;
 import idem.cluster.transport.TurnedAwayException;
 import java.io.IOException;
@@ -89,6 +90,7 @@ final class NodeCommand extends Subcommand {
         }
         if (found) {
             Node.format(config, own, data);
+            FoundingRight.useUp(cluster.folder());
         }
         try {
             return NodeRunner.start(settings);

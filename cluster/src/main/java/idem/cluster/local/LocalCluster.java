@@ -11,6 +11,7 @@ import idem.cluster.transport.Address;
 import idem.cluster.transport.ClusterConfig;
 import idem.cluster.transport.FaultInjection;
 import idem.cluster.transport.Faults;
+import idem.cluster.transport.FoundingRight;
 import idem.cluster.transport.FreePorts;
 import idem.cluster.transport.Transport;
 import java.io.IOException;
@@ -26,6 +27,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 
@@ -90,7 +92,23 @@ public final class LocalCluster implements AutoCloseable {
     /** Starts those nodes of an existing cluster folder that are not running, and waits until all have joined. */
     public static LocalCluster start(Path folder, NodeOptions options, Lifetime lifetime)
             throws IOException, InterruptedException {
-        return new LocalCluster(folder, false, options, lifetime).startAll();
+        try (var _ = FolderLock.take(folder)) {
+            return new LocalCluster(folder, false, options, lifetime).startAll();
+        }
+    }
+
+    /**
+     * Does the same, but if the cluster has been up before, the nodes that can start are kept although others can't.
+     *
+     * @param onFailure is told why for each of those others, or why the nodes did not all join
+     * @throws IOException if not one node is running
+     */
+    public static LocalCluster resume(Path folder, NodeOptions options, Lifetime lifetime, Consumer<String> onFailure)
+            throws IOException, InterruptedException {
+        try (var _ = FolderLock.take(folder)) {
+            var cluster = new LocalCluster(folder, false, options, lifetime);
+            return hasBeenUp(folder) ? cluster.startAsMany(onFailure) : cluster.startAll();
+        }
     }
 
     /**
@@ -99,10 +117,17 @@ public final class LocalCluster implements AutoCloseable {
      */
     public static List<LocalNode> grow(Path folder, int count, NodeOptions options)
             throws IOException, InterruptedException {
-        List<Address> addresses = new ArrayList<>();
-        while (addresses.size() < count) {
-            addresses.add(LocalRoll.add(folder));
+        try (var _ = FolderLock.take(folder)) {
+            List<Address> addresses = new ArrayList<>();
+            while (addresses.size() < count) {
+                addresses.add(LocalRoll.add(folder));
+            }
+            return startAdded(folder, addresses, options);
         }
+    }
+
+    private static List<LocalNode> startAdded(Path folder, List<Address> addresses, NodeOptions options)
+            throws IOException, InterruptedException {
         try (var cluster = new LocalCluster(folder, false, options, Lifetime.DETACHED)) {
             List<LocalNode> added = addresses.stream().map(cluster::nodeAt).toList();
             cluster.launchAll(added);
@@ -117,33 +142,12 @@ public final class LocalCluster implements AutoCloseable {
      */
     public static List<String> startSurvivors(Path folder, NodeOptions options)
             throws IOException, InterruptedException {
-        List<String> failures = new ArrayList<>();
-        try (var cluster = new LocalCluster(folder, false, options, Lifetime.DETACHED)) {
-            cluster.requireThisFormat();
-            List<LocalNode> down = cluster.nodes.stream()
-                    .filter(node -> node.process().isEmpty())
-                    .toList();
-            for (int first = 0; first < down.size(); first += STARTS_AT_ONCE) {
-                List<LocalNode> launched = new ArrayList<>();
-                for (LocalNode node : down.subList(first, Math.min(first + STARTS_AT_ONCE, down.size()))) {
-                    try {
-                        cluster.launch(node);
-                        launched.add(node);
-                    } catch (IOException e) {
-                        failures.add("the node at " + node.address() + " can't be started: " + e);
-                    }
-                }
-                for (LocalNode node : launched) {
-                    try {
-                        cluster.awaitListening(node);
-                    } catch (IOException e) {
-                        failures.add(String.valueOf(e.getMessage()));
-                    }
-                }
-            }
+        try (var _ = FolderLock.take(folder);
+                var cluster = new LocalCluster(folder, false, options, Lifetime.DETACHED)) {
+            List<String> failures = cluster.launchEach();
             cluster.leaveRunning();
+            return failures;
         }
-        return failures;
     }
 
     /** Says whether a folder has started nodes of its own, rather than only describing some that were started by hand. */
@@ -153,10 +157,14 @@ public final class LocalCluster implements AutoCloseable {
 
     /** Kills the nodes that were started from a folder, by any process, and returns how many there were. */
     public static long stopAll(Path folder) throws IOException, InterruptedException {
-        List<LocalNode> nodes = LocalRoll.nodesIn(folder, ClusterConfig.load(folder));
-        long running = nodes.stream().filter(node -> node.process().isPresent()).count();
-        kill(nodes);
-        return running;
+        ClusterConfig config = ClusterConfig.load(folder);
+        try (var _ = FolderLock.take(folder)) {
+            List<LocalNode> nodes = LocalRoll.nodesIn(folder, config);
+            long running =
+                    nodes.stream().filter(node -> node.process().isPresent()).count();
+            kill(nodes);
+            return running;
+        }
     }
 
     public ClusterConfig config() {
@@ -233,6 +241,55 @@ public final class LocalCluster implements AutoCloseable {
         }
     }
 
+    private LocalCluster startAsMany(Consumer<String> onFailure) throws IOException, InterruptedException {
+        try {
+            List<String> failures = launchEach();
+            if (failures.isEmpty()) {
+                try {
+                    awaitJoined(nodes, ClusterStatus::settled);
+                } catch (IOException e) {
+                    failures.add(String.valueOf(e.getMessage()));
+                }
+            }
+            if (!failures.isEmpty()
+                    && nodes.stream().allMatch(node -> node.process().isEmpty())) {
+                throw new IOException(failures.getFirst());
+            }
+            failures.forEach(onFailure);
+            return this;
+        } catch (IOException | InterruptedException | RuntimeException e) {
+            close();
+            throw e;
+        }
+    }
+
+    /** Starts the nodes that are down, and returns why each that did not start failed to. */
+    private List<String> launchEach() throws IOException, InterruptedException {
+        requireThisFormat();
+        List<String> failures = new ArrayList<>();
+        List<LocalNode> down =
+                nodes.stream().filter(node -> node.process().isEmpty()).toList();
+        for (int first = 0; first < down.size(); first += STARTS_AT_ONCE) {
+            List<LocalNode> launched = new ArrayList<>();
+            for (LocalNode node : down.subList(first, Math.min(first + STARTS_AT_ONCE, down.size()))) {
+                try {
+                    launch(node);
+                    launched.add(node);
+                } catch (IOException e) {
+                    failures.add("the node at " + node.address() + " can't be started: " + e);
+                }
+            }
+            for (LocalNode node : launched) {
+                try {
+                    awaitListening(node);
+                } catch (IOException e) {
+                    failures.add(String.valueOf(e.getMessage()));
+                }
+            }
+        }
+        return failures;
+    }
+
     /** Looks at every folder before any node starts, so that none of them changes. */
     private void requireThisFormat() throws IOException {
         for (LocalNode node : nodes) {
@@ -245,12 +302,19 @@ public final class LocalCluster implements AutoCloseable {
     /** The mark is outside the data folders, so that a node that has been wiped never founds the cluster again. */
     private synchronized void foundOnce() throws IOException {
         Path mark = folder.resolve(FOUNDED);
-        if (!Files.exists(mark)) {
+        if (Files.exists(mark)) {
+            return;
+        }
+        if (FoundingRight.isHeldBy(folder)) {
             for (LocalNode node : nodes.subList(0, config.founders().size())) {
                 Node.format(config, node.address(), node.data());
             }
-            Files.writeString(mark, "", StandardOpenOption.CREATE, StandardOpenOption.SYNC);
+        } else if (nodes.stream().noneMatch(node -> Files.exists(node.data()))) {
+            throw new IOException(folder + " has none of its nodes' data, and is not a new cluster's own folder; start"
+                    + " the nodes where their data is, or make another cluster in a new folder");
         }
+        Files.writeString(mark, "", StandardOpenOption.CREATE, StandardOpenOption.SYNC);
+        FoundingRight.useUp(folder);
     }
 
     private void launchAll(List<LocalNode> down) throws IOException, InterruptedException {

@@ -3,12 +3,15 @@ package idem.cluster.local;
 import idem.cluster.node.Crowding;
 import idem.cluster.protocol.Seat;
 import idem.cluster.transport.Address;
+import idem.cluster.transport.FolderStamp;
+import idem.cluster.transport.Secrets;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
@@ -18,6 +21,7 @@ public final class LocalNode {
     /** In a smaller cluster the voters run objects too, and would take the cores from the other nodes. */
     private static final int YIELDING_FROM = 100;
 
+    private static final String STAMPED = "@";
     private static final Path NICE = Path.of("/usr/bin/nice");
     private static final Path SETSID = Path.of("/usr/bin/setsid");
 
@@ -33,7 +37,9 @@ public final class LocalNode {
         this.address = address;
         this.files = NodeFiles.of(cluster, index);
         if (Files.exists(files.process())) {
-            process = find(Files.readString(files.process()));
+            String record = Files.readString(files.process());
+            // A copy of the cluster's folder has the records of the original's processes. Older ones have no stamp.
+            process = !record.contains(STAMPED) || FolderStamp.isIn(record, cluster) ? find(record) : null;
         }
     }
 
@@ -101,7 +107,7 @@ public final class LocalNode {
             // The first voters serve all the others, and need more than an equal share of the cores.
             command.addAll(List.of(NICE.toString(), "-n", "19"));
         }
-        String mark = "-Didem.launch=" + UUID.randomUUID();
+        String mark = "-Didem.launch=" + UUID.randomUUID() + STAMPED + FolderStamp.of(cluster);
         List<String> java = options.javaCommand();
         // It comes first, since Java reports only the beginning of a long command line.
         java.add(1, mark);
@@ -109,7 +115,8 @@ public final class LocalNode {
         command.addAll(List.of(NodeMain.class.getName(), cluster.toString(), Integer.toString(index)));
         command.addAll(List.of(
                 Integer.toString(options.cores()), Boolean.toString(options.faults() != null), lifetime.name()));
-        Files.createDirectories(files.data());
+        Secrets.createPrivateFolder(Objects.requireNonNull(files.data().getParent()));
+        Secrets.createPrivateFolder(files.data());
         Files.deleteIfExists(files.listening());
         ProcessBuilder builder = new ProcessBuilder(command)
                 .redirectErrorStream(true)

@@ -55,7 +55,7 @@ public final class LocalRoll {
     public static boolean remove(Path folder, Address address) throws IOException, InterruptedException {
         ClusterConfig config = ClusterConfig.load(folder);
         for (LocalNode node : isLocal(config) ? nodesIn(folder, config) : List.<LocalNode>of()) {
-            if (node.address().equals(address) && Files.exists(node.log())) {
+            if (node.address().equals(address) && (LocalCluster.hasBeenUp(folder) || Files.exists(node.log()))) {
                 append(folder.resolve(REMOVED), address);
                 node.kill();
                 return true;

@@ -58,7 +58,7 @@ final class DataFolder implements AutoCloseable {
 
     DataFolder(Path root, ClusterConfig config) throws IOException {
         FolderFormat.require(root);
-        this.root = Files.createDirectories(root);
+        this.root = Secrets.createPrivateFolder(root);
         this.lock = FileChannel.open(root.resolve("lock"), StandardOpenOption.CREATE, StandardOpenOption.WRITE);
         try {
             if (!tryLock()) {

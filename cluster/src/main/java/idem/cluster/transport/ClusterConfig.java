@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * What a node or a client must know to take part in a cluster. It is kept in a folder that is copied to each machine.
  *
- * @param id drawn at random when the cluster is made; it is secret, since on loopback it is all that a caller shows
+ * @param id drawn at random when the cluster is made; it is secret, since on loopback it is all that a caller must know
  * @param founders the nodes that the cluster began with, and through which others find it
  * @param credentials for mutual TLS, or null if the cluster is confined to loopback
  * @param directUpTo the most nodes that all connect to each other; more than that talk through a {@link Grid}
@@ -58,7 +58,10 @@ public record ClusterConfig(
             throw new IOException(folder + " already describes a cluster; choose another folder, or delete this one");
         }
         ClusterConfig config = new ClusterConfig(Secrets.draw(), founders, null, directUpTo);
-        Files.createDirectories(folder);
+        if (!Files.isDirectory(folder)) {
+            Secrets.createPrivateFolder(folder);
+        }
+        FoundingRight.grant(folder);
         boolean secured = tls || !founders.stream().allMatch(Address::isLoopback);
         if (secured) {
             config = new ClusterConfig(config.id, founders, Credentials.create(folder), directUpTo);

@@ -1,15 +1,25 @@
 package idem.cluster.transport;
 
 import java.io.IOException;
+import java.nio.channels.FileChannel;
+import java.nio.file.FileSystemException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
+import java.nio.file.attribute.PosixFilePermission;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.security.SecureRandom;
 import java.util.HexFormat;
+import java.util.Objects;
+import java.util.Set;
 
 /** Makes and keeps what only a cluster's owner may read, and draws what must differ from every other process's draw. */
 public final class Secrets {
+    private static final Set<PosixFilePermission> OWNERS = Set.copyOf(PosixFilePermissions.fromString("rwx------"));
+    /** The mode of a folder such as {@code /tmp}. */
+    private static final int STICKY = 01000;
+
     private Secrets() {}
 
     /** Returns 128 random bits, in hex. */
@@ -23,10 +33,40 @@ public final class Secrets {
         return new SecureRandom().nextLong();
     }
 
-    /** Writes a new file that is never, even briefly, readable by others. */
+    /** Makes a folder that only its owner can enter, or closes one that exists to all others. */
+    public static Path createPrivateFolder(Path folder) throws IOException {
+        if (!Files.isDirectory(folder)) {
+            Files.createDirectories(
+                    Objects.requireNonNullElse(folder.toAbsolutePath().getParent(), folder));
+            return Files.createDirectories(folder, PosixFilePermissions.asFileAttribute(OWNERS));
+        }
+        Set<PosixFilePermission> modes = Files.getPosixFilePermissions(folder);
+        if (modes.retainAll(OWNERS)) {
+            if (((int) Files.getAttribute(folder, "unix:mode") & STICKY) != 0) {
+                throw new IOException(
+                        folder + " is shared by this machine's users; name a folder of its own inside it");
+            }
+            try {
+                Files.setPosixFilePermissions(folder, modes);
+            } catch (FileSystemException e) {
+                throw new IOException(
+                        "other users can enter " + folder + ", and that can't be changed (" + e.getReason()
+                                + "); name a folder that belongs to this user",
+                        e);
+            }
+        }
+        return folder;
+    }
+
+    /** Writes a new file that is never, even briefly, readable by others or partly written. */
     static void write(Path file, String text) throws IOException {
-        Files.deleteIfExists(file);
-        Files.createFile(file, PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rw-------")));
-        Files.writeString(file, text, StandardOpenOption.SYNC, StandardOpenOption.WRITE);
+        Path draft = file.resolveSibling(file.getFileName() + ".draft");
+        Files.deleteIfExists(draft);
+        Files.createFile(draft, PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rw-------")));
+        Files.writeString(draft, text, StandardOpenOption.SYNC, StandardOpenOption.WRITE);
+        Files.move(draft, file, StandardCopyOption.ATOMIC_MOVE);
+        try (FileChannel folder = FileChannel.open(file.resolveSibling("."))) {
+            folder.force(true);
+        }
     }
 }

@@ -1,0 +1,130 @@
+package idem.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import idem.cluster.local.Folders;
+import idem.cluster.local.LocalRoll;
+import idem.cluster.transport.Address;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+/** A local cluster's folder stands for its own nodes, all of them, and is its owner's alone. */
+@Timeout(240)
+class LocalFolderTest {
+    @TempDir
+    Path root;
+
+    private Path cluster;
+    private Path copy;
+
+    @BeforeEach
+    void nameTheFolders() {
+        cluster = root.resolve("cluster");
+        copy = root.resolve("copy");
+    }
+
+    @AfterEach
+    void stopTheNodes() {
+        invoke(copy, "cluster", "down");
+        invoke(cluster, "cluster", "down");
+        ProcessHandle.current().children().forEach(ProcessHandle::destroyForcibly);
+    }
+
+    @Test
+    void aCopyOfARunningClustersFolderNeitherPassesForItNorStopsIt() throws IOException {
+        up(1);
+        Files.createDirectories(copy.resolve("node-0"));
+        for (String file : List.of("cluster.properties", "founded", "node-0/process")) {
+            Files.copy(cluster.resolve(file), copy.resolve(file));
+        }
+        assertThat(invoke(copy, "cluster", "down").err()).contains("still answers (nodes stopped: 0)");
+        assertThat(invoke(copy, "cluster", "up", "--heap", "128m").err()).contains("can't listen on");
+        succeed(cluster, "status");
+
+        Files.move(cluster, root.resolve("moved"));
+        cluster = root.resolve("moved");
+        assertThat(succeed(cluster, "cluster", "down").out()).contains("stopped: 1");
+    }
+
+    @Test
+    void aCopyOfTheFolderDoesNotFoundTheClusterAgain() throws IOException {
+        succeed(cluster, "cluster", "init", "--nodes", 1);
+        Folders.copy(cluster, copy);
+        Invocation second = invoke(copy, "cluster", "up", "--heap", "128m");
+        assertThat(second.err()).contains("has none of its nodes' data");
+        assertThat(second.exitCode()).isEqualTo(ExitCode.BAD_USAGE_OR_INPUT);
+    }
+
+    @Test
+    void twoUpsAtOnceStartEachNodeOnce() {
+        var other = CompletableFuture.runAsync(() -> up(1), Thread::startVirtualThread);
+        up(1);
+        other.join();
+        assertThat(succeed(cluster, "cluster", "down").out()).contains("stopped: 1");
+    }
+
+    @Test
+    void aNodeThatCanNotStartKeepsNoOtherDown() throws IOException {
+        up(5);
+        succeed(cluster, "submit", "hello");
+        succeed(cluster, "cluster", "down");
+        Address taken = LocalRoll.members(cluster).getLast();
+        try (var _ = new ServerSocket(taken.port(), 1, InetAddress.getByName(taken.host()))) {
+            Invocation partly = invoke(cluster, "cluster", "up");
+            assertThat(partly.err()).contains("can't listen on " + taken);
+            assertThat(partly.out()).contains("4 of the 5 nodes");
+            assertThat(partly.exitCode()).isOne();
+            succeed(cluster, "results", "--out", root.resolve("out"));
+        }
+    }
+
+    @Test
+    void aNodeWhoseFolderIsLostStaysRemoved() throws Exception {
+        succeed(cluster, "cluster", "init", "--nodes", 4);
+        Files.createFile(cluster.resolve("founded"));
+        Address lost = LocalRoll.members(cluster).getLast();
+        assertThat(LocalRoll.remove(cluster, lost)).isTrue();
+        assertThat(LocalRoll.members(cluster)).doesNotContain(lost);
+    }
+
+    @Test
+    void noOtherUserCanEnterTheFolders() throws IOException {
+        up(1);
+        succeed(cluster, "cluster", "down");
+        Path data = cluster.resolve("node-0/data");
+        Files.setPosixFilePermissions(data, PosixFilePermissions.fromString("rwxr-xr-x"));
+        up(1);
+        for (Path folder : List.of(cluster, cluster.resolve("node-0"), data)) {
+            assertThat(PosixFilePermissions.toString(Files.getPosixFilePermissions(folder)))
+                    .as(folder.toString())
+                    .isEqualTo("rwx------");
+        }
+    }
+
+    private void up(int nodes) {
+        succeed(cluster, "cluster", "up", "--nodes", nodes, "--heap", "256m", "--cores", 1);
+    }
+
+    private static Invocation succeed(Path folder, Object... arguments) {
+        Invocation invocation = invoke(folder, arguments);
+        assertThat(invocation.exitCode()).as(invocation.err()).isZero();
+        return invocation;
+    }
+
+    private static Invocation invoke(Path folder, Object... arguments) {
+        return Invocation.of(Stream.concat(Stream.of(arguments), Stream.of("--cluster", folder))
+                .toArray());
+    }
+}
