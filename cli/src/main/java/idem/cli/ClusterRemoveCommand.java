@@ -34,9 +34,14 @@ final class ClusterRemoveCommand extends NodesCommand {
                 .filter(node -> !node.standing().isRetired())
                 .toList();
         List<Address> founders = cluster.load().founders();
-        if (members.stream().map(NodeRecord::address).filter(founders::contains).allMatch(nodes::contains)) {
+        List<NodeRecord> founding = members.stream()
+                .filter(node -> founders.contains(node.address()))
+                .toList();
+        // One that is down may never return, so it can't stand in for one that is up.
+        List<NodeRecord> live = founding.stream().filter(NodeRecord::isLive).toList();
+        if ((live.isEmpty() ? founding : live).stream().map(NodeRecord::address).allMatch(nodes::contains)) {
             throw CommandException.badUsage("clients and new nodes find the cluster through " + founders
-                    + ", and none of those would be left; keep one, or first start a new node at one of them");
+                    + ", and none of those would be left and up; keep one, or first start a new node at one of them");
         }
         drain(nodes, status, client);
         for (NodeRecord node : members) {

@@ -100,6 +100,22 @@ class LocalFolderTest {
     }
 
     @Test
+    void theLastFoundersThatAreUpCanNotBeRemoved() throws Exception {
+        up(3);
+        String record = Files.readString(cluster.resolve("node-0/process"));
+        ProcessHandle.of(Long.parseLong(record.substring(0, record.indexOf(' '))))
+                .orElseThrow()
+                .destroyForcibly();
+        while (!invoke(cluster, "status").out().contains("2 of 3 nodes are live")) {
+            Thread.sleep(100);
+        }
+        List<Address> nodes = LocalRoll.members(cluster);
+        Invocation remove = invoke(cluster, "cluster", "remove", nodes.get(1), nodes.get(2), "--timeout", 5);
+        assertThat(remove.err()).contains("none of those would be left and up");
+        assertThat(remove.exitCode()).isEqualTo(ExitCode.BAD_USAGE_OR_INPUT);
+    }
+
+    @Test
     void noOtherUserCanEnterTheFolders() throws IOException {
         up(1);
         succeed(cluster, "cluster", "down");
