@@ -33,6 +33,7 @@ import java.net.UnknownHostException;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -46,6 +47,7 @@ final class Sockets implements AutoCloseable {
      */
     private static final int UNACKNOWLEDGED_TIMEOUT_MS = 5_000;
 
+    private static final String CLOSED = "this end is shutting down";
     private static final WriteBufferWaterMark WATER_MARK = new WriteBufferWaterMark(128 << 10, 512 << 10);
 
     private final boolean epoll = Epoll.isAvailable();
@@ -98,20 +100,31 @@ final class Sockets implements AutoCloseable {
                 .handler(initializer(dialling, _ -> connection));
         // A name server may be slow, and the event loop answers probes.
         Executor resolver = address.isLoopback() ? Runnable::run : lookUps;
-        resolver.execute(() -> {
-            try {
-                bootstrap.connect(resolve(address)).addListener((ChannelFuture attempt) -> {
-                    if (!attempt.isSuccess()) {
-                        connection.fail(
-                                attempt.cause() instanceof IOException known
-                                        ? known
-                                        : new IOException(attempt.cause()));
-                    } else {
-                        refuseIfSelf(attempt.channel(), connection);
-                    }
-                });
-            } catch (UnknownHostException e) {
-                connection.reset(String.valueOf(e.getMessage()));
+        try {
+            resolver.execute(() -> {
+                try {
+                    connect(bootstrap, resolve(address), connection);
+                } catch (UnknownHostException e) {
+                    connection.reset(String.valueOf(e.getMessage()));
+                }
+            });
+        } catch (RejectedExecutionException _) {
+            connection.reset(CLOSED);
+        }
+    }
+
+    /** Netty prints a stack trace for a socket that it is given after its loops have stopped. */
+    private void connect(Bootstrap bootstrap, InetSocketAddress remote, Connection connection) {
+        if (lookUps.isShutdown()) {
+            connection.reset(CLOSED);
+            return;
+        }
+        bootstrap.connect(remote).addListener((ChannelFuture attempt) -> {
+            if (!attempt.isSuccess()) {
+                connection.fail(
+                        attempt.cause() instanceof IOException known ? known : new IOException(attempt.cause()));
+            } else {
+                refuseIfSelf(attempt.channel(), connection);
             }
         });
     }

@@ -1,6 +1,7 @@
 package idem.cluster.transport;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatNoException;
 import static org.junit.jupiter.api.Assumptions.abort;
 
 import io.netty.channel.EventLoop;
@@ -63,6 +64,17 @@ class SocketsTest {
             }
         }
         return found;
+    }
+
+    @Test
+    void aDialThatComesJustAfterClosingThrowsNothingForNettyToPrint() throws IOException {
+        try (var links = new TcpLinks(ClusterConfig.onLoopback(FreePorts.onLoopback(1)), null, 1, 1 << 20)) {
+            Sockets sockets = new Sockets(null, 1);
+            EventLoop loop = sockets.nextLoop();
+            var connection = new Connection(links, loop, null, new SendQueue(new AtomicLong(), 1 << 20));
+            sockets.close();
+            assertThatNoException().isThrownBy(() -> sockets.dial(new Address("192.0.2.1", 7700), loop, connection));
+        }
     }
 
     private static int portOfAnOutgoingConnection() throws IOException {
