@@ -50,6 +50,11 @@ final class VerifyCommand extends Subcommand {
     @Mixin
     private JsonOption json = new JsonOption();
 
+    /**
+     * Catches a record from which results were withheld; there is no gain to measure. It is off since the true record
+     * of a stopped run looks the same. Turn it on whenever a whole run is expected. See
+     * journal/bug-verify-cant-check-a-stopped-run.md.
+     */
     @Option(names = "--complete", description = "Exit with 1 unless the record is of a run that went on to its end.")
     private boolean mustBeComplete;
 

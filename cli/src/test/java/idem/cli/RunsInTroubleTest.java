@@ -2,11 +2,15 @@ package idem.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import idem.cli.dashboard.Lookout;
+import idem.cluster.client.ClusterClient;
 import idem.cluster.local.Folders;
+import idem.cluster.transport.ClusterConfig;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -93,6 +97,36 @@ class RunsInTroubleTest {
         assertThat(status.err()).contains("the receipt of run 1 can't be had");
         assertThat(succeed("results", "--out", folder.resolve("out")).err()).contains("the manifest lacks it");
         assertThat(folder.resolve("out/hello.txt")).exists();
+    }
+
+    @Test
+    void aDashboardThatStaysOpenThroughARestoreShowsEachRunsOwnReceipt() throws Exception {
+        Path data = cluster.resolve("node-0/data");
+        succeed("cluster", "up", "--nodes", 1, "--heap", "256m", "--cores", 1);
+        succeed("cluster", "down");
+        Folders.copy(data, folder.resolve("backup"));
+        succeed("cluster", "up");
+        String first = receiptOf(succeed("submit", "hello"));
+        try (ClusterClient client = ClusterClient.connect(ClusterConfig.load(cluster));
+                Lookout lookout = new Lookout(client, Duration.ofMillis(50))) {
+            DashboardRoutes routes = new DashboardRoutes(client, lookout);
+            assertThat(routes.apply("/runs/1").body()).asString().contains(first);
+            succeed("cluster", "down");
+            Folders.delete(data);
+            Folders.copy(folder.resolve("backup"), data);
+            Files.delete(cluster.resolve("submitted"));
+            succeed("cluster", "up");
+            String second = receiptOf(succeed("submit", "rally", "--set", "rounds=10"));
+            long endedMs = System.currentTimeMillis();
+            while (lookout.sight().atMs() <= endedMs) {
+                Thread.sleep(50);
+            }
+            assertThat(routes.apply("/runs/1").body()).asString().contains(second);
+        }
+    }
+
+    private static String receiptOf(Invocation submit) {
+        return submit.out().lines().toList().getLast().replace("receipt ", "");
     }
 
     private void assertFetchedAsFailed(String out, Object... more) {
