@@ -77,17 +77,21 @@ class LocalFolderTest {
 
     @Test
     void aNodeThatCanNotStartKeepsNoOtherDown() throws IOException {
-        up(5);
+        up(3);
         succeed(cluster, "submit", "hello");
         succeed(cluster, "cluster", "down");
         Address taken = LocalRoll.members(cluster).getLast();
         try (var _ = new ServerSocket(taken.port(), 1, InetAddress.getByName(taken.host()))) {
             Invocation partly = invoke(cluster, "cluster", "up");
             assertThat(partly.err()).contains("can't listen on " + taken);
-            assertThat(partly.out()).contains("4 of the 5 nodes");
+            assertThat(partly.out()).contains("2 of the 3 nodes");
             assertThat(partly.exitCode()).isOne();
-            succeed(cluster, "results", "--out", root.resolve("out"));
         }
+        List<ProcessHandle> sound = ProcessHandle.current().children().toList();
+        assertThat(sound).hasSize(2);
+        succeed(cluster, "cluster", "up");
+        assertThat(sound).allMatch(ProcessHandle::isAlive);
+        succeed(cluster, "results", "--out", root.resolve("out"));
     }
 
     @Test

@@ -92,7 +92,7 @@ public final class LocalCluster implements AutoCloseable {
     /** Starts those nodes of an existing cluster folder that are not running, and waits until all have joined. */
     public static LocalCluster start(Path folder, NodeOptions options, Lifetime lifetime)
             throws IOException, InterruptedException {
-        try (var _ = FolderLock.take(folder)) {
+        try (var _ = lockToStart(folder)) {
             return new LocalCluster(folder, false, options, lifetime).startAll();
         }
     }
@@ -105,7 +105,7 @@ public final class LocalCluster implements AutoCloseable {
      */
     public static LocalCluster resume(Path folder, NodeOptions options, Lifetime lifetime, Consumer<String> onFailure)
             throws IOException, InterruptedException {
-        try (var _ = FolderLock.take(folder)) {
+        try (var _ = lockToStart(folder)) {
             var cluster = new LocalCluster(folder, false, options, lifetime);
             return hasBeenUp(folder) ? cluster.startAsMany(onFailure) : cluster.startAll();
         }
@@ -142,7 +142,7 @@ public final class LocalCluster implements AutoCloseable {
      */
     public static List<String> startSurvivors(Path folder, NodeOptions options)
             throws IOException, InterruptedException {
-        try (var _ = FolderLock.take(folder);
+        try (var _ = lockToStart(folder);
                 var cluster = new LocalCluster(folder, false, options, Lifetime.DETACHED)) {
             List<String> failures = cluster.launchEach();
             cluster.leaveRunning();
@@ -230,7 +230,6 @@ public final class LocalCluster implements AutoCloseable {
 
     private LocalCluster startAll() throws IOException, InterruptedException {
         try {
-            requireThisFormat();
             foundOnce();
             launchAll(nodes.stream().filter(node -> node.process().isEmpty()).toList());
             awaitJoined(nodes, ClusterStatus::settled);
@@ -265,7 +264,6 @@ public final class LocalCluster implements AutoCloseable {
 
     /** Starts the nodes that are down, and returns why each that did not start failed to. */
     private List<String> launchEach() throws IOException, InterruptedException {
-        requireThisFormat();
         List<String> failures = new ArrayList<>();
         List<LocalNode> down =
                 nodes.stream().filter(node -> node.process().isEmpty()).toList();
@@ -290,13 +288,14 @@ public final class LocalCluster implements AutoCloseable {
         return failures;
     }
 
-    /** Looks at every folder before any node starts, so that none of them changes. */
-    private void requireThisFormat() throws IOException {
-        for (LocalNode node : nodes) {
+    /** Looks at every data folder first, so that nothing changes in a cluster of another format. */
+    private static FolderLock lockToStart(Path folder) throws IOException, InterruptedException {
+        for (LocalNode node : LocalRoll.nodesIn(folder, ClusterConfig.load(folder))) {
             if (Files.isReadable(node.data())) {
                 FolderFormat.require(node.data());
             }
         }
+        return FolderLock.take(folder);
     }
 
     /** The mark is outside the data folders, so that a node that has been wiped never founds the cluster again. */
