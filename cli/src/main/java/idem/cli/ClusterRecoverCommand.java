@@ -1,6 +1,7 @@
 package idem.cli;
 
 import idem.cli.report.RecoveryReport;
+import idem.cluster.ledger.RunListing;
 import idem.cluster.local.LocalCluster;
 import idem.cluster.local.LocalRoll;
 import idem.cluster.protocol.ClusterStatus;
@@ -92,7 +93,9 @@ final class ClusterRecoverCommand extends Subcommand {
         for (RunStatus run : status.runs()) {
             if (done.found().runs().stream()
                     .map(FoundRun::listing)
-                    .anyMatch(old -> old.identity().equals(run.identity()) && old.number() != run.id())) {
+                    .anyMatch(old -> old.identity().equals(run.identity())
+                            && old.number() != run.id()
+                            && old.number() != RunListing.NO_NUMBER)) {
                 deeds.add("run " + run.identity() + " is now run " + run.id() + ", since another has its number");
             }
         }
@@ -111,7 +114,7 @@ final class ClusterRecoverCommand extends Subcommand {
         submitted.strikeOut(lost);
         return print(
                 new RecoveryReport(
-                        done.found(),
+                        done.kept(),
                         lost.stream()
                                 .map(run -> run.number() + " (" + run.identity() + ")")
                                 .toList()),

@@ -79,7 +79,7 @@ final class SubmissionLog {
                     ? cluster.forgotten().getFirst()
                     : "run " + logged.getFirst().number();
             err.println("warning: the cluster has forgotten " + count + " of its runs, such as " + such
-                    + "; if disks were restored from a backup, run `idem cluster recover`");
+                    + ", in whole or in part; if disks were restored from a backup, run `idem cluster recover`");
         }
     }
 

@@ -24,6 +24,9 @@ public record RecoveryReport(Survivors found, List<String> traceless) {
         if (!found.silent().isEmpty()) {
             lines.add("nodes that did not: " + firstFew(found.silent()));
         }
+        found.unreadable()
+                .forEach(what ->
+                        lines.add("! could not read all of " + what + ", so it may know of more; keep that disk"));
         for (FoundRun run : found.runs()) {
             lines.add(line(run));
             if (!run.missing().isEmpty()) {
@@ -50,6 +53,7 @@ public record RecoveryReport(Survivors found, List<String> traceless) {
         return new Json()
                 .put("nodes", found.nodes())
                 .put("silent", found.silent())
+                .put("unreadable", found.unreadable())
                 .put("runs", found.runs().stream().map(RecoveryReport::json).toList())
                 .put("traceless", traceless);
     }
@@ -57,12 +61,15 @@ public record RecoveryReport(Survivors found, List<String> traceless) {
     public static String line(FoundRun run) {
         RunListing listing = run.listing();
         int found = listing.results().size() - run.missing().size();
-        return Table.printable("run " + listing.number() + ", " + name(listing) + ": " + phase(listing)
-                + " (results found: " + found
-                + (listing.unconfirmed().isEmpty()
-                        ? ""
-                        : ", of which unconfirmed: " + listing.unconfirmed().size())
-                + ", identity: " + listing.identity() + ")");
+        return Table.printable(
+                (listing.number() == RunListing.NO_NUMBER ? "a run without a number" : "run " + listing.number()) + ", "
+                        + name(listing) + ": " + phase(listing)
+                        + " (results found: " + found
+                        + (listing.unconfirmed().isEmpty()
+                                ? ""
+                                : ", of which unconfirmed: "
+                                        + listing.unconfirmed().size())
+                        + ", identity: " + listing.identity() + ")");
     }
 
     public static String phase(RunListing run) {

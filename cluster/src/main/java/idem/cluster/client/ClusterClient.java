@@ -10,6 +10,7 @@ import idem.cluster.protocol.Request;
 import idem.cluster.protocol.RunStatus;
 import idem.cluster.store.BlobClient;
 import idem.cluster.store.Sha256;
+import idem.cluster.time.Timeouts;
 import idem.cluster.transport.Address;
 import idem.cluster.transport.Build;
 import idem.cluster.transport.ClusterConfig;
@@ -26,8 +27,6 @@ import idem.verifier.program.CheckedProgram;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.Collections;
-import java.util.IdentityHashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -59,6 +58,9 @@ public final class ClusterClient implements AutoCloseable {
     private static final Duration REFRESH = Duration.ofSeconds(1);
     /** A transfer is allowed its patience, and this on top. */
     private static final long SLOWEST_BYTES_PER_SECOND = 1 << 20;
+
+    /** How often a submission is stored, if the leader keeps finding some of it gone. */
+    private static final int MOST_UPLOADS = 12;
 
     private final Transport transport;
     private final Calls calls;
@@ -124,34 +126,46 @@ public final class ClusterClient implements AutoCloseable {
                 .filter(node -> !node.draining())
                 .mapToInt(node -> node.who().cores())
                 .toArray();
-        CompletableFuture<BlobRef> storedJar = blobs.putLasting(jar);
+        Uploads uploads = new Uploads(blobs);
+        uploads.start(jar);
         byte[] inputs = InputHashes.CODEC.encode(new InputHashes(new TreeMap<>(inputHashes)));
-        CompletableFuture<BlobRef> storedInputs = blobs.putLasting(inputs);
-        Map<byte[], CompletableFuture<BlobRef>> uploads = Collections.synchronizedMap(new IdentityHashMap<>());
-        Consumer<byte[]> upload = content -> uploads.put(content, blobs.putLasting(content));
+        uploads.start(inputs);
         Submission submission =
-                Submission.of(program, cores.length, IntStream.of(cores).sum(), upload);
-        upload.accept(submission.plan());
-        List<byte[]> contents = Stream.concat(Stream.of(submission.plan()), submission.packs().stream())
-                .toList();
-        long bytes = (long) jar.length
-                + inputs.length
-                + contents.stream().mapToLong(content -> content.length).sum();
-        List<BlobRef> stored = contents.stream()
-                .map(content -> transfer(Objects.requireNonNull(uploads.get(content)), bytes, "store the program"))
-                .toList();
-        Origin origin = new Origin(
-                name,
-                transfer(storedJar, bytes, "store the program"),
-                Sha256.ofAll(program.classes().values()),
-                transfer(storedInputs, bytes, "store the program"),
-                Runtime.version().toString(),
-                Build.describe(),
-                System.currentTimeMillis());
-        RunState state = RunState.submitted(stored.getFirst(), stored.subList(1, stored.size()), submission.shards())
-                .along(submission.line());
-        return line.ask(new Request.Submit(UUID.randomUUID().toString(), origin, state), Reply.Submitted.class)
-                .run();
+                Submission.of(program, cores.length, IntStream.of(cores).sum(), uploads::start);
+        uploads.start(submission.plan());
+        String identity = UUID.randomUUID().toString();
+        for (int attempt = 1; ; attempt++) {
+            List<BlobRef> stored = await(
+                    uploads,
+                    Stream.concat(Stream.of(jar, inputs, submission.plan()), submission.packs().stream())
+                            .toList());
+            Origin origin = new Origin(
+                    name,
+                    stored.get(0),
+                    Sha256.ofAll(program.classes().values()),
+                    stored.get(1),
+                    Runtime.version().toString(),
+                    Build.describe(),
+                    System.currentTimeMillis());
+            RunState state = RunState.submitted(stored.get(2), stored.subList(3, stored.size()), submission.shards())
+                    .along(submission.line());
+            switch (line.ask(new Request.Submit(identity, origin, state), Reply.Admission.class)) {
+                case Reply.Submitted submitted -> {
+                    return submitted.run();
+                }
+                case Reply.StoreAgain(List<BlobRef> lacking) -> {
+                    if (attempt == MOST_UPLOADS) {
+                        throw giveUp(
+                                uploads,
+                                new ClusterException(
+                                        "could not store the program: too few of the machines that stay kept it; `idem status` shows which are down, full or draining"));
+                    }
+                    LeaderLine.pause(Timeouts.RETRY.multipliedBy(attempt));
+                    status();
+                    uploads.startAgain(lacking);
+                }
+            }
+        }
     }
 
     /**
@@ -209,7 +223,7 @@ public final class ClusterClient implements AutoCloseable {
         if (line.directory().known().isEmpty()) {
             status();
         }
-        return transfer(blobs.get(blob), blob.size(), "fetch blob " + blob.sha256());
+        return transfer(blobs.get(blob), blob.size(), "fetch blob " + blob.sha256(), () -> {});
     }
 
     /** Fetches the outcome of a run that has finished. */
@@ -282,11 +296,29 @@ public final class ClusterClient implements AutoCloseable {
         transport.close();
     }
 
-    private <T> T transfer(CompletableFuture<T> transfer, long bytes, String purpose) {
+    private List<BlobRef> await(Uploads uploads, List<byte[]> contents) {
+        long bytes = uploads.bytes();
+        try {
+            return contents.stream()
+                    .map(content -> transfer(uploads.of(content), bytes, "store the program", uploads::holdIfDue))
+                    .toList();
+        } catch (ClusterException e) {
+            throw giveUp(uploads, e);
+        }
+    }
+
+    /** Makes room for the runs that are under way. If the leader does not hear of it, the blobs only stay longer. */
+    private ClusterException giveUp(Uploads uploads, ClusterException why) {
+        line.tell(new Request.GiveUp(uploads.giveUp()));
+        return why;
+    }
+
+    private <T> T transfer(CompletableFuture<T> transfer, long bytes, String purpose, Runnable meanwhile) {
         Duration limit = patience.plusSeconds(bytes / SLOWEST_BYTES_PER_SECOND);
         long deadlineNs = System.nanoTime() + limit.toNanos();
         try {
             while (System.nanoTime() - deadlineNs < 0) {
+                meanwhile.run();
                 try {
                     return transfer.get(REFRESH.toMillis(), TimeUnit.MILLISECONDS);
                 } catch (TimeoutException slow) {

@@ -87,6 +87,16 @@ final class LeaderLine {
         }
     }
 
+    /** Sends a request once to the last leader that was known, and waits a moment for it to arrive. */
+    void tell(Request.ForLeader request) {
+        Leader target = leader;
+        if (target != null) {
+            calls.send(target.address(), request, Timeouts.ANSWER)
+                    .exceptionally(_ -> SILENCE)
+                    .join();
+        }
+    }
+
     static void pause(Duration time) {
         try {
             Thread.sleep(time);

@@ -4,7 +4,6 @@ import idem.cluster.ledger.IndexUpdate;
 import idem.cluster.protocol.Calls;
 import idem.cluster.protocol.Leader;
 import idem.cluster.protocol.Reply;
-import idem.cluster.protocol.Request;
 import idem.cluster.protocol.View;
 import idem.cluster.time.Loop;
 import idem.cluster.time.Timeouts;
@@ -13,7 +12,6 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
-import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /** Copies the ledger's runs into a disk's index, in the background. It asks nothing while the ledger stands still. */
@@ -31,7 +29,7 @@ public final class IndexFollower implements AutoCloseable {
     private @Nullable News copied;
     private boolean closed;
 
-    private record News(Leader leader, long version, int nodes) {}
+    private record News(Leader leader, long version, int node, int nodes) {}
 
     public IndexFollower(ResultIndex index, Calls calls, Loop loop) {
         this.loop = loop;
@@ -48,10 +46,10 @@ public final class IndexFollower implements AutoCloseable {
         loop.after(LEAST_GAP, this::look);
     }
 
-    /** Takes note of the leader's latest view. It never blocks. */
-    public void viewed(View view, int nodes) {
-        if (view.lastRun() > 0 || !index.isEmpty()) {
-            latest = new News(view.leader(), view.stamp().version(), nodes);
+    /** Takes note of the leader's latest view. It never blocks. A drain waits to hear even of an empty index. */
+    public void viewed(View view, int node, boolean draining, int nodes) {
+        if (view.lastRun() > 0 || draining || !index.isEmpty() || index.isUnreadable()) {
+            latest = new News(view.leader(), view.stamp().version(), node, nodes);
         }
     }
 
@@ -74,9 +72,8 @@ public final class IndexFollower implements AutoCloseable {
 
     private void ask() {
         News news = Objects.requireNonNull(latest);
-        var _ = CompletableFuture.completedFuture(news.leader().address())
-                .thenCompose(
-                        leader -> calls.send(leader, new Request.UpdateIndex(index.positions()), Timeouts.SLOW_ANSWER))
+        var _ = loop.offload(() -> index.request(news.node()))
+                .thenCompose(request -> calls.send(news.leader().address(), request, Timeouts.SLOW_ANSWER))
                 .thenCompose(reply -> loop.offload(() -> addsNothing(reply)))
                 .whenCompleteAsync(
                         (upToDate, _) -> {
@@ -86,12 +83,12 @@ public final class IndexFollower implements AutoCloseable {
                         loop);
     }
 
-    /** Adds whatever the leader has sent, and says whether that was nothing. */
+    /** Adds whatever the leader has sent, and says whether that was nothing, and nothing is left to read. */
     private synchronized boolean addsNothing(Reply reply) {
         try {
             if (!closed && reply instanceof Reply.IndexUpdates(List<IndexUpdate> updates)) {
                 index.add(updates);
-                return updates.isEmpty();
+                return updates.isEmpty() && !index.isUnreadable();
             }
         } catch (IOException | OutOfMemoryError e) {
             log.report("this disk's index of results is behind: " + e.getMessage());

@@ -3,6 +3,8 @@ package idem.cluster.index;
 import idem.cluster.consensus.ratis.SealedFile;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.nio.channels.SeekableByteChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
@@ -21,6 +23,8 @@ import java.util.zip.CRC32C;
 final class RecordFile implements RecordLog {
     private static final int MARK = 0xF11D_E8A5;
     private static final int HEADER_BYTES = 3 * Integer.BYTES;
+
+    private static final int SECTOR_BYTES = 4096;
 
     private final Path path;
 
@@ -51,8 +55,38 @@ final class RecordFile implements RecordLog {
     }
 
     @Override
-    public List<byte[]> readAll() throws IOException {
-        byte[] bytes = Files.exists(path) ? Files.readAllBytes(path) : new byte[0];
+    public synchronized Contents readAll() throws IOException {
+        if (Files.notExists(path)) {
+            return new Contents(List.of(), false, false);
+        }
+        try (FileChannel file = FileChannel.open(path, StandardOpenOption.READ)) {
+            byte[] bytes = new byte[Math.toIntExact(file.size())];
+            return recordsIn(bytes, !fill(bytes, 0, bytes.length, file));
+        }
+    }
+
+    /** Reads around the sectors that give an error, and says whether none did. */
+    static boolean fill(byte[] bytes, int start, int length, SeekableByteChannel file) {
+        try {
+            ByteBuffer part = ByteBuffer.wrap(bytes, start, length);
+            file.position(start);
+            while (part.hasRemaining()) {
+                if (file.read(part) < 0) {
+                    return false;
+                }
+            }
+            return true;
+        } catch (IOException e) {
+            if (length <= SECTOR_BYTES) {
+                return false;
+            }
+            int half = Math.ceilDiv(length / 2, SECTOR_BYTES) * SECTOR_BYTES;
+            boolean first = fill(bytes, start, half, file);
+            return fill(bytes, start + half, length - half, file) && first;
+        }
+    }
+
+    private static Contents recordsIn(byte[] bytes, boolean unreadable) {
         ByteBuffer in = ByteBuffer.wrap(bytes);
         List<byte[]> records = new ArrayList<>();
         for (int at = 0; at + HEADER_BYTES <= bytes.length; ) {
@@ -68,7 +102,10 @@ final class RecordFile implements RecordLog {
                 at++;
             }
         }
-        return records;
+        long soundBytes = records.stream()
+                .mapToLong(record -> HEADER_BYTES + record.length)
+                .sum();
+        return new Contents(records, soundBytes < bytes.length, unreadable);
     }
 
     private static int checksum(byte[] bytes, int start, int length) {

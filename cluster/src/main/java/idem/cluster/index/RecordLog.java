@@ -10,6 +10,13 @@ public interface RecordLog {
 
     void sync() throws IOException;
 
-    /** Leaves out any that are damaged. */
-    List<byte[]> readAll() throws IOException;
+    Contents readAll() throws IOException;
+
+    /**
+     * The records that are sound.
+     *
+     * @param damaged whether there were other bytes among them
+     * @param unreadable whether some part gave an error
+     */
+    record Contents(List<byte[]> records, boolean damaged, boolean unreadable) {}
 }

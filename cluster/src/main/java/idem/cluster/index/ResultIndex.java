@@ -1,9 +1,13 @@
 package idem.cluster.index;
 
+import idem.cluster.ledger.Extent;
 import idem.cluster.ledger.IndexUpdate;
 import idem.cluster.ledger.RunListing;
+import idem.cluster.protocol.Request;
+import idem.cluster.store.LastingFiles;
 import idem.cluster.store.ResultLabel;
 import idem.cluster.store.ResultNames;
+import idem.cluster.transport.DistinctLog;
 import idem.engine.ports.BlobRef;
 import idem.engine.run.SavedResult;
 import idem.engine.wire.MalformedException;
@@ -11,15 +15,15 @@ import idem.engine.wire.RecordCodec;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /**
  * The index of one disk. A result that is sent to the disk is listed at once, as unconfirmed, and an {@link
@@ -28,12 +32,36 @@ import org.slf4j.LoggerFactory;
  */
 public final class ResultIndex implements ResultNames {
     private static final RecordCodec<IndexUpdate> UPDATES = RecordCodec.of(IndexUpdate.class);
-    private static final Logger LOG = LoggerFactory.getLogger(ResultIndex.class);
+    private static final DistinctLog ERRORS = new DistinctLog();
 
     private final RecordLog file;
     private final Map<String, IndexUpdate.Position> positions = new ConcurrentHashMap<>();
     private final Set<String> hashes = ConcurrentHashMap.newKeySet();
     private final Set<RunListing> labelled = ConcurrentHashMap.newKeySet();
+
+    /** What is certain of each run, by its identity. Unlike a position, it does not go back when the ledger has. */
+    private final Map<String, Certain> certain = new ConcurrentHashMap<>();
+
+    private volatile boolean unreadable;
+    private final boolean incomplete;
+
+    private static final class Certain {
+        private final Set<String> results = new HashSet<>();
+        private int resultsAtStop = Integer.MAX_VALUE;
+
+        synchronized void add(RunListing listing) {
+            listing.confirmed().forEach(result -> results.add(result.name()));
+            RunListing.Stop stop = listing.stop();
+            if (stop != null && stop.isConfirmed()) {
+                resultsAtStop =
+                        resultsAtStop == Integer.MAX_VALUE ? stop.results() : Math.max(resultsAtStop, stop.results());
+            }
+        }
+
+        synchronized Extent extent() {
+            return new Extent(results.size(), results.size() >= resultsAtStop);
+        }
+    }
 
     public ResultIndex(Path path) {
         this(new RecordFile(path));
@@ -41,18 +69,46 @@ public final class ResultIndex implements ResultNames {
 
     public ResultIndex(RecordLog file) {
         this.file = file;
-        updatesIn(file).forEach(this::absorb);
+        Reading reading = Reading.of(file);
+        reading.updates().forEach(this::absorb);
+        unreadable = reading.unreadable();
+        incomplete = !reading.isWhole() || reading.updates().isEmpty();
+    }
+
+    /**
+     * Opens the index of a disk that may already hold blobs. If any of the index is lost, each of those may be a result
+     * that it once named, so it goes on naming them all.
+     */
+    public static ResultIndex open(Path path, LastingFiles blobs) throws IOException {
+        ResultIndex index = new ResultIndex(path);
+        if (index.incomplete) {
+            Set<String> found = blobs.hashes();
+            if (!found.isEmpty() && index.isEmpty() && !index.unreadable) {
+                index.markGap();
+            }
+            index.hashes.addAll(found);
+        }
+        return index;
     }
 
     /** Reads an index without changing it, even one that a node has open. A run may be listed in many parts. */
     public static Stream<RunListing> read(Path path) {
-        return updatesIn(new RecordFile(path)).stream().map(IndexUpdate::listing);
+        return read(path, _ -> {});
+    }
+
+    /** Does the same, and says so if some of it gave an error. */
+    public static Stream<RunListing> read(Path path, Consumer<String> onUnreadable) {
+        Reading reading = Reading.of(new RecordFile(path));
+        if (reading.unreadable()) {
+            onUnreadable.accept(path.toString());
+        }
+        return reading.updates().stream().map(IndexUpdate::listing);
     }
 
     /** Says whether there is an index, all of whose sound records this build can decode. */
     public static boolean isInThisFormat(Path path) throws IOException {
         try {
-            new RecordFile(path).readAll().forEach(UPDATES::decode);
+            new RecordFile(path).readAll().records().forEach(UPDATES::decode);
             return Files.exists(path);
         } catch (MalformedException another) {
             return false;
@@ -89,6 +145,22 @@ public final class ResultIndex implements ResultNames {
         return new TreeMap<>(positions);
     }
 
+    /** Asks the leader for what the index lacks, after another try at any part that gave an error. */
+    Request.UpdateIndex request(int node) {
+        if (unreadable) {
+            Reading reading = Reading.of(file);
+            reading.updates().forEach(update -> learn(update.listing()));
+            unreadable = reading.unreadable();
+        }
+        Map<String, Extent> known = new TreeMap<>();
+        certain.forEach((identity, run) -> known.put(identity, run.extent()));
+        return new Request.UpdateIndex(node, positions(), known, !unreadable);
+    }
+
+    boolean isUnreadable() {
+        return unreadable;
+    }
+
     void add(List<IndexUpdate> updates) throws IOException {
         for (IndexUpdate update : updates) {
             append(update);
@@ -112,19 +184,59 @@ public final class ResultIndex implements ResultNames {
                     ? update.to()
                     : Objects.requireNonNullElse(held, IndexUpdate.Position.START);
         });
-        update.listing().blobs().forEach(blob -> hashes.add(blob.sha256()));
+        learn(update.listing());
+    }
+
+    private void learn(RunListing listing) {
+        listing.blobs().forEach(blob -> hashes.add(blob.sha256()));
+        certain.computeIfAbsent(listing.identity(), _ -> new Certain()).add(listing);
+    }
+
+    /** Leaves a record that is no update, so that an index that was lost does not seem whole once it has grown again. */
+    private void markGap() {
+        try {
+            file.append(new byte[0]);
+            file.sync();
+        } catch (IOException e) {
+            ERRORS.report(file + " can't be written: " + e);
+        }
     }
 
     private static IndexUpdate aside(RunListing listing) {
         return new IndexUpdate(listing, IndexUpdate.Position.START, IndexUpdate.Position.START);
     }
 
-    private static List<IndexUpdate> updatesIn(RecordLog file) {
-        try {
-            return file.readAll().stream().map(UPDATES::decode).toList();
-        } catch (IOException | MalformedException e) {
-            LOG.warn("{} can't be read, and counts as empty: {}", file, e.toString());
-            return List.of();
+    /** All that can be had from a file. A record that can't be decoded costs only itself, as a damaged one does. */
+    private record Reading(List<IndexUpdate> updates, boolean damaged, boolean unreadable) {
+        static Reading of(RecordLog file) {
+            try {
+                RecordLog.Contents contents = file.readAll();
+                List<IndexUpdate> updates =
+                        contents.records().stream().flatMap(Reading::decode).toList();
+                if (contents.unreadable()) {
+                    ERRORS.report(file + " can't all be read; check this node's disk");
+                }
+                return new Reading(
+                        updates,
+                        contents.damaged()
+                                || updates.size() < contents.records().size(),
+                        contents.unreadable());
+            } catch (IOException e) {
+                ERRORS.report(file + " can't be read; check this node's disk: " + e);
+                return new Reading(List.of(), false, true);
+            }
+        }
+
+        boolean isWhole() {
+            return !damaged && !unreadable;
+        }
+
+        private static Stream<IndexUpdate> decode(byte[] record) {
+            try {
+                return Stream.of(UPDATES.decode(record));
+            } catch (MalformedException e) {
+                return Stream.empty();
+            }
         }
     }
 }

@@ -11,10 +11,12 @@ import idem.cluster.transport.Address;
 import idem.cluster.transport.Build;
 import idem.cluster.transport.RunTag;
 import idem.engine.coordinator.Coordinator;
+import idem.engine.ports.BlobRef;
 import idem.engine.ports.Member;
 import idem.engine.run.Holdup;
 import idem.engine.run.Progress;
 import idem.engine.run.RunCommand;
+import idem.engine.run.SavedResult;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -24,6 +26,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -46,6 +49,7 @@ final class Coordinators {
     private record Tagged(long tag, Coordinator coordinator) {}
 
     private final Term term;
+    private final Custody custody;
     private final RunPorts ports;
     private final Loop loop;
 
@@ -60,7 +64,8 @@ final class Coordinators {
     private long updatedAtMs;
     private volatile boolean closed;
 
-    Coordinators(Term term, RunPorts ports, Loop loop) {
+    Coordinators(Term term, Custody custody, RunPorts ports, Loop loop) {
+        this.custody = custody;
         this.loop = loop;
         this.term = term;
         this.ports = ports;
@@ -218,8 +223,22 @@ final class Coordinators {
 
     /** The tick for an entry comes before its commit completes, so a coordinator has seen the effect by then. */
     private CompletableFuture<?> advance(long run, RunCommand command) {
-        return term.commitLarge(new Entry.Advance(run, command))
-                .whenCompleteAsync((_, failure) -> failIfOversized(run, failure), this::execute);
+return commit(run, command).whenCompleteAsync((_, failure) -> failIfOversized(run, failure), this::execute);
+    }
+
+    private CompletableFuture<Ledger> commit(long run, RunCommand command) {
+        Supplier<CompletableFuture<Ledger>> commit = () -> term.commitLarge(new Entry.Advance(run, command));
+        List<BlobRef> blobs = switch (command) {
+            case RunCommand.Save save ->
+                save.results().stream().map(SavedResult::blob).toList();
+            case RunCommand.Finish finish -> List.of(finish.outcome());
+            default -> List.of();
+        };
+        return blobs.isEmpty()
+                ? commit.get()
+                : CompletableFuture.completedFuture(blobs)
+                        .thenComposeAsync(_ -> custody.name(blobs, commit), term.loop());
+
     }
 
     /** Proposing such a command again could not help. */
@@ -227,5 +246,6 @@ final class Coordinators {
         if (failure != null && failure.getCause() instanceof OversizedEntryException oversized) {
             var _ = advance(run, new RunCommand.Fail("a record of the run " + oversized.getMessage()));
         }
+
     }
 }

@@ -5,6 +5,7 @@ import idem.cluster.consensus.Replica;
 import idem.cluster.health.Health;
 import idem.cluster.ledger.Entry;
 import idem.cluster.ledger.Ledger;
+import idem.cluster.ledger.NodeRecord;
 import idem.cluster.ledger.Roster;
 import idem.cluster.ledger.RunRecord;
 import idem.cluster.membership.Membership;
@@ -14,7 +15,9 @@ import idem.cluster.protocol.Leader;
 import idem.cluster.protocol.Reply;
 import idem.cluster.protocol.Request;
 import idem.cluster.store.Catalogue;
+import idem.cluster.store.Holders;
 import idem.cluster.time.Loop;
+import idem.cluster.transport.Era;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -32,8 +35,10 @@ public final class Leadership implements Catalogue {
     private final SeatKeeper seats;
     private final Health health;
     private final Registrar registrar;
+    private final Custody custody;
     private final Coordinators coordinators;
     private final RunDesk runs;
+    private final DrainAudit audit;
     private final NodeDesk nodes;
     private final RecoveryDesk recovery;
 
@@ -43,6 +48,8 @@ public final class Leadership implements Catalogue {
             Calls calls,
             RunPorts ports,
             Membership membership,
+            Holders holders,
+            int firstVoters,
             Loop loop,
             Loop coordinating) {
         LOG.info("{} leads in term {}", self.address(), self.term());
@@ -53,11 +60,13 @@ public final class Leadership implements Catalogue {
         this.health = membership.health();
 
         this.registrar = new Registrar(term, calls, seats, membership::publish);
-        this.coordinators = new Coordinators(term, ports, coordinating);
+        this.custody = new Custody(term, holders, calls.era().equals(Era.FIRST) ? firstVoters : 0);
+        this.coordinators = new Coordinators(term, custody, ports, coordinating);
         health.preside(new Court(term, coordinators));
-        this.runs = new RunDesk(term, clock, coordinators);
-        this.nodes = new NodeDesk(term, seats);
+        this.runs = new RunDesk(term, clock, coordinators, custody);
         this.recovery = new RecoveryDesk(term, calls.era());
+        this.audit = new DrainAudit(term, holders, custody, recovery);
+        this.nodes = new NodeDesk(term, seats, audit);
     }
 
     /** May be called from any thread. */
@@ -87,6 +96,10 @@ public final class Leadership implements Catalogue {
             case Request.Join join -> registrar.join(join);
             case Request.Seated report -> CompletableFuture.completedFuture(seats.hear(report));
             case Request.Submit submit -> runs.submit(submit);
+            case Request.GiveUp failed -> {
+                custody.giveUp(failed.hashes());
+                yield CompletableFuture.completedFuture(new Reply.Done());
+            }
             case Request.Watch watch -> runs.watch(watch);
             case Request.Trace trace -> runs.trace(trace.run());
             case Request.Cancel cancel -> runs.cancel(cancel.run());
@@ -96,6 +109,7 @@ public final class Leadership implements Catalogue {
             case Request.UpdateIndex update -> recovery.updateIndex(update);
             case Request.SkipRuns skip -> recovery.commit(new Entry.SkipRuns(skip.lastRun()));
             case Request.Restore restore -> recovery.commit(new Entry.Restore(restore.run()));
+            case Request.Listing listing -> recovery.list(listing);
             case Request.EndRecovery _ -> recovery.end();
             case Request.Status _ -> term.read().thenApply(this::status);
             case Request.Locate locate ->
@@ -116,10 +130,21 @@ public final class Leadership implements Catalogue {
             return CompletableFuture.failedFuture(new IllegalStateException(RecoveryDesk.UNFINISHED.why()));
         }
         return term.read()
-                .thenCompose(ledger -> term.loop()
-                        .offload(() -> new Wanted(
-                                ledger.lastingBlobs(),
-                                ledger.running().stream().map(RunRecord::id).collect(Collectors.toSet()))));
+                .thenComposeAsync(
+                        _ -> {
+                            // Both are taken at one moment, so that no blob slips between being spared and being named.
+                            Ledger ledger = term.ledger();
+                            Disposal disposal = custody.disposal(!recovery.forgottenOn(ledger, NodeRecord::isLive)
+                                    .isEmpty());
+                            return term.loop()
+                                    .offload(() -> new Wanted(
+                                            ledger.lastingBlobs(),
+                                            ledger.running().stream()
+                                                    .map(RunRecord::id)
+                                                    .collect(Collectors.toSet()),
+                                            disposal));
+                        },
+                        term.loop());
     }
 
     @Override
@@ -128,8 +153,8 @@ public final class Leadership implements Catalogue {
     }
 
     @Override
-    public void surveyed(int disk, Set<String> held) {
-        nodes.surveyed(disk, held);
+    public void surveyed(int disk, long begunNs, Set<String> held) {
+        term.loop().execute(() -> audit.surveyed(disk, begunNs, held));
     }
 
     public void close() {
@@ -165,6 +190,6 @@ public final class Leadership implements Catalogue {
                 seats.isSettled(ledger.roster()),
                 ledger.runs().stream().map(run -> runs.status(run, ledger)).toList(),
                 ledger.lastRun(),
-                recovery.forgotten(ledger)));
+                recovery.forgottenOn(ledger, _ -> true)));
     }
 }

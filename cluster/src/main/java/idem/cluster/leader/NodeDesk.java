@@ -6,30 +6,19 @@ import idem.cluster.ledger.NodeRecord;
 import idem.cluster.ledger.RunRecord;
 import idem.cluster.protocol.Reply;
 import idem.cluster.transport.Address;
-import idem.engine.ports.BlobRef;
-import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.stream.Collectors;
-import java.util.stream.Stream;
 
 /** Answers an operator's requests to drain and remove nodes. */
 final class NodeDesk {
     private final Term term;
     private final SeatKeeper seats;
-    /** What each disk held at its latest survey. A recorded holder may have lost its copy, or never have got it. */
-    private final Map<Integer, Set<String>> seen = new ConcurrentHashMap<>();
+    private final DrainAudit audit;
 
-    NodeDesk(Term term, SeatKeeper seats) {
+    NodeDesk(Term term, SeatKeeper seats, DrainAudit audit) {
         this.term = term;
         this.seats = seats;
-    }
-
-    /** May be called from any thread. */
-    void surveyed(int disk, Set<String> held) {
-        seen.put(disk, held);
+        this.audit = audit;
     }
 
     CompletableFuture<Reply> drain(Address address, boolean draining) {
@@ -95,36 +84,12 @@ final class NodeDesk {
                 return Optional.of("it still runs shards of run " + run.id());
             }
         }
-        Map<Integer, String> staying = ledger.roster().disks().stream()
-                .filter(other -> other.isLive() && !other.draining())
-                .collect(Collectors.toMap(NodeRecord::disk, other -> other.who().machine()));
-        Set<String> onNode = node.isLive() ? seen.get(node.disk()) : null;
-        if (node.isLive() && onNode == null) {
-            return Optional.of("its disk has not been surveyed yet");
-        }
-        // Only a majority of a blob's holders is sure to have it, so one other holder may not be enough.
-        int needed = Math.clamp(Set.copyOf(staying.values()).size(), 1, 2);
-        for (BlobRef blob : ledger.lastingBlobs()) {
-            // Waiting to see copies of what was saved after the survey could go on for as long as the run does.
-            boolean mustBeSeen = onNode == null || onNode.contains(blob.sha256());
-            Stream<String> machines = blob.holders().stream()
-                    .filter(disk -> staying.containsKey(disk) && (!mustBeSeen || wasSeen(blob, disk)))
-                    .map(staying::get);
-            if (blob.holders().contains(node.disk()) && machines.distinct().count() < needed) {
-                return Optional.of("too few of the nodes that stay hold blob " + blob.sha256());
-            }
-        }
-        return Optional.empty();
+        return audit.obstacle(node);
     }
 
-    private boolean wasSeen(BlobRef blob, int disk) {
-        return seen.getOrDefault(disk, Set.of()).contains(blob.sha256());
-    }
-
-    /** Forgets the surveys made so far, which may be from before the latest results, or before a loss. */
     private CompletableFuture<Reply> setDraining(NodeRecord node, boolean draining) {
-        if (draining && !node.draining()) {
-            seen.clear();
+        if (draining) {
+            audit.commanded(node);
         }
         return commit(new Entry.Drain(node.disk(), draining));
     }

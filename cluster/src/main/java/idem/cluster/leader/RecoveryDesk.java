@@ -1,17 +1,21 @@
 package idem.cluster.leader;
 
 import idem.cluster.ledger.Entry;
+import idem.cluster.ledger.Extent;
 import idem.cluster.ledger.IndexUpdate;
 import idem.cluster.ledger.Ledger;
-import idem.cluster.ledger.RunRecord;
+import idem.cluster.ledger.NodeRecord;
 import idem.cluster.protocol.Reply;
 import idem.cluster.protocol.Request;
 import idem.cluster.transport.Era;
+import java.util.HashMap;
 import java.util.List;
-import java.util.Set;
+import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.stream.Collectors;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
 
 /** Keeps the disks' indexes supplied with the ledger's runs, and takes the runs back from them in a recovery. */
 final class RecoveryDesk {
@@ -21,8 +25,14 @@ final class RecoveryDesk {
     private final Term term;
     private final Era era;
 
-    /** The identities of the runs in any index. */
-    private final Set<String> indexed = ConcurrentHashMap.newKeySet();
+    /**
+     * What a process last said of its index.
+     *
+     * @param ahead how much it knew of each run of which the ledger knew less, by identity
+     */
+    private record Report(Map<String, Extent> ahead, boolean whole) {}
+
+    private final Map<Integer, Report> reportsByNode = new ConcurrentHashMap<>();
 
     RecoveryDesk(Term term, Era era) {
         this.term = term;
@@ -53,15 +63,53 @@ final class RecoveryDesk {
     CompletableFuture<Reply> updateIndex(Request.UpdateIndex request) {
         Ledger ledger = term.ledger();
         return term.loop().offload(() -> {
-            indexed.addAll(request.held().keySet());
+            Map<String, Extent> ahead = new HashMap<>(request.known());
+            ledger.runs()
+                    .forEach(run -> ahead.computeIfPresent(
+                            run.identity(), (_, known) -> known.exceeds(run.extent()) ? known : null));
+            reportsByNode.put(request.node(), new Report(ahead, request.whole()));
             return new Reply.IndexUpdates(IndexUpdate.between(request.held(), ledger));
         });
     }
 
-    /** Lists the runs that a disk knows and the ledger does not, as after the voters were restored from a backup. */
-    List<String> forgotten(Ledger ledger) {
-        Set<String> known = ledger.runs().stream().map(RunRecord::identity).collect(Collectors.toSet());
-        return indexed.stream().filter(run -> !known.contains(run)).sorted().toList();
+    /** Lists the runs of which some nodes' disks know more than the ledger, as after the voters were restored from a backup. */
+    List<String> forgottenOn(Ledger ledger, Predicate<NodeRecord> which) {
+        return ledger.roster().disks().stream()
+                .filter(which)
+                .flatMap(node ->
+                        Stream.ofNullable(reportsByNode.getOrDefault(node.node(), reportsByNode.get(node.former()))))
+                .flatMap(report -> report.ahead().entrySet().stream())
+                .filter(known -> ledger.runWithIdentity(known.getKey())
+                        .map(run -> known.getValue().exceeds(run.extent()))
+                        .orElse(true))
+                .map(Map.Entry::getKey)
+                .distinct()
+                .sorted()
+                .toList();
+    }
+
+    /** Says why a node that is leaving may hold results that the ledger does not name, if it may. */
+    Optional<String> obstacle(NodeRecord leaving, Ledger ledger) {
+        Report report = reportsByNode.get(leaving.node());
+        if (leaving.isLive() && report == null) {
+            return Optional.of("it has not yet said which runs its disk knows");
+        }
+        if (leaving.isLive() && report != null && !report.whole()) {
+            return Optional.of(
+                    "its index can't be read, so it may hold results that the cluster has forgotten; if that lasts, stop it, remove it, and keep its folder");
+        }
+        return forgottenOn(ledger, node -> node.isLive() || node.disk() == leaving.disk()).stream()
+                .findFirst()
+                .map(run -> "a disk knows more of run " + run
+                        + " than the cluster does, so first run `idem cluster recover`");
+    }
+
+    CompletableFuture<Reply> list(Request.Listing request) {
+        return term.read()
+                .thenApply(ledger -> ledger.runWithIdentity(request.identity())
+                        .<Reply>map(
+                                run -> new Reply.Listed(run.listing().slice(request.first(), IndexUpdate.MOST_RESULTS)))
+                        .orElseGet(() -> new Reply.NotYet("it has no such run")));
     }
 
     CompletableFuture<Reply> end() {

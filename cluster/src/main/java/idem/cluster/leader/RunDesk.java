@@ -3,20 +3,25 @@ package idem.cluster.leader;
 import idem.cluster.ledger.Entry;
 import idem.cluster.ledger.IndexUpdate;
 import idem.cluster.ledger.Ledger;
+import idem.cluster.ledger.Origin;
 import idem.cluster.ledger.OversizedEntryException;
 import idem.cluster.ledger.RunRecord;
 import idem.cluster.protocol.Reply;
 import idem.cluster.protocol.Request;
 import idem.cluster.protocol.RunStatus;
 import idem.engine.ports.BlobRef;
+import idem.engine.ports.TooFewCopiesException;
 import idem.engine.run.Progress;
 import idem.engine.run.RunCommand;
 import idem.engine.run.RunState;
 import idem.engine.run.SavedResult;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /** Answers clients' requests about runs. Every read is confirmed by a quorum first, so none sees the past. */
 final class RunDesk {
@@ -26,22 +31,50 @@ final class RunDesk {
     private final Term term;
     private final AwakeClock clock;
     private final Coordinators coordinators;
+    private final Custody custody;
     private final List<Watcher> watchers = new ArrayList<>();
 
-    RunDesk(Term term, AwakeClock clock, Coordinators coordinators) {
+    /** The submissions that are being looked into, by identity. A client asks again long before a large one has been. */
+    private final Map<String, CompletableFuture<Reply>> submissions = new HashMap<>();
+
+    RunDesk(Term term, AwakeClock clock, Coordinators coordinators, Custody custody) {
+        this.custody = custody;
         this.term = term;
         this.clock = clock;
         this.coordinators = coordinators;
     }
 
     CompletableFuture<Reply> submit(Request.Submit submit) {
-        return term.commit(new Entry.Submit(submit.identity(), submit.origin(), submit.state()))
+        if (custody.awaitsMachines()) {
+            return CompletableFuture.completedFuture(
+                    new Reply.NotYet("too few of the cluster's first nodes have joined to keep a program safe"));
+        }
+        submissions.values().removeIf(CompletableFuture::isDone);
+        return submissions.computeIfAbsent(submit.identity(), _ -> accept(submit));
+    }
+
+    /** A run that the ledger has stays accepted, whatever has become of its blobs. */
+    private CompletableFuture<Reply> accept(Request.Submit submit) {
+        List<BlobRef> blobs = term.ledger().runWithIdentity(submit.identity()).isPresent()
+                ? List.of()
+                : Stream.concat(submit.origin().blobs(), submit.state().lastingBlobs().stream())
+                        .filter(Origin::isKnown)
+                        .toList();
+        return custody.name(
+                        blobs, () -> term.commit(new Entry.Submit(submit.identity(), submit.origin(), submit.state())))
                 .<Reply>thenApply(ledger -> new Reply.Submitted(
                         ledger.runWithIdentity(submit.identity()).orElseThrow().id()))
-                .exceptionallyCompose(failure -> failure.getCause() instanceof OversizedEntryException oversized
-                        ? CompletableFuture.completedFuture(
-                                new Reply.Refused("the submission " + oversized.getMessage()))
-                        : CompletableFuture.failedFuture(failure));
+                .exceptionallyCompose(RunDesk::explain);
+    }
+
+    private static CompletableFuture<Reply> explain(Throwable failure) {
+        if (failure.getCause() instanceof OversizedEntryException oversized) {
+            return CompletableFuture.completedFuture(new Reply.Refused("the submission " + oversized.getMessage()));
+        }
+        List<BlobRef> lacking = TooFewCopiesException.blobsOf(failure);
+        return lacking.isEmpty()
+                ? CompletableFuture.failedFuture(failure)
+                : CompletableFuture.completedFuture(new Reply.StoreAgain(lacking));
     }
 
     CompletableFuture<Reply> cancel(long run) {

@@ -150,9 +150,10 @@ public record Ledger(
                 : with(new RunRecord(lastRun + 1, submit.identity(), submit.origin(), submit.state(), false, Set.of()));
     }
 
-    /** A run keeps its number, unless a history that had forgotten it gave that to another. */
+    /** A run keeps its number, unless that is not known, or a history that had forgotten the run gave it to another. */
     private Ledger restore(RunListing found) {
-        long number = run(found.number()).isEmpty() ? found.number() : lastRun + 1;
+        long number =
+                found.number() != RunListing.NO_NUMBER && run(found.number()).isEmpty() ? found.number() : lastRun + 1;
         return with(runWithIdentity(found.identity())
                 .map(known -> known.completedBy(found))
                 .orElseGet(() -> RunRecord.restored(number, found)));

@@ -28,6 +28,11 @@ public record NodeRecord(
         return standing == Standing.LIVE;
     }
 
+    /** Says whether it is live, and nobody means to stop it. */
+    public boolean stays() {
+        return isLive() && !draining;
+    }
+
     public Disk asDisk() {
         return new Disk(disk, who.address(), who.machine());
     }

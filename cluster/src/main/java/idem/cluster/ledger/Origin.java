@@ -22,8 +22,13 @@ public record Origin(
     public static final Origin UNKNOWN =
             new Origin("unknown", NO_BLOB, NO_BLOB.sha256(), NO_BLOB, "unknown", "unknown", 0);
 
+    /** Leaves out those that are unknown. */
     public Stream<BlobRef> blobs() {
-        return Stream.of(jar, inputs);
+        return Stream.of(jar, inputs).filter(Origin::isKnown);
+    }
+
+    public static boolean isKnown(BlobRef blob) {
+        return !blob.sha256().equals(NO_BLOB.sha256());
     }
 
     public Origin withBlobs(UnaryOperator<BlobRef> change) {

@@ -29,6 +29,15 @@ public record Roster(long history, int lives, List<NodeRecord> disks) {
                 .findAny();
     }
 
+    /** Counts the machines of some of the nodes. */
+    public long machines(Predicate<NodeRecord> which) {
+        return disks.stream()
+                .filter(which)
+                .map(disk -> disk.who().machine())
+                .distinct()
+                .count();
+    }
+
     public List<NodeRecord> changedSince(long version) {
         return disks.stream().filter(disk -> disk.changedAt() > version).toList();
     }

@@ -19,6 +19,7 @@ import org.jspecify.annotations.Nullable;
  * What is known of a run without the control group: some or all of its results, and perhaps how it began and ended.
  * Disks keep these, and a recovery merges them.
  *
+ * @param number {@link #NO_NUMBER} unless one is known to have been committed
  * @param stop null unless the run is known to have stopped
  * @param confirmed results that the control group is known to have recorded
  * @param unconfirmed results that the run published and stored, but that may never have been recorded
@@ -30,8 +31,22 @@ public record RunListing(
         @Nullable Stop stop,
         List<SavedResult> confirmed,
         List<SavedResult> unconfirmed) {
+    public static final long NO_NUMBER = 0;
+
     /** How a run stopped, and how many {@code results} it had saved by then. */
-    public record Stop(Phase phase, @Nullable BlobRef outcome, String error, int results) {}
+    public record Stop(Phase phase, @Nullable BlobRef outcome, String error, int results) {
+        /** A run that has finished has no error, which leaves room for this mark in indexes of any age. */
+        private static final String UNCONFIRMED = "unconfirmed";
+
+        /** Of a run that had saved all its results, though the entry that says so may not have been committed. */
+        public static Stop finishing(@Nullable BlobRef outcome, int results) {
+            return new Stop(Phase.FINISHED, outcome, UNCONFIRMED, results);
+        }
+
+        public boolean isConfirmed() {
+            return phase != Phase.FINISHED || !error.equals(UNCONFIRMED);
+        }
+    }
 
     /** Returns one listing for each run. */
     public static List<RunListing> byRun(Stream<RunListing> listings) {
@@ -52,8 +67,9 @@ public record RunListing(
         Stop stop = parts.stream()
                 .map(RunListing::stop)
                 .filter(Objects::nonNull)
-                .max(Comparator.comparing((Stop one) -> one.phase() == Phase.FINISHED)
-                        .thenComparingInt(Stop::results))
+                .max(Comparator.comparingInt(Stop::results)
+                        .thenComparing(Stop::isConfirmed)
+                        .thenComparing(one -> one.phase() == Phase.FINISHED))
                 .orElse(null);
         boolean whole = stop != null && settled.size() >= stop.results();
         return new RunListing(

@@ -3,12 +3,14 @@ package idem.cluster.ledger;
 import idem.engine.run.Phase;
 import idem.engine.run.RunState;
 import idem.engine.run.SavedResult;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /**
  * A run.
@@ -33,7 +35,11 @@ public record RunRecord(
                 id,
                 listing.identity(),
                 Objects.requireNonNullElse(listing.origin(), Origin.UNKNOWN),
-                RunState.stopped(stop.phase(), List.copyOf(byName.values()), stop.outcome(), stop.error()),
+                RunState.stopped(
+                        stop.phase(),
+                        List.copyOf(byName.values()),
+                        stop.outcome(),
+                        stop.isConfirmed() ? stop.error() : ""),
                 listing.wholeStop().isEmpty(),
                 listing.unconfirmed().stream().map(SavedResult::name).collect(Collectors.toSet()));
     }
@@ -56,12 +62,32 @@ public record RunRecord(
                 doubtful.getOrDefault(true, List.of()));
     }
 
+    public Extent extent() {
+        return new Extent(state.results().size() - unconfirmed.size(), !isRunning() && !cutShort);
+    }
+
     RunRecord with(RunState next) {
         return new RunRecord(id, identity, origin, next, cutShort, unconfirmed);
     }
 
-    /** Adds what a recovery found. A confirmed result never changes, and a run that is running is left to run. */
+    /**
+     * Adds what a recovery found. A confirmed result never changes. A run that is running is left to run, unless it is
+     * known to have stopped: it is then from a backup, since a sound ledger is never behind what is confirmed.
+     */
     RunRecord completedBy(RunListing found) {
-        return isRunning() ? this : restored(id, RunListing.merge(List.of(listing(), found)));
+        if (isRunning()) {
+            Set<String> names =
+                    state.results().stream().map(SavedResult::name).collect(Collectors.toCollection(HashSet::new));
+            List<SavedResult> later = found.confirmed().stream()
+                    .filter(result -> names.add(result.name()))
+                    .toList();
+            RunListing.Stop stop = found.stop();
+            if (stop == null || (!stop.isConfirmed() && later.isEmpty())) {
+                return with(state.withResults(
+                        Stream.concat(state.results().stream(), later.stream()).toList()));
+            }
+        }
+        RunRecord merged = restored(id, RunListing.merge(List.of(listing(), found)));
+        return merged.with(state.stoppedAs(merged.state));
     }
 }

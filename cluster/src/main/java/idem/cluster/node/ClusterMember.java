@@ -6,6 +6,7 @@ import idem.cluster.leader.Leadership;
 import idem.cluster.leader.RunPorts;
 import idem.cluster.ledger.Applicant;
 import idem.cluster.ledger.NodeRecord;
+import idem.cluster.membership.Directory;
 import idem.cluster.membership.Membership;
 import idem.cluster.protocol.Calls;
 import idem.cluster.protocol.Reply;
@@ -184,8 +185,14 @@ public final class ClusterMember implements AutoCloseable {
 
         @Override
         public void viewed(View view) {
-            Objects.requireNonNull(hosts).follow(view);
-            indexFollower.viewed(view, membership.directory().live().size());
+            Hosts joined = Objects.requireNonNull(hosts);
+            joined.follow(view);
+            Directory directory = membership.directory();
+            indexFollower.viewed(
+                    view,
+                    joined.node(),
+                    directory.isDraining(disk),
+                    directory.live().size());
         }
 
         @Override

@@ -9,6 +9,8 @@ import idem.cluster.protocol.Calls;
 import idem.cluster.protocol.Leader;
 import idem.cluster.protocol.Reply;
 import idem.cluster.protocol.Request;
+import idem.cluster.protocol.Seat;
+import idem.cluster.store.Holders;
 import idem.cluster.store.Repairer;
 import idem.cluster.time.Loop;
 import idem.cluster.transport.Address;
@@ -35,6 +37,7 @@ final class ControlLoop implements AutoCloseable {
     private final Loop coordinating;
     private final Loop repairing;
     private final AtomicBoolean woken = new AtomicBoolean();
+    private final int firstVoters;
     private final Address address;
     private final Calls calls;
     private final Seats seats;
@@ -56,6 +59,7 @@ final class ControlLoop implements AutoCloseable {
         this.ports = ports;
         this.membership = membership;
         address = Objects.requireNonNull(transport.self().address());
+        firstVoters = Seat.founding(config).size();
         calls = new Calls(transport);
         loop = machine.newLoop("control");
         coordinating = machine.newLoop("coordinator");
@@ -136,7 +140,15 @@ final class ControlLoop implements AutoCloseable {
         long term = voter.leadingTerm();
         if (term >= 0) {
             Leadership begun = new Leadership(
-                    new Leader(term, address), voter, calls, ports, membership.get(), loop, coordinating);
+                    new Leader(term, address),
+                    voter,
+                    calls,
+                    ports,
+                    membership.get(),
+                    new Holders(transport, membership.get().directory(), loop),
+                    firstVoters,
+                    loop,
+                    coordinating);
             leadership = begun;
             repairer = new Repairer(transport, membership.get().directory(), begun, repairing);
         }

@@ -5,6 +5,7 @@ import idem.cluster.consensus.ratis.SealedFile;
 import idem.cluster.consensus.ratis.SeatArchive;
 import idem.cluster.consensus.ratis.SeatFolders;
 import idem.cluster.index.ResultIndex;
+import idem.cluster.store.LastingFiles;
 import idem.cluster.transport.ClusterConfig;
 import idem.cluster.transport.Era;
 import idem.cluster.transport.Secrets;
@@ -103,9 +104,15 @@ final class DataFolder implements AutoCloseable {
         return blobsIn(root);
     }
 
+    ResultIndex openIndex() throws IOException {
+        return ResultIndex.open(indexIn(root), new LastingFiles(blobs()));
+    }
+
     /** A folder that has lost its era is in the first, and follows the first node of a later one that it meets. */
-    Era era() {
-        return MirroredFile.readAndMend(root.resolve("era")).map(ERAS::decode).orElse(Era.FIRST);
+    Era era() throws IOException {
+        return MirroredFile.readUnlessLost(root.resolve("era"))
+                .map(ERAS::decode)
+                .orElse(Era.FIRST);
     }
 
     /**
@@ -114,7 +121,7 @@ final class DataFolder implements AutoCloseable {
      */
     void enter(Era later) throws IOException {
         SeatFolders.giveUpReserve(control());
-        new ResultIndex(indexIn(root))
+        openIndex()
                 .keep(SeatArchive.readAll(control()).stream()
                         .flatMap(seat -> seat.runs().stream())
                         .toList());
@@ -166,9 +173,9 @@ final class DataFolder implements AutoCloseable {
         }
     }
 
-    private @Nullable Identity read() {
+    private @Nullable Identity read() throws IOException {
         Path file = root.resolve("identity");
-        Optional<byte[]> found = MirroredFile.readAndMend(file);
+        Optional<byte[]> found = MirroredFile.readUnlessLost(file);
         if (found.isEmpty() && MirroredFile.exists(file)) {
             LOG.warn("both copies of {} are damaged; the node will join as a new disk, with all that it holds", file);
         }

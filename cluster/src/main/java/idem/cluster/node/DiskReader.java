@@ -9,6 +9,7 @@ import idem.engine.ports.BlobRef;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.Stream;
@@ -28,12 +29,20 @@ public record DiskReader(Path root) {
             throw FolderFormat.refusal(root, format);
         }
         List<SeatArchive> seats = current ? SeatArchive.readAll(DataFolder.controlIn(root)) : List.of();
+        List<String> unreadable = new ArrayList<>();
+        seats.forEach(seat -> unreadable.addAll(seat.unreadable()));
         return new DiskContents(
                 RunListing.byRun(Stream.concat(
                         seats.stream().flatMap(seat -> seat.runs().stream()),
-                        ResultIndex.read(DataFolder.indexIn(root)))),
+                        ResultIndex.read(DataFolder.indexIn(root), unreadable::add))),
                 copies().hashes(),
-                seats.stream().flatMap(seat -> seat.nodes().stream()).distinct().toList());
+                seats.stream().flatMap(seat -> seat.nodes().stream()).distinct().toList(),
+                unreadable);
+    }
+
+    /** Returns those of some hashes for which the folder has a copy with the right bytes. */
+    List<String> intact(List<String> hashes) {
+        return hashes.stream().filter(copies()::isIntact).toList();
     }
 
     /** Returns a blob's bytes, if the folder has a copy that matches its hash. */

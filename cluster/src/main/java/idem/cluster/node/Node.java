@@ -4,6 +4,7 @@ import idem.cluster.consensus.SeatDisk;
 import idem.cluster.consensus.ratis.SeatFolders;
 import idem.cluster.index.ResultIndex;
 import idem.cluster.ledger.Applicant;
+import idem.cluster.node.Machine.Hosted;
 import idem.cluster.protocol.Calls;
 import idem.cluster.protocol.DiskContents;
 import idem.cluster.protocol.Reply;
@@ -160,7 +161,7 @@ public final class Node implements AutoCloseable {
                     .toList();
             return new Reply.Inventory(
                     new Reply.Whereabouts(transport.era(), member.disk()),
-                    new DiskContents(onDisk.runs(), onDisk.copies(), members));
+                    new DiskContents(onDisk.runs(), onDisk.copies(), members, onDisk.unreadable()));
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
@@ -178,9 +179,10 @@ public final class Node implements AutoCloseable {
 
     private final class RealMachine implements Machine, LinkListener {
         private final SeatDisk seats;
-        private final ResultIndex index = new ResultIndex(DataFolder.indexIn(settings.data()));
+        private final ResultIndex index;
 
-        RealMachine(SeatDisk seats) {
+        RealMachine(SeatDisk seats) throws IOException {
+            index = data.openIndex();
             this.seats = seats;
         }
 
@@ -236,6 +238,10 @@ public final class Node implements AutoCloseable {
             return switch (request) {
                 case Request.Inspect inspect -> transport.loop().offload(() -> inspect(inspect.runs()));
                 case Request.Inventory _ -> transport.loop().offload(Node.this::inventory);
+                case Request.ReadBack asked ->
+                    transport
+                            .loop()
+                            .offload(() -> new Reply.Intact(new DiskReader(settings.data()).intact(asked.hashes())));
                 case Request.Counters counters ->
                     CompletableFuture.completedFuture(new Reply.Counters(counters(counters.run())));
                 case Request.EnterEra enter -> {

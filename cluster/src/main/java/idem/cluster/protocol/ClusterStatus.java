@@ -12,7 +12,7 @@ import java.util.List;
  * @param voters where the control group's seats are
  * @param settled whether every one of those seats is serving, with no change under way
  * @param lastRun the highest number that a run has had
- * @param forgotten the identities of runs that some disk knows, and the control group does not
+ * @param forgotten the identities of runs of which some disk knows more than the control group does
  */
 public record ClusterStatus(
         Era era,

@@ -10,5 +10,10 @@ import java.util.Set;
  *
  * @param copies the hashes of its lasting blobs, whose bytes have not been checked
  * @param nodes the addresses of the members that it knows of
+ * @param unreadable the files, of its index and its seats, that could not be read whole
  */
-public record DiskContents(List<RunListing> runs, Set<String> copies, List<Address> nodes) {}
+public record DiskContents(List<RunListing> runs, Set<String> copies, List<Address> nodes, List<String> unreadable) {
+    public DiskContents(List<RunListing> runs, Set<String> copies, List<Address> nodes) {
+        this(runs, copies, nodes, List.of());
+    }
+}

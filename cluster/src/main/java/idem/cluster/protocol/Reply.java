@@ -3,8 +3,10 @@ package idem.cluster.protocol;
 import idem.cluster.ledger.Applicant;
 import idem.cluster.ledger.IndexUpdate;
 import idem.cluster.ledger.NodeRecord;
+import idem.cluster.ledger.RunListing;
 import idem.cluster.transport.Era;
 import idem.engine.insight.HostView;
+import idem.engine.ports.BlobRef;
 import idem.engine.run.SavedResult;
 import idem.engine.trace.RunTrace;
 import java.util.List;
@@ -42,7 +44,13 @@ public sealed interface Reply {
     /** Names those of the node's seats that have left the group for good. */
     record Retired(List<String> seats) implements Reply {}
 
-    record Submitted(long run) implements Reply {}
+    /** What comes of a {@link Request.Submit}. */
+    sealed interface Admission extends Reply {}
+
+    record Submitted(long run) implements Admission {}
+
+    /** Too few machines hold these blobs of the submission, which may be made again once more do. */
+    record StoreAgain(List<BlobRef> blobs) implements Admission {}
 
     /** The results are those after the known ones, in the order saved; if there are very many, only the first of them. */
     record Watched(RunStatus status, List<SavedResult> results) implements Reply {}
@@ -53,10 +61,14 @@ public sealed interface Reply {
 
     record Located(List<Integer> holders) implements Reply {}
 
+    record Listed(RunListing run) implements Reply {}
+
     record IndexUpdates(List<IndexUpdate> updates) implements Reply {}
 
     /** The disk's number is -1 until the node has joined. */
     record Whereabouts(Era era, int disk) implements Reply {}
+
+    record Intact(List<String> hashes) implements Reply {}
 
     record Inventory(Whereabouts node, DiskContents contents) implements Reply {}
 }

@@ -1,6 +1,7 @@
 package idem.cluster.protocol;
 
 import idem.cluster.ledger.Applicant;
+import idem.cluster.ledger.Extent;
 import idem.cluster.ledger.IndexUpdate;
 import idem.cluster.ledger.Origin;
 import idem.cluster.ledger.RunListing;
@@ -49,6 +50,9 @@ public sealed interface Request {
     /** Asks a node what its disk holds. */
     record Inventory() implements ForMachine {}
 
+    /** Asks a node which of some lasting blobs its disk has, with the right bytes. */
+    record ReadBack(List<String> hashes) implements ForMachine {}
+
     /** Has a node leave its era for this one, if this is later. It answers with where it is so far. */
     record EnterEra(Era era) implements ForMachine {}
 
@@ -71,6 +75,9 @@ public sealed interface Request {
 
     record Submit(String identity, Origin origin, RunState state) implements ForLeader {}
 
+    /** Says that a submission has failed, so that its blobs may go at once, unless something else needs them. */
+    record GiveUp(List<String> hashes) implements ForLeader {}
+
     /** Waits until a run has more than {@code knownResults} results, or has stopped, or the time is up. */
     record Watch(long run, int knownResults, long waitMillis) implements ForLeader {}
 
@@ -90,14 +97,25 @@ public sealed interface Request {
 
     record Remove(Address node) implements ForLeader {}
 
-    /** Asks for what a disk's index lacks, given how much it has of each run, by identity. */
-    record UpdateIndex(Map<String, IndexUpdate.Position> held) implements ForLeader {}
+    /**
+     * Asks for what a disk's index lacks.
+     *
+     * @param node the number of the process that asks
+     * @param held how much the index has of each run as the leader lists it, by identity
+     * @param known the most that it knows of each, from whichever history
+     * @param whole whether it could all be read
+     */
+    record UpdateIndex(int node, Map<String, IndexUpdate.Position> held, Map<String, Extent> known, boolean whole)
+            implements ForLeader {}
 
     /** Gives no later run a number up to this one. */
     record SkipRuns(long lastRun) implements ForLeader {}
 
     /** Adds what a recovery found of a run. */
     record Restore(RunListing run) implements ForLeader {}
+
+    /** Asks what the ledger holds of a run, with a page of its results that starts at {@code first}. */
+    record Listing(String identity, int first) implements ForLeader {}
 
     /** Says that all runs have been restored, so that the group may serve clients and collect garbage. */
     record EndRecovery() implements ForLeader {}

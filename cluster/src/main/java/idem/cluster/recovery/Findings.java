@@ -6,6 +6,7 @@ import idem.engine.ports.BlobRef;
 import idem.engine.run.SavedResult;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Predicate;
@@ -23,6 +24,21 @@ public final class Findings {
                 .forEach(sha256 ->
                         holders.computeIfAbsent(sha256, _ -> new ArrayList<>()).add(disk));
         runs = RunListing.byRun(Stream.concat(runs.stream(), contents.runs().stream()));
+    }
+
+    /** Lists the blobs that some run names, and for which a disk has a file. */
+    List<BlobRef> namedIn(DiskContents disk) {
+        Map<String, BlobRef> named = new LinkedHashMap<>();
+        runs.stream()
+                .flatMap(RunListing::blobs)
+                .filter(blob -> disk.copies().contains(blob.sha256()))
+                .forEach(blob -> named.putIfAbsent(blob.sha256(), blob));
+        return List.copyOf(named.values());
+    }
+
+    /** Takes back one copy that a disk was thought to have. */
+    void discard(int disk, String sha256) {
+        holders.getOrDefault(sha256, new ArrayList<>()).remove(Integer.valueOf(disk));
     }
 
     /** Lists the runs by number. */

@@ -1,8 +1,13 @@
 package idem.cluster.recovery;
 
 import idem.cluster.ledger.RunListing;
+import idem.engine.ports.BlobRef;
 import idem.engine.run.SavedResult;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.Collectors;
 
 /**
  * All that some disks say of one run.
@@ -16,6 +21,18 @@ public record FoundRun(RunListing listing, List<SavedResult> disputed) {
         return listing.confirmed().stream()
                 .filter(result -> result.blob().holders().isEmpty())
                 .toList();
+    }
+
+    /** Returns the run as the ledger lists it, with the holders that were found, if the disks knew of the blob by then. */
+    FoundRun keptAs(RunListing kept) {
+        Map<String, BlobRef> found = new HashMap<>();
+        listing.blobs().forEach(blob -> found.put(blob.sha256(), blob));
+        Set<String> names = kept.results().stream().map(SavedResult::name).collect(Collectors.toSet());
+        return new FoundRun(
+                kept.withBlobs(blob -> found.getOrDefault(blob.sha256(), blob)),
+                disputed.stream()
+                        .filter(result -> !names.contains(result.name()))
+                        .toList());
     }
 
     /** Says whether the run is known to have stopped, and every result that it saved was found. */

@@ -14,6 +14,8 @@ import idem.cluster.transport.Era;
 import idem.cluster.transport.Transport;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -36,7 +38,7 @@ import org.jspecify.annotations.Nullable;
  *   <li>The disks are read, and their runs are added to the ledger. Until then the group serves no client.
  * </ol>
  *
- * A group that still works is kept, and is only given the runs that it lacks. No step deletes anything, so a recovery
+ * A group that still works is kept, and is only given the runs, results and ends that it lacks. No step deletes anything, so a recovery
  * that is cut short at any point can be made again.
  */
 public final class Recovery implements AutoCloseable {
@@ -58,9 +60,10 @@ public final class Recovery implements AutoCloseable {
      * What came of a recovery.
      *
      * @param found what the disks held once nothing could be added to the old history
+     * @param kept the same, but with the runs as the ledger then held them
      * @param status of the cluster afterwards
      */
-    public record Report(Survivors found, ClusterStatus status) {}
+    public record Report(Survivors found, Survivors kept, ClusterStatus status) {}
 
     private Recovery(Transport transport, List<Address> nodes) throws IOException, InterruptedException {
         this.transport = transport;
@@ -122,11 +125,16 @@ public final class Recovery implements AutoCloseable {
             restore(nodes, run.listing());
         }
         commit(nodes, new Request.EndRecovery());
+        List<FoundRun> kept = new ArrayList<>();
+        for (FoundRun run : found.runs()) {
+            kept.add(run.keptAs(listing(nodes, run.listing().identity())));
+        }
+        kept.sort(Comparator.comparingLong(run -> run.listing().number()));
 
         ClusterStatus status = poll(PATIENCE, () -> status(nodes).filter(ClusterStatus::settled))
                 .or(() -> status(nodes))
                 .orElseThrow(() -> cutShort("the new control group stopped answering"));
-        return new Report(found, status);
+        return new Report(found, found.withRuns(kept), status);
     }
 
     @Override
@@ -171,6 +179,19 @@ public final class Recovery implements AutoCloseable {
 
             commit(nodes, new Request.Restore(run.slice(first, IndexUpdate.MOST_RESULTS)));
         }
+    }
+
+    private RunListing listing(List<Address> nodes, String identity) throws IOException, InterruptedException {
+        List<RunListing> pages = new ArrayList<>();
+        do {
+            var request = new Request.Listing(identity, pages.size() * IndexUpdate.MOST_RESULTS);
+            pages.add(poll(
+                            PATIENCE,
+                            () -> askLeader(nodes, request)
+                                    .map(reply -> reply instanceof Reply.Listed(RunListing page) ? page : null))
+                    .orElseThrow(() -> cutShort("the control group stopped answering")));
+        } while (pages.getLast().results().size() == IndexUpdate.MOST_RESULTS);
+        return RunListing.byRun(pages.stream()).getFirst();
     }
 
     private void commit(List<Address> nodes, Request.ForLeader request) throws IOException, InterruptedException {

@@ -7,33 +7,44 @@ import idem.cluster.protocol.Request;
 import idem.cluster.time.Timeouts;
 import idem.cluster.transport.Address;
 import idem.cluster.transport.Era;
+import idem.engine.ports.BlobRef;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 
 /**
  * The nodes that answer, and what their disks hold.
  *
  * @param eras of each node that answered
  * @param silent the other addresses that the cluster's folder, the operator or any disk names
+ * @param unreadable the files that could not be read whole, each with its node
  */
-public record Survivors(Map<Address, Era> eras, List<Address> silent, List<FoundRun> runs) {
+public record Survivors(Map<Address, Era> eras, List<Address> silent, List<FoundRun> runs, List<String> unreadable) {
     private static final int AT_ONCE = 32;
     private static final Duration READING_TIMEOUT = Duration.ofMinutes(2);
+
+    private static final int BLOBS_PER_READING = 500;
+    private static final long BYTES_PER_READING = 64 << 20;
 
     /** Asks some nodes, and then those that they know of. One that is not as {@code wanted} counts as silent. */
     static Survivors find(Calls calls, Collection<Address> first, Predicate<Reply.Whereabouts> wanted) {
         Map<Address, Era> eras = new LinkedHashMap<>();
         List<Address> silent = new ArrayList<>();
         Findings findings = new Findings();
+        List<String> unreadable = new ArrayList<>();
+        Map<Address, Reply.Inventory> inventories = new LinkedHashMap<>();
         Set<Address> named = new LinkedHashSet<>(first);
         for (int asked = 0; asked < named.size(); ) {
             Map<Address, CompletableFuture<Reply>> replies = new LinkedHashMap<>();
@@ -45,12 +56,56 @@ public record Survivors(Map<Address, Era> eras, List<Address> silent, List<Found
                     eras.put(node, where.era());
                     findings.add(where.disk(), contents);
                     named.addAll(contents.nodes());
+                    inventories.put(node, new Reply.Inventory(where, contents));
+                    contents.unreadable().forEach(file -> unreadable.add(file + " on " + node));
                 } else {
                     silent.add(node);
                 }
             });
         }
-        return new Survivors(eras, silent, findings.runs());
+        unreadable.addAll(readBack(calls, inventories, findings));
+        return new Survivors(eras, silent, findings.runs(), unreadable);
+    }
+
+    /** Takes the copies that are corrupt or can't be read out of the findings, and names the disks that did not say. */
+    private static List<String> readBack(Calls calls, Map<Address, Reply.Inventory> inventories, Findings findings) {
+        Map<Address, CompletableFuture<Set<String>>> readings = new HashMap<>();
+        inventories.forEach(
+                (node, inventory) -> readings.put(node, unsound(calls, node, findings.namedIn(inventory.contents()))));
+        List<String> unread = new ArrayList<>();
+        inventories.forEach((node, inventory) -> Objects.requireNonNull(readings.get(node))
+                .exceptionally(_ -> inventory.contents().copies())
+                .join()
+                .forEach(sha256 -> findings.discard(inventory.node().disk(), sha256)));
+        inventories.keySet().stream()
+                .filter(node -> Objects.requireNonNull(readings.get(node)).isCompletedExceptionally())
+                .forEach(node -> unread.add("the blobs on " + node));
+        return unread;
+    }
+
+    /** Yields the hashes of those blobs that a node can't read back. It asks for a few at a time, however large the disk. */
+    private static CompletableFuture<Set<String>> unsound(Calls calls, Address node, List<BlobRef> blobs) {
+        CompletableFuture<Set<String>> unsound = CompletableFuture.completedFuture(
+                blobs.stream().map(BlobRef::sha256).collect(Collectors.toCollection(HashSet::new)));
+        for (int next = 0; next < blobs.size(); ) {
+            List<String> some = new ArrayList<>();
+            for (long bytes = 0;
+                    next < blobs.size() && some.size() < BLOBS_PER_READING && bytes < BYTES_PER_READING;
+                    next++) {
+                some.add(blobs.get(next).sha256());
+                bytes += blobs.get(next).size();
+            }
+            unsound = unsound.thenCompose(left -> calls.send(node, new Request.ReadBack(some), READING_TIMEOUT)
+                    .thenApply(reply -> {
+                        ((Reply.Intact) reply).hashes().forEach(left::remove);
+                        return left;
+                    }));
+        }
+        return unsound;
+    }
+
+    Survivors withRuns(List<FoundRun> nextRuns) {
+        return new Survivors(eras, silent, nextRuns, unreadable);
     }
 
     public List<Address> nodes() {

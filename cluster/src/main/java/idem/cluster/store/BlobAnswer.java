@@ -1,6 +1,8 @@
 package idem.cluster.store;
 
 import java.util.List;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /** What a disk can answer. */
 public sealed interface BlobAnswer {
@@ -13,8 +15,22 @@ public sealed interface BlobAnswer {
 
     record Unwritable(String why) implements BlobAnswer {}
 
-    /** Lists a disk's contents. {@code nowMs} is on the clock that stamped the copies. */
-    record Stock(List<LastingCopy> lasting, List<Long> checkpointedRuns, long nowMs) implements BlobAnswer {}
+    record Held(List<String> hashes) implements BlobAnswer {}
+
+    /**
+     * Lists a disk's contents, or a page of them.
+     *
+     * @param doubted those of the lasting copies that gave an error when they were last read, or are not known to be synced
+     * @param nowMs on the clock that stamped the copies
+     * @param last the hash after which the next page begins, or null if there is none
+     */
+    record Stock(
+            List<LastingCopy> lasting,
+            Set<String> doubted,
+            List<Long> checkpointedRuns,
+            long nowMs,
+            @Nullable String last)
+            implements BlobAnswer {}
 
     /** Stands in for an answer that did not come, and says nothing about what the disk holds. */
     record Silence() implements BlobAnswer {}

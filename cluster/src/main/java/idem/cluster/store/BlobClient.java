@@ -3,6 +3,8 @@ package idem.cluster.store;
 import idem.cluster.transport.Transport;
 import idem.engine.ports.BlobRef;
 import java.io.IOException;
+import java.time.Duration;
+import java.util.Collection;
 import java.util.concurrent.CompletableFuture;
 
 /** Stores and fetches lasting blobs from a process that has no disk in the cluster. It keeps trying, as {@link Blobs} does. */
@@ -35,6 +37,16 @@ public final class BlobClient implements AutoCloseable {
                                 content,
                                 () -> disks.ringFor(content.sha256()),
                                 why -> put.result.completeExceptionally(new IOException(why))))));
+    }
+
+    /** Keeps blobs that are not yet named from being collected for another while, if their holders can be reached. */
+    public void hold(Collection<BlobRef> blobs) {
+        Holders.byDisk(blobs).forEach((id, held) -> {
+            Disk disk = disks.find(id);
+            if (disk != null) {
+                var _ = new Holders(disks).ask(disk, held, Duration.ofMillis(Long.MAX_VALUE));
+            }
+        });
     }
 
     public CompletableFuture<byte[]> get(BlobRef blob) {

@@ -15,9 +15,11 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.ThreadPoolExecutor;
@@ -53,8 +55,17 @@ public final class BlobFolder implements Volume {
     private final Drafts drafts;
     private final Path copies;
     private final Map<String, Set<Shelf>> shelves = new HashMap<>();
-    /** When each lasting blob was written or found. A file's own time would move against a clock that is set. */
-    private final Map<String, Long> writtenMs = new ConcurrentHashMap<>();
+    /** When each lasting blob was written, held or found. A file's own time would move against a clock that is set. */
+    private final NavigableMap<String, Long> writtenMs = new ConcurrentSkipListMap<>();
+
+    /** When each lasting blob was last read back whole, if this process has done so. */
+    private final Map<String, Long> readBackMs = new ConcurrentHashMap<>();
+
+    /** The lasting blobs that gave an error. They are kept, since it may pass, but count for nothing until it has. */
+    private final Set<String> unreadable = ConcurrentHashMap.newKeySet();
+
+    /** The lasting blobs that are in place, but whose names may not have been synced. */
+    private final Set<String> unsynced = ConcurrentHashMap.newKeySet();
 
     private final LongSupplier nanoClock;
     private final DistinctLog log = new DistinctLog();
@@ -76,6 +87,7 @@ public final class BlobFolder implements Volume {
         io.allowCoreThreadTimeOut(true);
         drafts = new Drafts(uploads, nanoClock);
         copies = Files.createDirectories(folder.resolve(COPIES));
+        sync(copies);
         sync(folder);
         sync(Objects.requireNonNull(folder.toAbsolutePath().getParent()));
         for (Path upload : list(uploads)) {
@@ -131,6 +143,7 @@ public final class BlobFolder implements Volume {
             } catch (IOException e) {
                 // Running out of file handles is no evidence of a loss.
                 if (!Files.notExists(pathOf(copy))) {
+                    doubt(copy);
                     throw e;
                 }
             }
@@ -148,17 +161,41 @@ public final class BlobFolder implements Volume {
     }
 
     @Override
-    public BlobAnswer.Stock stock() throws IOException {
-        List<LastingCopy> lasting = new ArrayList<>();
-        Set<Long> runs = new HashSet<>();
-        for (Copy copy : all()) {
-            if (copy.shelf instanceof Shelf.Checkpoint checkpoint) {
-                runs.add(checkpoint.run());
-            } else if (Files.exists(pathOf(copy))) {
-                lasting.add(new LastingCopy(copy.sha256, writtenMs.getOrDefault(copy.sha256, nowMs())));
+    public boolean hold(String sha256, long readWithinMs) throws IOException {
+        Copy copy = new Copy(sha256, new Shelf.Lasting());
+        synchronized (this) {
+            // A stamp that stayed the same would still match a survey that was made in this millisecond.
+            if (writtenMs.computeIfPresent(sha256, (_, oldMs) -> Math.max(oldMs + 1, nowMs())) == null) {
+                return false;
             }
         }
-        return new BlobAnswer.Stock(lasting, List.copyOf(runs), nowMs());
+        Long readMs = readBackMs.get(sha256);
+        if (readMs == null || nowMs() - readMs >= readWithinMs || !Files.exists(pathOf(copy))) {
+            verify(copy);
+        }
+        return readBackMs.containsKey(sha256) && !unsynced.contains(sha256);
+    }
+
+    @Override
+    public BlobAnswer.Stock stock(String after, int most) throws IOException {
+        List<LastingCopy> page = writtenMs.tailMap(after, false).entrySet().stream()
+                .limit(most)
+                .map(stamp -> new LastingCopy(stamp.getKey(), stamp.getValue()))
+                .toList();
+        List<LastingCopy> lasting = new ArrayList<>();
+        Set<String> doubted = new HashSet<>();
+        for (LastingCopy listed : page) {
+            Path file = pathOf(new Copy(listed.sha256(), new Shelf.Lasting()));
+            boolean exists = Files.exists(file);
+            if (exists || !Files.notExists(file)) {
+                lasting.add(listed);
+                if (!exists || unreadable.contains(listed.sha256()) || unsynced.contains(listed.sha256())) {
+                    doubted.add(listed.sha256());
+                }
+            }
+        }
+        String last = page.size() < most ? null : page.getLast().sha256();
+        return new BlobAnswer.Stock(lasting, doubted, after.isEmpty() ? checkpointedRuns() : List.of(), nowMs(), last);
     }
 
     @Override
@@ -200,10 +237,15 @@ public final class BlobFolder implements Volume {
             throw new IOException("blob " + copy.sha256 + " did not read back as it was written to " + whole);
         }
         synchronized (this) {
+            if (copy.shelf instanceof Shelf.Lasting && Files.notExists(pathOf(copy))) {
+                unsynced.add(copy.sha256);
+            }
             Files.move(whole, pathOf(copy), StandardCopyOption.ATOMIC_MOVE);
             index(copy);
         }
         syncNames();
+        unsynced.remove(copy.sha256);
+        trust(copy);
     }
 
     /** One sync of the folder serves all the files that were moved into it before the sync began. */
@@ -219,15 +261,46 @@ public final class BlobFolder implements Volume {
     }
 
     private void verify(Copy copy) throws IOException {
-        if (!isIntact(copy)) {
-            // The copy may have been replaced or recycled meanwhile, so look again with writers shut out.
-            synchronized (this) {
-                if (copiesOf(copy.sha256).contains(copy) && !isIntact(copy)) {
-                    log.report("dropped a missing or corrupt copy of a blob from " + copies);
-                    drop(copy);
-                }
+        try {
+            if (isIntact(copy)) {
+                trust(copy);
+            } else {
+                dropIfCorrupt(copy);
             }
+        } catch (IOException e) {
+            doubt(copy);
+            throw e;
         }
+    }
+
+    /** The copy may have been replaced or recycled meanwhile, so it looks again with writers shut out. */
+    private synchronized void dropIfCorrupt(Copy copy) throws IOException {
+        if (copiesOf(copy.sha256).contains(copy) && !isIntact(copy)) {
+            log.report("dropped a missing or corrupt copy of a blob from " + copies);
+            drop(copy);
+        }
+    }
+
+    private synchronized void trust(Copy copy) {
+        if (copy.shelf instanceof Shelf.Lasting && writtenMs.containsKey(copy.sha256)) {
+            readBackMs.put(copy.sha256, nowMs());
+            unreadable.remove(copy.sha256);
+        }
+    }
+
+    private synchronized void doubt(Copy copy) {
+        if (copy.shelf instanceof Shelf.Lasting && writtenMs.containsKey(copy.sha256)) {
+            readBackMs.remove(copy.sha256);
+            unreadable.add(copy.sha256);
+        }
+    }
+
+    private synchronized List<Long> checkpointedRuns() {
+        return shelves.values().stream()
+                .flatMap(Set::stream)
+                .flatMap(shelf -> shelf instanceof Shelf.Checkpoint(long run, int _) ? Stream.of(run) : Stream.empty())
+                .distinct()
+                .toList();
     }
 
     private boolean isIntact(Copy copy) throws IOException {
@@ -245,7 +318,7 @@ public final class BlobFolder implements Volume {
     private synchronized void index(Copy copy) {
         shelves.computeIfAbsent(copy.sha256, _ -> new HashSet<>()).add(copy.shelf);
         if (copy.shelf instanceof Shelf.Lasting) {
-            writtenMs.put(copy.sha256, nowMs());
+            writtenMs.merge(copy.sha256, nowMs(), (oldMs, nowMs) -> Math.max(oldMs + 1, nowMs));
         }
     }
 
@@ -263,6 +336,9 @@ public final class BlobFolder implements Volume {
         shelves.computeIfPresent(copy.sha256, (_, held) -> held.remove(copy.shelf) && held.isEmpty() ? null : held);
         if (copy.shelf instanceof Shelf.Lasting) {
             writtenMs.remove(copy.sha256);
+            readBackMs.remove(copy.sha256);
+            unreadable.remove(copy.sha256);
+            unsynced.remove(copy.sha256);
         }
     }
 

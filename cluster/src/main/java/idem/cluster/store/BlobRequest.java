@@ -35,7 +35,14 @@ public sealed interface BlobRequest {
     /** Fetches a lasting blob from its holders, and keeps a synced copy. */
     record Replicate(BlobRef blob) implements BlobRequest {}
 
-    record Survey() implements BlobRequest {}
+    /**
+     * Asks which of some lasting blobs the disk holds, and has it count those as just written, so that no collection that
+     * is under way takes them. It reads back each that it has not read within so many milliseconds.
+     */
+    record Hold(List<String> hashes, long readWithinMs) implements BlobRequest {}
+
+    /** Lists the next page of lasting copies, in the order of their hashes. The first is after the empty string. */
+    record Survey(String after) implements BlobRequest {}
 
     /** Deletes runs' checkpoints, and lasting copies that have not been written again since they were surveyed. */
     record Collect(List<Long> endedRuns, List<LastingCopy> orphans) implements BlobRequest {}

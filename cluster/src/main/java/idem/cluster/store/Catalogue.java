@@ -13,8 +13,20 @@ public interface Catalogue {
      * @param blobs every blob that must be kept, once, with its current holders: results and outcomes first, then the plans
      *     and packs of running runs
      * @param runningRuns the runs whose checkpoints must be kept
+     * @param disposal which of the other lasting blobs may be deleted
      */
-    record Wanted(List<BlobRef> blobs, Set<Long> runningRuns) {}
+    record Wanted(List<BlobRef> blobs, Set<Long> runningRuns, Disposal disposal) {}
+
+    /**
+     * Exceptions to the rule that a blob goes once it has been an orphan for long.
+     *
+     * @param halted whether none may go, since the control group has forgotten something
+     * @param spared the hashes of those that are about to be named
+     * @param givenUp the hashes of those that need not wait, since their upload has failed
+     */
+    record Disposal(boolean halted, Set<String> spared, Set<String> givenUp) {
+        public static final Disposal USUAL = new Disposal(false, Set.of(), Set.of());
+    }
 
     /** Reflects every change that was committed before the call, or fails: what it leaves out may be deleted. */
     CompletableFuture<Wanted> wanted();
@@ -22,6 +34,6 @@ public interface Catalogue {
     /** Commits a blob's new holders, which {@link #wanted} and {@link DiskDirectory#holdersOf} then report. */
     CompletableFuture<?> recordHolders(String sha256, List<Integer> holders);
 
-    /** Hears the hashes of the lasting blobs that a disk has just said that it holds. */
-    void surveyed(int disk, Set<String> held);
+    /** Hears the hashes of a disk's lasting copies, sound or not, as it has listed them since {@code begunNs}. */
+    void surveyed(int disk, long begunNs, Set<String> held);
 }

@@ -21,6 +21,8 @@ final class DiskService implements RequestHandler {
     /** A repair that waited longer for its turn would have too little of its time left. The leader asks again. */
     private static final Duration REPAIR_PATIENCE = Timeouts.ANSWER;
 
+    static final int COPIES_PER_PAGE = 10_000;
+
     private static final BlobAnswer DONE = new BlobAnswer.Done();
 
     private interface DiskStep {
@@ -77,7 +79,11 @@ final class DiskService implements RequestHandler {
             case BlobRequest.Verify(String sha256) ->
                 mayWrite(() -> volume.verify(sha256) ? DONE : new BlobAnswer.Missing());
             case BlobRequest.Replicate(BlobRef blob) -> replicate(blob);
-            case BlobRequest.Survey _ -> onDisk(volume::stock);
+            case BlobRequest.Hold(List<String> hashes, long readWithinMs) ->
+                onDisk(() -> new BlobAnswer.Held(hashes.stream()
+                        .filter(sha256 -> hold(sha256, readWithinMs))
+                        .toList()));
+            case BlobRequest.Survey(String after) -> onDisk(() -> volume.stock(after, COPIES_PER_PAGE));
             case BlobRequest.Collect collect -> change(() -> collect(collect));
         };
     }
@@ -116,6 +122,15 @@ final class DiskService implements RequestHandler {
             patience.cancel();
             Get.start(get, disks, blob);
         });
+    }
+
+    private boolean hold(String sha256, long readWithinMs) {
+        try {
+            return volume.hold(sha256, readWithinMs);
+        } catch (IOException e) {
+            log.report("a blob could not be read; check this node's disk: " + e.getMessage());
+            return false;
+        }
     }
 
     private void collect(BlobRequest.Collect collect) throws IOException {

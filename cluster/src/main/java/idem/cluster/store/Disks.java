@@ -200,8 +200,12 @@ final class Disks {
                 : ring(live.get(Math.floorMod(sha256.hashCode(), live.size())).id(), "", List.of());
     }
 
+    static int copiesOn(long machines) {
+        return Math.clamp(machines, 1, COPIES);
+    }
+
     private static int copiesOn(Collection<Disk> disks) {
-        return Math.clamp(disks.stream().map(Disk::machine).distinct().count(), 1, COPIES);
+        return copiesOn(disks.stream().map(Disk::machine).distinct().count());
     }
 
     private View view() {

@@ -130,7 +130,8 @@ final class Get {
                                     recorded.stream()
                                             .filter(id -> !holders.contains(id))
                                             .toList());
-                            return untried || !allLost || recorded.isEmpty()
+                            // Only a checkpoint has holders of its own and none on record.
+                            return untried || !allLost || (recorded.isEmpty() && !holders.isEmpty())
                                     ? CompletableFuture.completedFuture(!untried)
                                     : isOnNoOtherDisk();
                         },
@@ -154,7 +155,7 @@ final class Get {
     private void noteCopy(Disk disk, BlobAnswer answer) {
         if (answer instanceof BlobAnswer.Done) {
             holders.addFirst(disk.id());
-        } else if (!(answer instanceof BlobAnswer.Silence)) {
+        } else if (answer instanceof BlobAnswer.Missing) {
             withoutCopy.add(disk.id());
         }
     }

@@ -31,6 +31,16 @@ public record LastingFiles(Path folder) {
         }
     }
 
+    /** Says no if the copy is missing, unreadable or corrupt. */
+    public boolean isIntact(String sha256) {
+        try {
+            return sha256.matches("[0-9a-f]{64}")
+                    && Sha256.of(copies().resolve(sha256)).equals(sha256);
+        } catch (IOException unreadable) {
+            return false;
+        }
+    }
+
     private Path copies() {
         return folder.resolve(BlobFolder.COPIES);
     }

@@ -5,9 +5,7 @@ import idem.cluster.transport.DistinctLog;
 import idem.cluster.transport.Transport;
 import idem.engine.ports.BlobRef;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.Collections;
-import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Iterator;
@@ -17,8 +15,6 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.TimeUnit;
-import java.util.function.Function;
 import java.util.stream.Collectors;
 
 /**
@@ -30,13 +26,11 @@ import java.util.stream.Collectors;
  */
 public final class Repairer implements AutoCloseable {
     private static final Duration ROUND = Duration.ofMillis(500);
-    private static final Duration SURVEY_TIMEOUT = Duration.ofSeconds(1);
-    private static final long SURVEY_EVERY_NS = TimeUnit.SECONDS.toNanos(3);
-    private static final int SURVEYS_PER_ROUND = 8;
+
     private static final int COPIES_AT_ONCE = 32;
     /** These include copies that only wait to be recorded, so that a slow control group does not set the pace. */
     private static final int REPAIRS_AT_ONCE = 256;
-    /** A blob is stored before the control state names it, and a submission may take minutes to upload. */
+    /** A blob is stored before the control state names it. Whoever takes longer than this holds it, or must store it again. */
     private static final Duration ORPHAN_AGE = Duration.ofMinutes(30);
 
     private final Disks disks;
@@ -47,16 +41,18 @@ public final class Repairer implements AutoCloseable {
     private final Operation<Void> life;
 
     private final DistinctLog log = new DistinctLog();
-    private final Map<Integer, Long> surveyedNs = new HashMap<>();
+    private final Surveys surveys;
     /** For each blob, the holders that a survey found without it. */
     private final Map<String, Set<Integer>> lacking = new HashMap<>();
 
+    /** For each blob, the disks that a survey found with it, and that were not on record as its holders. */
+    private final Map<String, Set<Integer>> unrecorded = new HashMap<>();
+
     private final Set<String> beingRepaired = new HashSet<>();
     private int copying;
-    /** The blobs that this round has yet to look at, and the disks on which its surveys found each. */
+    /** The blobs that this round has yet to look at. */
     private Iterator<BlobRef> unreviewed = Collections.emptyIterator();
 
-    private Map<String, List<Integer>> seenOn = Map.of();
     private Map<String, BlobRef> wantedBefore = Map.of();
 
     /** Starts at once, and runs until it is closed. */
@@ -70,6 +66,7 @@ public final class Repairer implements AutoCloseable {
         this.catalogue = catalogue;
         this.orphanAge = orphanAge;
         life = new Operation<>(loop);
+        surveys = new Surveys(disks, life);
         life.after(ROUND, this::round);
     }
 
@@ -79,10 +76,10 @@ public final class Repairer implements AutoCloseable {
     }
 
     private void round() {
-        var _ = CompletableFuture.completedFuture(this)
-                .thenCompose(Repairer::survey)
-                .thenCompose(stocks -> loop.limit(catalogue.wanted(), Disks.LONG_TIMEOUT)
-                        .thenAcceptAsync(wanted -> review(stocks, wanted), loop))
+        var _ = CompletableFuture.completedFuture(wantedBefore)
+                .thenCompose(surveys::next)
+                .thenCompose(surveyed -> loop.limit(catalogue.wanted(), Disks.LONG_TIMEOUT)
+                        .thenAcceptAsync(wanted -> review(surveyed, wanted), loop))
                 .whenComplete((_, failure) -> {
                     if (failure != null) {
                         log.report("a round of repair was skipped: "
@@ -94,18 +91,15 @@ public final class Repairer implements AutoCloseable {
                 });
     }
 
-    private void review(Map<Disk, BlobAnswer.Stock> stocks, Catalogue.Wanted wanted) {
+    private void review(List<Surveys.Survey> surveyed, Catalogue.Wanted wanted) {
         Map<String, BlobRef> blobs = new LinkedHashMap<>();
         wanted.blobs().forEach(blob -> blobs.put(blob.sha256(), blob));
         lacking.keySet().retainAll(blobs.keySet());
-        seenOn = new HashMap<>();
-        stocks.forEach((disk, stock) -> {
-            stock.lasting()
-                    .forEach(copy -> seenOn.computeIfAbsent(copy.sha256(), _ -> new ArrayList<>())
-                            .add(disk.id()));
-            noteLosses(disk, stock);
-            collect(disk, stock, blobs.keySet(), wanted.runningRuns());
-        });
+        unrecorded.keySet().retainAll(blobs.keySet());
+        for (Surveys.Survey survey : surveyed) {
+            note(survey, blobs);
+            survey.pages().forEach(page -> collect(survey.disk(), page, blobs.keySet(), wanted));
+        }
         wantedBefore = blobs;
         unreviewed = blobs.values().iterator();
         repairMore();
@@ -118,70 +112,60 @@ public final class Repairer implements AutoCloseable {
                 && !life.result.isDone()) {
             BlobRef blob = unreviewed.next();
             if (!beingRepaired.contains(blob.sha256())) {
-                repair(blob, seenOn.getOrDefault(blob.sha256(), List.of()));
+                repair(blob);
             }
         }
     }
 
-    private CompletableFuture<Map<Disk, BlobAnswer.Stock>> survey() {
-        long nowNs = loop.nanoTime();
-        Function<Disk, Long> ageNs = disk -> nowNs - surveyedNs.getOrDefault(disk.id(), nowNs - Long.MAX_VALUE);
-        Map<Disk, BlobAnswer.Stock> stocks = new LinkedHashMap<>();
-        CompletableFuture<?>[] answers = disks.directory().live().stream()
-                .filter(disk -> ageNs.apply(disk) > SURVEY_EVERY_NS)
-                .sorted(Comparator.comparing(ageNs).reversed())
-                .limit(SURVEYS_PER_ROUND)
-                .map(disk -> disks.ask(disk, new BlobRequest.Survey(), SURVEY_TIMEOUT)
-                        .thenAcceptAsync(
-                                answer -> {
-                                    surveyedNs.put(disk.id(), nowNs);
-                                    if (answer instanceof BlobAnswer.Stock stock) {
-                                        stocks.put(disk, stock);
-                                    }
-                                },
-                                loop))
-                .toArray(CompletableFuture<?>[]::new);
-        return CompletableFuture.allOf(answers).thenApply(_ -> stocks);
-    }
-
-    /** Judges only blobs that were wanted before the survey began: a newer one may simply not have arrived. */
-    private void noteLosses(Disk disk, BlobAnswer.Stock stock) {
-        Set<String> held = stock.lasting().stream().map(LastingCopy::sha256).collect(Collectors.toSet());
-        catalogue.surveyed(disk.id(), held);
-        for (BlobRef blob : wantedBefore.values()) {
-            if (held.contains(blob.sha256())) {
-                noteHeld(blob, disk);
-            } else if (blob.holders().contains(disk.id())) {
-                lacking.computeIfAbsent(blob.sha256(), _ -> new HashSet<>()).add(disk.id());
+    /** Only a blob that was wanted before the survey began counts as lost: a newer one may simply not have arrived. */
+    private void note(Surveys.Survey survey, Map<String, BlobRef> wanted) {
+        int disk = survey.disk().id();
+        Set<String> held = new HashSet<>();
+        Set<String> doubted = new HashSet<>();
+        for (BlobAnswer.Stock page : survey.pages()) {
+            page.lasting().forEach(copy -> held.add(copy.sha256()));
+            doubted.addAll(page.doubted());
+        }
+        catalogue.surveyed(disk, survey.begunNs(), held);
+        for (BlobRef blob : wanted.values()) {
+            boolean sound = held.contains(blob.sha256()) && !doubted.contains(blob.sha256());
+            BlobRef before = survey.wantedBefore().get(blob.sha256());
+            if (sound || (before != null && before.holders().contains(disk))) {
+                mark(lacking, blob, disk, !sound);
             }
+            mark(unrecorded, blob, disk, sound && !blob.holders().contains(disk));
         }
     }
 
-    private void noteHeld(BlobRef blob, Disk disk) {
-        lacking.computeIfPresent(
-                blob.sha256(), (_, holders) -> holders.remove(disk.id()) && holders.isEmpty() ? null : holders);
+    private static void mark(Map<String, Set<Integer>> marks, BlobRef blob, int disk, boolean marked) {
+        if (marked) {
+            marks.computeIfAbsent(blob.sha256(), _ -> new HashSet<>()).add(disk);
+        } else {
+            marks.computeIfPresent(
+                    blob.sha256(), (_, others) -> others.remove(disk) && others.isEmpty() ? null : others);
+        }
     }
 
-    /** A running run may be about to name any blob, however old, so orphans go only while the cluster is idle. */
-    private void collect(Disk disk, BlobAnswer.Stock stock, Set<String> wanted, Set<Long> runningRuns) {
+    /** Whoever names a blob holds it first, and a disk deletes none that has been held since it was surveyed. */
+    private void collect(Disk disk, BlobAnswer.Stock stock, Set<String> named, Catalogue.Wanted wanted) {
         List<Long> ended = stock.checkpointedRuns().stream()
-                .filter(run -> !runningRuns.contains(run))
+                .filter(run -> !wanted.runningRuns().contains(run))
                 .toList();
+        Catalogue.Disposal disposal = wanted.disposal();
         List<LastingCopy> orphans = stock.lasting().stream()
-                .filter(copy -> runningRuns.isEmpty() && !wanted.contains(copy.sha256()))
-                .filter(copy -> stock.nowMs() - copy.writtenMs() > orphanAge.toMillis())
+                .filter(copy -> !disposal.halted()
+                        && !named.contains(copy.sha256())
+                        && !disposal.spared().contains(copy.sha256()))
+                .filter(copy -> stock.nowMs() - copy.writtenMs() > orphanAge.toMillis()
+                        || disposal.givenUp().contains(copy.sha256()))
                 .toList();
         if (!ended.isEmpty() || !orphans.isEmpty()) {
             var _ = disks.ask(disk, new BlobRequest.Collect(ended, orphans), Disks.LONG_TIMEOUT);
         }
     }
 
-    /**
-     * Finds or makes one more copy if the blob is short of one.
-     *
-     * @param found the disks on which this round's surveys found it, whether or not they are on record as its holders
-     */
-    private void repair(BlobRef blob, List<Integer> found) {
+    /** Finds or makes one more copy if the blob is short of one. */
+    private void repair(BlobRef blob) {
         Set<Integer> without = lacking.getOrDefault(blob.sha256(), Set.of());
         List<Integer> sound = blob.holders().stream()
                 .filter(id -> disks.isLive(id) && !without.contains(id))
@@ -191,6 +175,9 @@ public final class Repairer implements AutoCloseable {
         if (disks.liveMachines(staying) >= disks.reachableCopies()) {
             return;
         }
+        List<Integer> found = unrecorded.getOrDefault(blob.sha256(), Set.of()).stream()
+                .filter(disks::isLive)
+                .toList();
         if (!blob.holders().containsAll(found)) {
             track(blob, record(blob, found));
             return;
@@ -231,7 +218,7 @@ public final class Repairer implements AutoCloseable {
                         disks.shun(target);
                         return CompletableFuture.completedFuture(null);
                     }
-                    noteHeld(blob, target);
+                    mark(lacking, blob, target.id(), false);
                     return record(blob, List.of(target.id()));
                 },
                 loop);

@@ -19,7 +19,15 @@ public interface Volume extends AutoCloseable {
     /** Drops the corrupt copies of a blob, and says whether a sound one is left. */
     boolean verify(String sha256) throws IOException;
 
-    BlobAnswer.Stock stock() throws IOException;
+    /** Says whether there is a sound lasting copy, as {@link BlobRequest.Hold} asks. */
+    boolean hold(String sha256, long readWithinMs) throws IOException;
+
+    /** Lists {@code most} of the lasting copies at most, of those whose hashes follow {@code after}. */
+    BlobAnswer.Stock stock(String after, int most) throws IOException;
+
+    default BlobAnswer.Stock stock() throws IOException {
+        return stock("", Integer.MAX_VALUE);
+    }
 
     void retainCheckpoints(long run, Retention retention) throws IOException;
 

@@ -6,10 +6,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import idem.engine.ports.BlobRef;
 import java.io.IOException;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -132,10 +134,13 @@ class RepairerTest {
                     shelves.store(0).forRun(2).putCheckpoint(1, bytes(4)).get();
             shelves.named.put(result.sha256(), result);
             shelves.running.add(2L);
+            shelves.disposal = new Catalogue.Disposal(false, Set.of(orphan.sha256()), Set.of());
             try (Repairer _ = new Repairer(shelves.client, shelves, shelves, shelves.loop, Duration.ZERO)) {
                 eventually(() -> shelves.disksWith(ofEnded).isEmpty());
                 assertThat(List.of(orphan, ofRunning))
                         .allMatch(blob -> !shelves.disksWith(blob).isEmpty());
+
+                shelves.disposal = Catalogue.Disposal.USUAL;
                 shelves.running.clear();
                 eventually(() -> shelves.disksWith(orphan).isEmpty()
                         && shelves.disksWith(ofRunning).isEmpty());
@@ -144,6 +149,59 @@ class RepairerTest {
                 eventually(() -> shelves.disksWith(later).isEmpty());
                 assertThat(shelves.disksWith(forgotten)).containsExactly(0);
                 assertThat(shelves.disksWith(result)).containsExactly(0);
+            }
+        }
+    }
+
+    @Test
+    void anOrphanIsCollectedWhileARunIsRunning() throws Exception {
+        try (Shelves shelves = new Shelves(folder, Shelves.machines(1));
+                Repairer _ = new Repairer(shelves.client, shelves, shelves, shelves.loop, Duration.ZERO)) {
+            shelves.running.add(2L);
+            BlobRef orphan = shelves.store(0).forRun(1).putLasting(bytes(2)).get();
+
+            eventually(() -> shelves.disksWith(orphan).isEmpty());
+        }
+    }
+
+    @Test
+    void aCopyThatGivesAnErrorIsReplaced() throws Exception {
+        try (Shelves shelves = new Shelves(folder, Shelves.machines(3));
+                Repairer _ = new Repairer(shelves.client, shelves, shelves, shelves.loop)) {
+            BlobRef result = shelves.store(0).forRun(1).putLasting(bytes(500)).get();
+            shelves.named.put(result.sha256(), result);
+            eventually(() -> shelves.disksWith(result).size() == 3);
+
+            shelves.stop(1);
+            Path copy = shelves.copiesOn(1, result).getFirst();
+            Files.delete(copy);
+            Files.createSymbolicLink(copy, folder);
+            shelves.start(1);
+
+            eventually(() -> Files.isRegularFile(copy));
+            assertThat(copy).hasBinaryContent(bytes(500));
+        }
+    }
+
+    @Test
+    void aLossIsFoundOnADiskThatTakesSecondsAndSeveralPagesToList() throws Exception {
+        try (Shelves shelves = new Shelves(folder, Shelves.machines(3))) {
+            BlobRef result = shelves.store(0).forRun(1).putLasting(bytes(500)).get();
+            shelves.named.put(result.sha256(), result);
+            eventually(() -> shelves.disksWith(result).size() == 3);
+
+            shelves.stop(1);
+            Path copy = shelves.copiesOn(1, result).getFirst();
+            Files.delete(copy);
+            for (int other = 0; other < 12_000; other++) {
+                byte[] content = Integer.toString(other).getBytes(StandardCharsets.UTF_8);
+                Files.write(copy.resolveSibling(Sha256.of(content)), content);
+            }
+            shelves.start(1);
+            shelves.slow(1, Duration.ofMillis(1_100));
+
+            try (Repairer _ = new Repairer(shelves.client, shelves, shelves, shelves.loop)) {
+                eventually(() -> Files.exists(copy));
             }
         }
     }

@@ -38,6 +38,7 @@ final class Shelves implements DiskDirectory, Catalogue, AutoCloseable {
     final Set<Integer> retired = ConcurrentHashMap.newKeySet();
     final Set<Long> running = ConcurrentHashMap.newKeySet();
     final Map<String, BlobRef> named = new ConcurrentHashMap<>();
+    volatile Disposal disposal = Disposal.USUAL;
     final Transport client;
     final ThreadLoop loop = ThreadLoop.named("stores");
 
@@ -182,11 +183,12 @@ final class Shelves implements DiskDirectory, Catalogue, AutoCloseable {
 
     @Override
     public CompletableFuture<Wanted> wanted() {
-        return CompletableFuture.completedFuture(new Wanted(List.copyOf(named.values()), Set.copyOf(running)));
+        return CompletableFuture.completedFuture(
+                new Wanted(List.copyOf(named.values()), Set.copyOf(running), disposal));
     }
 
     @Override
-    public void surveyed(int disk, Set<String> held) {}
+    public void surveyed(int disk, long begunNs, Set<String> held) {}
 
     @Override
     public CompletableFuture<?> recordHolders(String sha256, List<Integer> holders) {

@@ -3,9 +3,11 @@ package idem.engine.coordinator;
 import idem.engine.placement.Lending;
 import idem.engine.placement.Rebalancer;
 import idem.engine.placement.ShardLoad;
+import idem.engine.ports.BlobRef;
 import idem.engine.ports.Blobs;
 import idem.engine.ports.Member;
 import idem.engine.ports.Network;
+import idem.engine.ports.TooFewCopiesException;
 import idem.engine.protocol.Direction;
 import idem.engine.protocol.Report;
 import idem.engine.run.Course;
@@ -446,9 +448,15 @@ public final class Coordinator {
     private void save(int node, Report.Published published) {
         var command = new RunCommand.Save(
                 published.shard(), published.incarnation(), published.results(), published.traces());
-        var _ = propose.apply(command).thenRun(() -> {
-            synchronized (this) {
-                receipts.applied(node, published);
+var _ = propose.apply(command).whenComplete((_, failure) -> {
+            List<BlobRef> lacking = TooFewCopiesException.blobsOf(failure);
+            if (failure == null) {
+                synchronized (this) {
+                    receipts.applied(node, published);
+                }
+            } else if (!lacking.isEmpty()) {
+                network.toHost(
+                        node, new Direction.StoreAgain(published.shard(), published.incarnation(), lacking).toPacket());
             }
         });
     }

@@ -307,6 +307,8 @@ public final class RunHost implements AutoCloseable {
             case Direction.Prefetch(Offer offer) -> prefetch(offer);
             case Direction.Prefetched(Offer.Id id) ->
                 tell(id.shard(), id.incarnation(), shard -> shard.prefetched(id.number()));
+            case Direction.StoreAgain again ->
+                tell(again.shard(), again.incarnation(), shard -> shard.storeAgain(again.blobs()));
             case Direction.Saved saved -> tell(saved.shard(), saved.incarnation(), shard -> shard.saved(saved.last()));
         }
     }

@@ -54,6 +54,9 @@ public sealed interface Direction {
     /** The results of a shard are saved, up to and including the one named. */
     record Saved(int shard, int incarnation, String last) implements Direction {}
 
+    /** Too few machines still hold these results of a shard, which were therefore not saved. */
+    record StoreAgain(int shard, int incarnation, List<BlobRef> blobs) implements Direction {}
+
     /** A shard to run, and the checkpoint to start it from. */
     record Start(int shard, List<Layer> checkpoint) {}
 

@@ -36,6 +36,11 @@ public record Course(
                 1, 0, 0, false, 0, 0, 0, Collections.nCopies(shards, new ShardRecord(Owner.NOBODY, List.of())));
     }
 
+    /** Says whether a coordinator has ever placed the run. */
+    public boolean hasBegun() {
+        return epoch > 1;
+    }
+
     /** Lists the owners' nodes, by shard. */
     public int[] nodes() {
         return shards.stream().mapToInt(shard -> shard.owner().node()).toArray();

@@ -52,6 +52,15 @@ public record RunState(
         return new RunState(phase, plan, packs, line, course, results, nextTrace, outcome, error);
     }
 
+    public RunState withResults(List<SavedResult> nextResults) {
+        return with(course, nextResults);
+    }
+
+    /** Gives the run the results and the end of one that has {@link #stopped}, and keeps its trace and its counts. */
+    public RunState stoppedAs(RunState other) {
+        return withResults(other.results).stop(other.phase, other.outcome, other.error);
+    }
+
     /** Makes a run that has stopped, of which nothing else is left. */
     public static RunState stopped(Phase phase, List<SavedResult> results, @Nullable BlobRef outcome, String error) {
         return new RunState(

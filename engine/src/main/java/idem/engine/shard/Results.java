@@ -90,6 +90,16 @@ final class Results {
         }
     }
 
+    void storeAgain(List<BlobRef> blobs) {
+        unsaved.stream()
+                .limit(MOST_IN_FLIGHT)
+                .filter(result -> result.blob != null && blobs.contains(result.blob))
+                .forEach(result -> {
+                    result.storing = null;
+                    result.blob = null;
+                });
+    }
+
     /** Stores what isn't stored, and reports what is. */
     void advance() {
         if (unsaved.isEmpty()) {

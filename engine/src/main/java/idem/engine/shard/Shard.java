@@ -26,6 +26,7 @@ import idem.engine.links.Header;
 import idem.engine.links.Links;
 import idem.engine.placement.ShardLoad;
 import idem.engine.plan.LoadedProgram;
+import idem.engine.ports.BlobRef;
 import idem.engine.ports.SharedBytes;
 import idem.engine.protocol.Census;
 import idem.engine.protocol.Direction;
@@ -255,6 +256,10 @@ public final class Shard {
 
     public void saved(String lastResult) {
         results.saved(lastResult);
+    }
+
+    public void storeAgain(List<BlobRef> blobs) {
+        results.storeAgain(blobs);
     }
 
     /** Has {@code node} keep what it needs to take this shard over, either soon or if this one is lost. */

@@ -81,9 +81,14 @@ final class Client {
                     BlobRef plan = stored.getFirst();
                     var origin = new Origin("simulated", plan, "", plan, "", Build.describe(), 0);
                     RunState state = RunState.submitted(plan, stored.subList(1, stored.size()), submission.shards());
-                    return ask(new Request.Submit("only", origin, state), Reply.Submitted.class);
+                    return ask(new Request.Submit("only", origin, state), Reply.Admission.class);
                 })
-                .thenAccept(submitted -> watch(submitted.run()));
+                .thenAccept(admission -> {
+                    switch (admission) {
+                        case Reply.Submitted submitted -> watch(submitted.run());
+                        case Reply.StoreAgain _ -> core.after(REFRESH, this::submit);
+                    }
+                });
     }
 
     CompletableFuture<byte[]> fetch(BlobRef blob) {

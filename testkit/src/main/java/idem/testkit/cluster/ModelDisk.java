@@ -44,7 +44,7 @@ final class ModelDisk implements RecordLog {
     public void sync() {}
 
     @Override
-    public List<byte[]> readAll() {
-        return List.copyOf(index);
+    public Contents readAll() {
+        return new Contents(List.copyOf(index), false, false);
     }
 }

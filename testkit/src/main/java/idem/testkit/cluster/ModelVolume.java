@@ -10,6 +10,7 @@ import idem.engine.ports.Retention;
 import idem.testkit.simulation.Timeline;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -74,7 +75,15 @@ final class ModelVolume implements Volume {
     }
 
     @Override
-    public BlobAnswer.Stock stock() {
+    public boolean hold(String sha256, long readWithinMs) {
+        if (disk.hasLasting(sha256)) {
+            writtenMs.put(sha256, Math.max(stamped(sha256).writtenMs() + 1, nowMs()));
+        }
+        return disk.hasLasting(sha256);
+    }
+
+    @Override
+    public BlobAnswer.Stock stock(String after, int most) {
         List<LastingCopy> lasting = new ArrayList<>();
         Set<Long> runs = new TreeSet<>();
         for (ModelDisk.Copy copy : disk.blobs.keySet()) {
@@ -83,7 +92,13 @@ final class ModelVolume implements Volume {
                 case Shelf.Checkpoint checkpoint -> runs.add(checkpoint.run());
             }
         }
-        return new BlobAnswer.Stock(lasting, List.copyOf(runs), nowMs());
+        List<LastingCopy> page = lasting.stream()
+                .filter(copy -> copy.sha256().compareTo(after) > 0)
+                .sorted(Comparator.comparing(LastingCopy::sha256))
+                .limit(most)
+                .toList();
+        String last = page.size() < most ? null : page.getLast().sha256();
+        return new BlobAnswer.Stock(page, Set.of(), List.copyOf(runs), nowMs(), last);
     }
 
     @Override

@@ -45,6 +45,25 @@ public final class MirroredFile {
         return record;
     }
 
+    /** Reads as {@link #readAndMend} does, but fails rather than take an error in reading for the loss of the record. */
+    public static Optional<byte[]> readUnlessLost(Path file) throws IOException {
+        Optional<byte[]> record = readAndMend(file);
+        if (record.isEmpty()) {
+            for (Path copy : List.of(file, mirrorOf(file))) {
+                try {
+                    if (!Files.notExists(copy) && SealedFile.isSound(copy) && SealedFile.read(copy).length > 0) {
+                        return Optional.of(SealedFile.read(copy));
+                    }
+                } catch (IOException e) {
+                    throw new IOException(
+                            copy + " can't be read (" + e.getMessage() + "); check the disk, and start the node again",
+                            e);
+                }
+            }
+        }
+        return record;
+    }
+
     /** Says whether the record may ever have been written. */
     public static boolean exists(Path file) {
         return Files.exists(file) || Files.exists(mirrorOf(file));

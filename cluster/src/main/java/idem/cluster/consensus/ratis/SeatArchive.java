@@ -11,6 +11,7 @@ import idem.engine.wire.MalformedException;
 import java.io.File;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -32,8 +33,9 @@ import org.slf4j.LoggerFactory;
  * came before any damage.
  *
  * @param nodes the addresses of the cluster's members
+ * @param unreadable the files that could not be read to their ends
  */
-public record SeatArchive(List<RunListing> runs, List<Address> nodes) {
+public record SeatArchive(List<RunListing> runs, List<Address> nodes, List<String> unreadable) {
     private static final Pattern SNAPSHOT = Pattern.compile("snapshot\\.\\d+_(\\d{1,18})");
     private static final Pattern SEGMENT = Pattern.compile("log_(?:inprogress_)?(\\d{1,18})(?:-\\d+)?");
     private static final SizeInBytes LARGEST_ENTRY = SizeInBytes.valueOf("32MB");
@@ -71,15 +73,24 @@ public record SeatArchive(List<RunListing> runs, List<Address> nodes) {
                 replay.ledger.roster().disks().stream()
                         .filter(node -> !node.standing().isRetired())
                         .map(NodeRecord::address)
-                        .toList());
+                        .toList(),
+                replay.unreadable);
     }
 
-    /** A log does not say how much of it was committed. But a run finishes only once all of its results have been. */
-    private static RunListing unlessUncommitted(RunRecord run) {
+    /**
+     * A log does not say how much of it was committed. But a coordinator acts only on what was: it places a run only once
+     * that has its number, and finishes it only once all of its results are saved.
+     */
+    static RunListing unlessUncommitted(RunRecord run) {
         RunListing listing = run.listing();
-        return run.state().phase() == Phase.FINISHED
-                ? listing
-                : new RunListing(run.id(), run.identity(), listing.origin(), null, List.of(), listing.results());
+        long number = run.state().course().hasBegun() ? run.id() : RunListing.NO_NUMBER;
+        if (run.state().phase() != Phase.FINISHED) {
+            return new RunListing(number, run.identity(), listing.origin(), null, List.of(), listing.results());
+        }
+        var stop = RunListing.Stop.finishing(
+                run.state().outcome(), listing.results().size());
+        return new RunListing(
+                number, run.identity(), listing.origin(), stop, listing.confirmed(), listing.unconfirmed());
     }
 
     private static SortedMap<Long, Path> numbered(List<Path> files, Pattern pattern) {
@@ -94,6 +105,7 @@ public record SeatArchive(List<RunListing> runs, List<Address> nodes) {
     }
 
     private static final class Replay {
+        private final List<String> unreadable = new ArrayList<>();
         private Ledger ledger = Ledger.EMPTY;
         private long nextIndex;
 
@@ -104,6 +116,7 @@ public record SeatArchive(List<RunListing> runs, List<Address> nodes) {
                 return true;
             } catch (IOException | MalformedException e) {
                 LOG.warn("{} can't be read: {}", snapshot, e.toString());
+                unreadable.add(snapshot.toString());
                 return false;
             }
         }
@@ -119,6 +132,7 @@ public record SeatArchive(List<RunListing> runs, List<Address> nodes) {
                         this::apply);
             } catch (IOException | RuntimeException e) {
                 LOG.warn("{} can't be read to its end: {}", segment, e.toString());
+                unreadable.add(segment.toString());
             }
         }
 

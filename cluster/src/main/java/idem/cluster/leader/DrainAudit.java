@@ -1,0 +1,171 @@
+package idem.cluster.leader;
+
+import idem.cluster.ledger.Roster;
+import idem.cluster.ledger.Ledger;
+import idem.cluster.ledger.NodeRecord;
+import idem.cluster.store.Holders;
+import idem.cluster.time.Timeouts;
+import idem.engine.ports.BlobRef;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+
+/**
+ * Finds out whether a node may leave without taking saved data along. It counts only copies that have been read back for
+ * the purpose: a holder on record may have lost its copy, and a file may have rotted. Only the control thread may call it.
+ */
+final class DrainAudit {
+    private static final int BLOBS_PER_READING = 500;
+    private static final long BYTES_PER_READING = 64 << 20;
+
+    /** What was read back is kept for a command that has timed out and is repeated, but no longer than this. */
+    private static final long KEPT_NS = TimeUnit.MINUTES.toNanos(10);
+
+    private record Survey(long begunNs, Set<String> held) {}
+
+    private final Term term;
+    private final Holders holders;
+    private final Custody custody;
+    private final RecoveryDesk recovery;
+    private final Map<Integer, Survey> surveysByDisk = new HashMap<>();
+    private Round round = new Round();
+
+    /** What has been found out since the audit began, all by the numbers of processes, since a disk may come back old. */
+    private static final class Round {
+        final Map<Integer, Long> firstAskedNs = new HashMap<>();
+        final Map<Integer, Set<String>> readBack = new HashMap<>();
+        final Set<Integer> reading = new HashSet<>();
+        long askedNs;
+        boolean passed;
+
+/** Whether so few of the machines that stay are up that new results may rest on those that leave. */
+boolean thin;
+    }
+
+    DrainAudit(Term term, Holders holders, Custody custody, RecoveryDesk recovery) {
+        this.term = term;
+        this.holders = holders;
+        this.custody = custody;
+        this.recovery = recovery;
+    }
+
+    void surveyed(int disk, long begunNs, Set<String> held) {
+        surveysByDisk.put(disk, new Survey(begunNs, held));
+        List<NodeRecord> nodes = term.ledger().roster().disks();
+        if (disk < nodes.size()) {
+            round.readBack.getOrDefault(nodes.get(disk).node(), new HashSet<>()).retainAll(held);
+        }
+    }
+
+    /** Hears of a command to drain a node. One that only carries on with an unfinished drain keeps what that has found. */
+    void commanded(NodeRecord node) {
+        if (round.passed || !node.draining()) {
+            round = new Round();
+        }
+    }
+
+    /** Names what would be short of copies if every draining node stopped now, and has more of it read back. */
+    Optional<String> obstacle(NodeRecord node) {
+        Ledger ledger = term.ledger();
+        long nowNs = term.loop().nanoTime();
+        if (!round.firstAskedNs.isEmpty() && nowNs - round.askedNs > KEPT_NS) {
+            round = new Round();
+        }
+        round.askedNs = nowNs;
+        boolean thin = ledger.roster().machines(NodeRecord::stays) < copiesNeeded(ledger.roster());
+        if (round.thin && !thin) {
+            round.firstAskedNs.clear();
+        }
+        round.thin = thin;
+        long sinceNs = round.firstAskedNs.computeIfAbsent(node.node(), _ -> nowNs);
+        Optional<String> obstacle = recovery.obstacle(node, ledger).or(() -> shortage(node, ledger, sinceNs));
+        round.passed = obstacle.isEmpty();
+        return obstacle;
+    }
+
+    /** What reaches the disk after its survey is left to {@link Custody}, or a drain could last as long as a run does. */
+    private Optional<String> shortage(NodeRecord node, Ledger ledger, long sinceNs) {
+        if (custody.isNamingFromBefore(node.changedAt())) {
+            return Optional.of("what it has just stored is still being recorded");
+        }
+        if (!node.isLive()) {
+            return shortage(ledger, blob -> blob.holders().contains(node.disk()));
+        }
+        Survey survey = surveysByDisk.get(node.disk());
+        return survey == null || survey.begunNs() - sinceNs < 0
+                ? Optional.of("its disk has not been surveyed yet")
+                : shortage(ledger, blob -> survey.held().contains(blob.sha256()));
+    }
+
+    private Optional<String> shortage(Ledger ledger, Predicate<BlobRef> isOnNode) {
+        Map<Integer, NodeRecord> staying = ledger.roster().disks().stream()
+                .filter(NodeRecord::stays)
+                .collect(Collectors.toMap(NodeRecord::disk, node -> node));
+        int needed = copiesNeeded(ledger.roster());
+        List<BlobRef> lacking = ledger.lastingBlobs().stream()
+                .filter(isOnNode)
+                .filter(blob -> blob.holders().stream()
+                                .flatMap(disk -> Stream.ofNullable(staying.get(disk)))
+                                .filter(holder -> wasReadBack(blob, holder))
+                                .map(holder -> holder.who().machine())
+                                .distinct()
+                                .count()
+                        < needed)
+                .toList();
+        Holders.byDisk(lacking).forEach((disk, blobs) -> {
+            NodeRecord holder = staying.get(disk);
+            if (holder != null && round.reading.add(holder.node())) {
+                readBack(holder, blobs);
+            }
+        });
+        return lacking.stream()
+                .findFirst()
+                .map(blob -> "too few of the nodes that stay have read back blob " + blob.sha256());
+    }
+
+    private void readBack(NodeRecord holder, List<BlobRef> blobs) {
+        List<BlobRef> some = new ArrayList<>();
+        long bytes = 0;
+        for (BlobRef blob : blobs) {
+            if (!wasReadBack(blob, holder) && some.size() < BLOBS_PER_READING && bytes < BYTES_PER_READING) {
+                some.add(blob);
+                bytes += blob.size();
+            }
+        }
+        Round asking = round;
+        if (some.isEmpty()) {
+            asking.reading.remove(holder.node());
+            return;
+        }
+        var _ = holders.ask(holder.asDisk(), some, Duration.ZERO)
+                .thenAcceptAsync(
+                        sound -> {
+                            asking.readBack
+                                    .computeIfAbsent(holder.node(), _ -> new HashSet<>())
+                                    .addAll(sound);
+                            term.loop()
+                                    .after(
+                                            sound.isEmpty() ? Timeouts.RETRY : Duration.ZERO,
+                                            () -> asking.reading.remove(holder.node()));
+                        },
+                        term.loop());
+    }
+
+    /** A machine that is only down for now stays too. */
+    private static int copiesNeeded(Roster roster) {
+        return Math.clamp(roster.machines(node -> !node.standing().isRetired() && !node.draining()), 1, 2);
+    }
+
+    private boolean wasReadBack(BlobRef blob, NodeRecord holder) {
+        return round.readBack.getOrDefault(holder.node(), Set.of()).contains(blob.sha256());
+    }
+}

@@ -1,0 +1,55 @@
+package idem.cluster.store;
+
+import idem.cluster.time.Loop;
+import idem.cluster.time.Timeouts;
+import idem.cluster.transport.Transport;
+import idem.engine.ports.BlobRef;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.List;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+
+/** Asks disks whether they still hold lasting blobs, which also keeps those from being collected. It is thread-safe. */
+public final class Holders {
+    private final Disks disks;
+
+    public Holders(Transport transport, DiskDirectory directory, Loop loop) {
+        this(new Disks(transport, directory, loop));
+    }
+
+    Holders(Disks disks) {
+        this.disks = disks;
+    }
+
+    /** Returns how many of so many machines must have synced a blob. */
+    public static int quorumOf(long machines) {
+        return Disks.copiesOn(machines) / 2 + 1;
+    }
+
+    /**
+     * Yields the hashes of those blobs of which a disk has a sound copy, or none if it is silent. It never fails.
+     *
+     * @param readWithin how long ago the disk may have read a copy back, and need not do so again
+     */
+    public CompletableFuture<List<String>> ask(Disk disk, List<BlobRef> blobs, Duration readWithin) {
+        var hold = new BlobRequest.Hold(
+                blobs.stream().map(BlobRef::sha256).distinct().toList(), readWithin.toMillis());
+        // This allows for a disk as slow as 1 MB/s.
+        Duration timeout = Timeouts.SLOW_ANSWER.plusMillis(
+                blobs.stream().mapToLong(blob -> 10 + blob.size() / 1_000).sum());
+        return disks.ask(disk, hold, timeout)
+                .thenApply(answer -> answer instanceof BlobAnswer.Held(List<String> hashes) ? hashes : List.of());
+    }
+
+    /** Lists the blobs that each disk is said to hold, by its number. */
+    public static SortedMap<Integer, List<BlobRef>> byDisk(Collection<BlobRef> blobs) {
+        SortedMap<Integer, List<BlobRef>> byDisk = new TreeMap<>();
+        blobs.forEach(blob -> blob.holders()
+                .forEach(disk ->
+                        byDisk.computeIfAbsent(disk, _ -> new ArrayList<>()).add(blob)));
+        return byDisk;
+    }
+}

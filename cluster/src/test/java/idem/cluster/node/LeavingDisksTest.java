@@ -1,0 +1,177 @@
+package idem.cluster.node;
+
+import java.util.concurrent.TimeUnit;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import idem.cluster.index.ResultIndex;
+import idem.cluster.ledger.NodeRecord;
+import idem.cluster.ledger.Origin;
+import idem.cluster.ledger.RunListing;
+import idem.cluster.membership.Directory;
+import idem.cluster.protocol.ClusterStatus;
+import idem.cluster.protocol.Reply;
+import idem.cluster.protocol.Request;
+import idem.cluster.recovery.Recovery;
+import idem.cluster.store.BlobClient;
+import idem.cluster.store.Sha256;
+import idem.cluster.transport.Address;
+import idem.cluster.transport.Transport;
+import idem.engine.ports.BlobRef;
+import idem.engine.run.RunState;
+import idem.engine.run.SavedResult;
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicReference;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.api.parallel.Execution;
+import org.junit.jupiter.api.parallel.ExecutionMode;
+
+/** What is on a disk that leaves must have been read back from those that stay. */
+@Execution(ExecutionMode.CONCURRENT)
+class LeavingDisksTest {
+    @TempDir
+    Path root;
+
+    @Test
+    void aRottenCopyIsReplacedBeforeTheSoundOnesLeave() throws IOException {
+        try (var cluster = new InProcessCluster(root, 3)) {
+            SavedResult result = squares(cluster).getFirst();
+            List<Address> nodes = cluster.addresses();
+            InProcessCluster.await(() -> nodes.stream().allMatch(node -> Files.exists(copyOf(result, cluster, node))));
+            Files.writeString(copyOf(result, cluster, nodes.getFirst()), "#");
+
+            nodes.subList(1, 3).forEach(node -> cluster.client.drain(node, true));
+            nodes.subList(1, 3).forEach(cluster.client::awaitDrained);
+
+            assertThat(copyOf(result, cluster, nodes.getFirst())).hasContent("1");
+        }
+    }
+
+    @Test
+    void aDrainWaitsForAMachineThatStaysAndIsDown() throws IOException {
+        try (var cluster = new InProcessCluster(root, 3)) {
+            List<Address> down = cluster.addresses().subList(2, 3);
+            cluster.kill(down);
+            cluster.awaitStatus(status -> status.live().size() == 2);
+            SavedResult result = squares(cluster).getFirst();
+            Address leaving = cluster.addresses().getFirst();
+
+            cluster.client.drain(leaving, true);
+            long untilNs = System.nanoTime() + TimeUnit.SECONDS.toNanos(6);
+            InProcessCluster.await(() -> {
+                assertThat(cluster.ask(new Request.Drained(leaving))).isNotEqualTo(new Reply.Done());
+                return System.nanoTime() - untilNs > 0;
+            });
+            cluster.start(down);
+            cluster.client.awaitDrained(leaving);
+
+            assertThat(copyOf(result, cluster, down.getFirst())).hasContent("1");
+        }
+    }
+
+    @Test void resultsLeaveADiskThatIsNotYetOnRecordAsTheirHolder() throws IOException {
+        try (var cluster = new InProcessCluster(root, 3)) {
+            Address returned = cluster.newAddress();
+            Node.format(cluster.config, returned, cluster.data(returned));
+            List<SavedResult> results = new ArrayList<>();
+            for (int i = 0; i < 600; i++) {
+                byte[] content = Integer.toString(i).getBytes(StandardCharsets.UTF_8);
+                results.add(new SavedResult("part-" + i, new BlobRef(Sha256.of(content), content.length, List.of())));
+                Path copy = copyOf(results.getLast(), cluster, returned);
+                Files.createDirectories(copy.getParent());
+                Files.write(copy, content);
+            }
+            cluster.start(List.of(returned));
+            cluster.awaitSettled(4);
+            cluster.client.drain(returned, true);
+            var missing = new Request.Restore(new RunListing(1, "missing", null, null, results, List.of()));
+            InProcessCluster.await(() -> cluster.ask(missing) instanceof Reply.Done);
+
+            cluster.client.awaitDrained(returned);
+
+            assertThat(results)
+                    .allMatch(result -> cluster.addresses().subList(0, 3).stream()
+                                    .filter(node -> Files.exists(copyOf(result, cluster, node)))
+                                    .count()
+                            >= 2);
+        }
+    }
+
+    @Test
+    void aDiskThatKnowsAForgottenRunStaysUntilThatHasBeenRecovered() throws Exception {
+        try (var cluster = new InProcessCluster(root, 1)) {
+            Address returned = cluster.newAddress();
+            Node.format(cluster.config, returned, cluster.data(returned));
+            byte[] content = {4};
+            var result = new SavedResult("only", new BlobRef(Sha256.of(content), 1, List.of()));
+            Files.createDirectories(copyOf(result, cluster, returned).getParent());
+            Files.write(copyOf(result, cluster, returned), content);
+            new ResultIndex(cluster.data(returned).resolve("index"))
+                    .keep(List.of(new RunListing(1, "forgotten", null, null, List.of(result), List.of())));
+            cluster.start(List.of(returned));
+            cluster.awaitSettled(2);
+
+            cluster.client.drain(returned, true);
+            InProcessCluster.await(() -> {
+                Reply reply = cluster.ask(new Request.Drained(returned));
+                assertThat(reply).isNotEqualTo(new Reply.Done());
+                return reply instanceof Reply.NotYet(String why) && why.contains("idem cluster recover");
+            });
+            try (Recovery recovery = Recovery.survey(cluster.config, List.of())) {
+                recovery.carryOut(0);
+            }
+            cluster.client.awaitDrained(returned);
+
+            assertThat(copyOf(result, cluster, cluster.addresses().getFirst())).hasBinaryContent(content);
+        }
+    }
+
+    @Test
+    void aProgramThatIsOnlyOnNodesThatHaveLeftIsNotAccepted() throws IOException {
+        try (var cluster = new InProcessCluster(root, 3)) {
+            cluster.start(List.of(cluster.newAddress(), cluster.newAddress()));
+            ClusterStatus status = cluster.awaitSettled(5);
+            Directory leaving = new Directory(_ -> new CompletableFuture<>());
+            leaving.update(status.nodes().subList(3, 5));
+            BlobRef plan;
+            try (Transport transport = Transport.client(cluster.config);
+                    BlobClient blobs = new BlobClient(transport, leaving)) {
+                plan = blobs.putLasting(new byte[] {1}).join();
+            }
+            var submit = new Request.Submit(
+                    "late", new Origin("late", plan, "", plan, "", "", 0), RunState.submitted(plan, List.of(), 1));
+
+            for (NodeRecord node : leaving.records()) {
+                cluster.client.drain(node.address(), true);
+            }
+            assertThat(answer(cluster, submit)).isNotInstanceOf(Reply.Submitted.class);
+            leaving.records().forEach(node -> cluster.client.remove(node.address()));
+            assertThat(answer(cluster, submit)).isNotInstanceOf(Reply.Submitted.class);
+
+            assertThat(cluster.recorded()).isEmpty();
+        }
+    }
+
+    static List<SavedResult> squares(InProcessCluster cluster) {
+        long run = RunsTest.submit(cluster, LostGroupTest.Squares.class);
+        cluster.client.await(run, _ -> {}, _ -> {});
+        return cluster.client.results(run);
+    }
+
+    static Path copyOf(SavedResult result, InProcessCluster cluster, Address node) {
+        return cluster.data(node).resolve("blobs/copies").resolve(result.blob().sha256());
+    }
+
+    private static Reply answer(InProcessCluster cluster, Request request) {
+        AtomicReference<Reply> reply = new AtomicReference<>();
+        InProcessCluster.await(() ->
+                reply.updateAndGet(_ -> cluster.ask(request)) != null && !(reply.get() instanceof Reply.Redirect));
+        return reply.get();
+    }
+}

@@ -1,0 +1,100 @@
+package idem.cluster.node;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.tuple;
+
+import idem.cluster.index.ResultIndex;
+import idem.cluster.ledger.RunListing;
+import idem.cluster.protocol.ClusterStatus;
+import idem.cluster.protocol.RunStatus;
+import idem.cluster.recovery.Recovery;
+import idem.cluster.transport.Address;
+import idem.engine.run.Phase;
+import idem.engine.run.SavedResult;
+import idem.engine.trace.RunTrace;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.api.parallel.Execution;
+import org.junit.jupiter.api.parallel.ExecutionMode;
+
+/** A recovery restores all that the disks know for certain, loses nothing, and reports no more than there is. */
+@Execution(ExecutionMode.CONCURRENT)
+class TrueRecoveryTest {
+    @TempDir
+    Path root;
+
+    @Test
+    void aSoundClusterKeepsItsTraces() throws Exception {
+        try (var cluster = new InProcessCluster(root, 1)) {
+            LeavingDisksTest.squares(cluster);
+            RunTrace trace = cluster.client.trace(1);
+
+            recover(cluster);
+
+            assertThat(cluster.client.trace(1).results()).isNotEmpty().isEqualTo(trace.results());
+        }
+    }
+
+    @Test
+    void aResultWhoseOnlyCopyIsCorruptIsReportedAsMissing() throws Exception {
+        try (var cluster = new InProcessCluster(root, 1)) {
+            SavedResult result = LeavingDisksTest.squares(cluster).getFirst();
+            Files.writeString(
+                    LeavingDisksTest.copyOf(result, cluster, cluster.addresses().getFirst()), "#");
+
+            assertThat(recover(cluster).found().runs().getFirst().missing())
+                    .extracting(SavedResult::name)
+                    .containsExactly(result.name());
+        }
+    }
+
+    @Test
+    void aRunThatWasRunningInTheBackupGetsItsLaterResultsAndItsEnd() throws Exception {
+        try (var cluster = new InProcessCluster(root, 1)) {
+            long run = RunsTest.submit(cluster, LostGroupTest.SquaresAndThenNoEnd.class);
+            InProcessCluster.await(() -> cluster.client.results(run).size() == 3);
+            String identity = cluster.client.status().runs().getFirst().identity();
+            List<SavedResult> results = new ArrayList<>(cluster.client.results(run));
+            results.add(new SavedResult("later", results.getFirst().blob()));
+            var cancelled = new RunListing.Stop(Phase.CANCELLED, null, "", results.size());
+            Address survivor = cluster.newAddress();
+            Node.format(cluster.config, survivor, cluster.data(survivor));
+            new ResultIndex(cluster.data(survivor).resolve("index"))
+                    .keep(List.of(new RunListing(run, identity, null, cancelled, results, List.of())));
+            cluster.start(List.of(survivor));
+
+            cluster.awaitStatus(status -> status.forgotten().equals(List.of(identity)));
+            ClusterStatus recovered = recover(cluster).status();
+
+            assertThat(recovered.forgotten()).isEmpty();
+            assertThat(recovered.runs().getFirst().phase()).isEqualTo(Phase.CANCELLED);
+            assertThat(cluster.client.results(run))
+                    .extracting(SavedResult::name)
+                    .hasSize(4)
+                    .endsWith("later");
+        }
+    }
+
+    @Test
+    void aRunThatIsRunningInASoundClusterIsLeftToRun() throws Exception {
+        try (var cluster = new InProcessCluster(root, 1)) {
+            long run = RunsTest.submit(cluster, LostGroupTest.SquaresAndThenNoEnd.class);
+            InProcessCluster.await(() -> cluster.client.results(run).size() == 3);
+
+            assertThat(recover(cluster).status().runs())
+                    .extracting(RunStatus::phase, RunStatus::results)
+                    .containsExactly(tuple(Phase.RUNNING, 3));
+        }
+    }
+
+    private static Recovery.Report recover(InProcessCluster cluster) throws IOException, InterruptedException {
+        try (Recovery recovery = Recovery.survey(cluster.config, List.of())) {
+            return recovery.carryOut(0);
+        }
+    }
+}

@@ -1,0 +1,100 @@
+package idem.testkit.cluster;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import idem.cluster.store.Shelf;
+import idem.cluster.transport.ClusterConfig;
+import idem.engine.run.Phase;
+import idem.engine.run.RunState;
+import idem.examples.hello.Hello;
+import idem.testkit.simulation.Conditions;
+import idem.testkit.simulation.Subject;
+import idem.testkit.simulation.Timeline;
+import idem.verifier.MemoryInput;
+import idem.verifier.ProgramSource;
+import idem.verifier.Verifier;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.function.Consumer;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** The ledger names a blob only while a quorum of the cluster's machines holds it. */
+class CustodyTest {
+    private static final Subject HELLO =
+            new Subject(() -> Verifier.check(ProgramSource.ofClass(Hello.class), MemoryInput.EMPTY));
+
+    @Test
+    void nothingIsNamedOnOneDiskWhileTheFirstNodesAreJoining() {
+        for (long each = 1; each <= 30; each++) {
+            long seed = each;
+            assertThat(ClusterSimulation.onOwnThread(() -> fewestCopiesWhenNamed(seed, 1, _ -> {})))
+                    .as("seed " + seed)
+                    .isGreaterThanOrEqualTo(2);
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"plan", "result", "outcome"})
+    void whatIsGoneBeforeItIsNamedIsStoredAgain(String kind) {
+        String sha256 = ClusterSimulation.onOwnThread(() -> {
+            var simulation = new ClusterSimulation(HELLO, Conditions.standard(5), ClusterConfig.USUAL_DIRECT_UP_TO, 1);
+            run(simulation, 5, _ -> {});
+            RunState run = simulation.world.history.run().orElseThrow();
+            return switch (kind) {
+                case "plan" -> run.plan().sha256();
+                case "result" -> run.results().getFirst().blob().sha256();
+                default -> Objects.requireNonNull(run.outcome()).sha256();
+            };
+        });
+        Set<Server> robbed = new HashSet<>();
+        Consumer<World> takeTheFirstThreeCopies = world -> {
+            for (Server server : world.servers) {
+                if (robbed.size() < 3 && server.disk.hasLasting(sha256) && robbed.add(server)) {
+                    server.disk.blobs.remove(new ModelDisk.Copy(sha256, new Shelf.Lasting()));
+                }
+            }
+        };
+
+        long copies = ClusterSimulation.onOwnThread(() -> fewestCopiesWhenNamed(1, 5, takeTheFirstThreeCopies));
+
+        assertThat(robbed).hasSize(3);
+        assertThat(copies).isGreaterThanOrEqualTo(2);
+    }
+
+    private static long fewestCopiesWhenNamed(long seed, int liveAtFirst, Consumer<World> afterEachStep) {
+        var simulation = new ClusterSimulation(HELLO, Conditions.standard(5), ClusterConfig.USUAL_DIRECT_UP_TO, seed);
+        Map<String, Long> copies = new HashMap<>();
+        run(
+                simulation,
+                liveAtFirst,
+                afterEachStep.andThen(world -> world.history
+                        .ledger()
+                        .lastingBlobs()
+                        .forEach(blob -> copies.computeIfAbsent(blob.sha256(), world::copiesOf))));
+        return Collections.min(copies.values());
+    }
+
+    /** Submits as soon as so many nodes are live, and goes on until the run has finished. */
+    private static void run(ClusterSimulation simulation, int liveAtFirst, Consumer<World> afterEachStep) {
+        World world = simulation.world;
+        while (simulation
+                .client
+                .cluster()
+                .filter(status -> status.live().size() >= liveAtFirst)
+                .isEmpty()) {
+            world.timeline.step();
+        }
+        simulation.client.submit();
+        while (world.history.run().filter(run -> run.phase() == Phase.FINISHED).isEmpty()) {
+            assertThat(world.timeline.nowNs()).isLessThan(60 * Timeline.SECOND);
+            world.timeline.step();
+            afterEachStep.accept(world);
+        }
+    }
+}
