@@ -1,5 +1,8 @@
 package idem.cli;
 
+import idem.cluster.transport.TurnedAwayException;
+import idem.cluster.transport.Reach;
+import idem.cluster.transport.Transport;
 import idem.cli.report.RecoveryReport;
 import idem.cluster.ledger.RunListing;
 import idem.cluster.local.LocalCluster;
@@ -53,8 +56,9 @@ final class ClusterRecoverCommand extends Subcommand {
             try (Recovery recovery = Recovery.survey(config, nodes)) {
                 return dryRun ? foretell(recovery) : carryOut(recovery, config, submitted);
             }
-        } catch (IOException e) {
-            throw CommandException.runFailed(String.valueOf(e.getMessage()));
+        } catch (TurnedAwayException e) {
+throw CommandException.badUsage(String.valueOf(e.getMessage()));
+} catch (IOException e) { throw CommandException.runFailed(String.valueOf(e.getMessage()));
         }
     }
 
@@ -64,6 +68,9 @@ final class ClusterRecoverCommand extends Subcommand {
         if (LocalCluster.hasBeenUp(cluster.folder())) {
             nodes.addAll(LocalRoll.members(cluster.folder()));
             if (!dryRun) {
+try (Transport transport = Transport.client(config)) {
+Reach.requireThisBuild(transport, nodes);
+}
                 var options = new LocalOptions();
                 options.recallSizeFrom(cluster.folder());
                 LocalCluster.startSurvivors(

@@ -1,5 +1,7 @@
 package idem.cli;
 
+import java.io.PrintWriter;
+import idem.cluster.protocol.DiskContents;
 import idem.cluster.local.LocalRoll;
 import idem.cluster.node.DiskReader;
 import idem.cluster.recovery.Findings;
@@ -33,11 +35,23 @@ final class DataFolders {
         }
     }
 
-    List<FoundRun> runs() throws IOException {
+    /** Warns of whatever can't be read, and fails only if no folder can. */
+    List<FoundRun> runs(PrintWriter err) throws IOException {
         Findings findings = new Findings();
+        List<IOException> failures = new ArrayList<>();
         for (int disk = 0; disk < disks.size(); disk++) {
-            findings.add(disk, disks.get(disk).contents());
+            try {
+                DiskContents contents = disks.get(disk).contents();
+                contents.unreadable().forEach(what -> err.println("warning: could not read all of " + what + ", so it may know of more"));
+                findings.add(disk, contents);
+            } catch (IOException e) {
+                failures.add(e);
+            }
         }
+        if (failures.size() == disks.size()) {
+            throw failures.getFirst();
+        }
+        failures.forEach(failure -> err.println("warning: left out a folder: " + failure.getMessage()));
         return findings.runs();
     }
 

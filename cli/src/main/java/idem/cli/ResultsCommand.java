@@ -87,7 +87,7 @@ final class ResultsCommand extends Subcommand {
     }
 
     private int readFrom(DataFolders folders) throws IOException {
-        List<FoundRun> runs = Setup.attempt(folders::runs);
+        List<FoundRun> runs = Setup.attempt(() -> folders.runs(stderr()));
         FoundRun found = run.find(runs);
         if (!run.isGiven() && runs.size() > 1) {
             runs.forEach(other -> stderr().println(RecoveryReport.line(other)));

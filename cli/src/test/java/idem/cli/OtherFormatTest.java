@@ -1,5 +1,6 @@
 package idem.cli;
 
+import idem.cluster.local.Folders;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import idem.cluster.store.Sha256;
@@ -77,6 +78,19 @@ class OtherFormatTest {
         Path withoutIndex = cluster.resolve("node-1/data");
         Files.delete(withoutIndex.resolve("index"));
         assertRefused("results", "--data", withoutIndex);
+    }
+
+    @Test
+    void foldersThatCannotBeReadKeepNobodyFromTheOthers() throws IOException {
+        Folders.delete(data.resolve("blobs/copies"));
+        Files.createFile(data.resolve("blobs/copies"));
+        Files.createFile(cluster.resolve("node-1/data/format-999"));
+
+        Invocation read = Invocation.of("results", 1, "--data", cluster, "--out", folder.resolve("out"));
+
+        assertThat(read.exitCode()).as(read.err()).isZero();
+        assertThat(read.err()).contains("could not read all of", "another build");
+        assertThat(hashesIn(folder.resolve("out"))).isEqualTo(hashesIn(folder.resolve("saved")));
     }
 
     private static void assertRefused(Object... arguments) {

@@ -29,7 +29,7 @@ public final class IndexFollower implements AutoCloseable {
     private @Nullable News copied;
     private boolean closed;
 
-    private record News(Leader leader, long version, int node, int nodes) {}
+    private record News(Leader leader, long version, long lastRun, int node, int nodes) {}
 
     public IndexFollower(ResultIndex index, Calls calls, Loop loop) {
         this.loop = loop;
@@ -49,7 +49,7 @@ public final class IndexFollower implements AutoCloseable {
     /** Takes note of the leader's latest view. It never blocks. A drain waits to hear even of an empty index. */
     public void viewed(View view, int node, boolean draining, int nodes) {
         if (view.lastRun() > 0 || draining || !index.isEmpty() || index.isUnreadable()) {
-            latest = new News(view.leader(), view.stamp().version(), node, nodes);
+            latest = new News(view.leader(), view.stamp().version(), view.lastRun(), node, nodes);
         }
     }
 
@@ -74,7 +74,7 @@ public final class IndexFollower implements AutoCloseable {
         News news = Objects.requireNonNull(latest);
         var _ = loop.offload(() -> index.request(news.node()))
                 .thenCompose(request -> calls.send(news.leader().address(), request, Timeouts.SLOW_ANSWER))
-                .thenCompose(reply -> loop.offload(() -> addsNothing(reply)))
+                .thenCompose(reply -> loop.offload(() -> addsNothing(reply, news)))
                 .whenCompleteAsync(
                         (upToDate, _) -> {
                             copied = Boolean.TRUE.equals(upToDate) ? news : null;
@@ -84,10 +84,11 @@ public final class IndexFollower implements AutoCloseable {
     }
 
     /** Adds whatever the leader has sent, and says whether that was nothing, and nothing is left to read. */
-    private synchronized boolean addsNothing(Reply reply) {
+    private synchronized boolean addsNothing(Reply reply, News news) {
         try {
             if (!closed && reply instanceof Reply.IndexUpdates(List<IndexUpdate> updates)) {
                 index.add(updates);
+index.keepLastRun(news.lastRun());
                 return updates.isEmpty() && !index.isUnreadable();
             }
         } catch (IOException | OutOfMemoryError e) {

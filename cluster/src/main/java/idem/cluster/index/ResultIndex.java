@@ -1,5 +1,6 @@
 package idem.cluster.index;
 
+import java.util.concurrent.atomic.AtomicLong;
 import idem.cluster.ledger.Extent;
 import idem.cluster.ledger.IndexUpdate;
 import idem.cluster.ledger.RunListing;
@@ -32,6 +33,9 @@ import java.util.stream.Stream;
  */
 public final class ResultIndex implements ResultNames {
     private static final RecordCodec<IndexUpdate> UPDATES = RecordCodec.of(IndexUpdate.class);
+    /** The identity in a record that only says how high runs' numbers have got. */
+    private static final String NO_RUN = "";
+
     private static final DistinctLog ERRORS = new DistinctLog();
 
     private final RecordLog file;
@@ -42,7 +46,8 @@ public final class ResultIndex implements ResultNames {
     /** What is certain of each run, by its identity. Unlike a position, it does not go back when the ledger has. */
     private final Map<String, Certain> certain = new ConcurrentHashMap<>();
 
-    private volatile boolean unreadable;
+    private final AtomicLong lastRun = new AtomicLong();
+private volatile boolean unreadable;
     private final boolean incomplete;
 
     private static final class Certain {
@@ -102,7 +107,7 @@ public final class ResultIndex implements ResultNames {
         if (reading.unreadable()) {
             onUnreadable.accept(path.toString());
         }
-        return reading.updates().stream().map(IndexUpdate::listing);
+        return reading.updates().stream().map(IndexUpdate::listing).filter(listing -> !listing.identity().equals(NO_RUN));
     }
 
     /** Says whether there is an index, all of whose sound records this build can decode. */
@@ -134,6 +139,18 @@ public final class ResultIndex implements ResultNames {
     /** Keeps, durably, what something other than the leader says of some runs. */
     public void keep(List<RunListing> runs) throws IOException {
         add(runs.stream().map(ResultIndex::aside).toList());
+    }
+
+    /** Returns the highest number that a run is known to have had, or that a recovery is known to have skipped. */
+    public long lastRun() {
+        return lastRun.get();
+    }
+
+    /** Notes such a number durably, unless a higher one is known. */
+    public void keepLastRun(long number) throws IOException {
+        if (number > lastRun()) {
+            keep(List.of(new RunListing(number, NO_RUN, null, null, List.of(), List.of())));
+        }
     }
 
     boolean isEmpty() {
@@ -177,6 +194,10 @@ public final class ResultIndex implements ResultNames {
 
     /** An update that follows a damaged one does not count towards the position, so the leader sends both again. */
     private void absorb(IndexUpdate update) {
+        learn(update.listing());
+        if (update.listing().identity().equals(NO_RUN)) {
+            return;
+        }
         positions.compute(update.listing().identity(), (_, held) -> {
             boolean afresh = update.from().equals(IndexUpdate.Position.START)
                     && !update.to().equals(update.from());
@@ -184,12 +205,14 @@ public final class ResultIndex implements ResultNames {
                     ? update.to()
                     : Objects.requireNonNullElse(held, IndexUpdate.Position.START);
         });
-        learn(update.listing());
     }
 
     private void learn(RunListing listing) {
-        listing.blobs().forEach(blob -> hashes.add(blob.sha256()));
-        certain.computeIfAbsent(listing.identity(), _ -> new Certain()).add(listing);
+        lastRun.accumulateAndGet(listing.number(), Math::max);
+        if (!listing.identity().equals(NO_RUN)) {
+            listing.blobs().forEach(blob -> hashes.add(blob.sha256()));
+            certain.computeIfAbsent(listing.identity(), _ -> new Certain()).add(listing);
+        }
     }
 
     /** Leaves a record that is no update, so that an index that was lost does not seem whole once it has grown again. */

@@ -121,10 +121,11 @@ final class DataFolder implements AutoCloseable {
      */
     void enter(Era later) throws IOException {
         SeatFolders.giveUpReserve(control());
-        openIndex()
-                .keep(SeatArchive.readAll(control()).stream()
-                        .flatMap(seat -> seat.runs().stream())
-                        .toList());
+        ResultIndex index = openIndex();
+        for (SeatArchive seat : SeatArchive.readAll(control())) {
+            index.keep(seat.runs());
+            index.keepLastRun(seat.lastRun());
+        }
         if (Files.exists(control())) {
             Files.move(control(), root.resolve("fenced-" + Secrets.draw()), StandardCopyOption.ATOMIC_MOVE);
             SealedFile.sync(root);

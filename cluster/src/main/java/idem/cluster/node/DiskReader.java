@@ -1,5 +1,7 @@
 package idem.cluster.node;
 
+import java.io.UncheckedIOException;
+import java.util.Set;
 import idem.cluster.consensus.ratis.SeatArchive;
 import idem.cluster.index.ResultIndex;
 import idem.cluster.ledger.RunListing;
@@ -35,9 +37,8 @@ public record DiskReader(Path root) {
                 RunListing.byRun(Stream.concat(
                         seats.stream().flatMap(seat -> seat.runs().stream()),
                         ResultIndex.read(DataFolder.indexIn(root), unreadable::add))),
-                copies().hashes(),
-                seats.stream().flatMap(seat -> seat.nodes().stream()).distinct().toList(),
-                unreadable);
+                hashes(unreadable),
+                seats.stream().flatMap(seat -> seat.nodes().stream()).distinct().toList(), seats.stream().mapToLong(SeatArchive::lastRun).max().orElse(0), unreadable);
     }
 
     /** Returns those of some hashes for which the folder has a copy with the right bytes. */
@@ -48,6 +49,15 @@ public record DiskReader(Path root) {
     /** Returns a blob's bytes, if the folder has a copy that matches its hash. */
     public Optional<byte[]> read(BlobRef blob) {
         return copies().read(blob.sha256());
+    }
+
+    private Set<String> hashes(List<String> unreadable) {
+        try {
+            return copies().hashes();
+        } catch (IOException | UncheckedIOException e) {
+            unreadable.add(DataFolder.blobsIn(root).toString());
+            return Set.of();
+        }
     }
 
     private LastingFiles copies() {

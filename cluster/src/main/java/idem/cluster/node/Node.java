@@ -152,7 +152,7 @@ public final class Node implements AutoCloseable {
                 member.hosts().map(hosts -> hosts.inspect(runs)).orElse(Map.of()));
     }
 
-    private Reply inventory() {
+    private Reply inventory(ResultIndex index) {
         try {
             DiskContents onDisk = new DiskReader(settings.data()).contents();
             List<Address> members = Stream.concat(
@@ -161,7 +161,7 @@ public final class Node implements AutoCloseable {
                     .toList();
             return new Reply.Inventory(
                     new Reply.Whereabouts(transport.era(), member.disk()),
-                    new DiskContents(onDisk.runs(), onDisk.copies(), members, onDisk.unreadable()));
+                    new DiskContents(onDisk.runs(), onDisk.copies(), members, Math.max(onDisk.lastRun(), index.lastRun()), onDisk.unreadable()));
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
@@ -237,7 +237,7 @@ public final class Node implements AutoCloseable {
         public CompletableFuture<Reply> answer(Request.ForMachine request) {
             return switch (request) {
                 case Request.Inspect inspect -> transport.loop().offload(() -> inspect(inspect.runs()));
-                case Request.Inventory _ -> transport.loop().offload(Node.this::inventory);
+                case Request.Inventory _ -> transport.loop().offload(() -> inventory(index));
                 case Request.ReadBack asked ->
                     transport
                             .loop()

@@ -10,10 +10,11 @@ import java.util.Set;
  *
  * @param copies the hashes of its lasting blobs, whose bytes have not been checked
  * @param nodes the addresses of the members that it knows of
- * @param unreadable the files, of its index and its seats, that could not be read whole
+ * @param lastRun the highest number that it knows to have been given out or skipped
+ * @param unreadable the files and folders that could not be read whole
  */
-public record DiskContents(List<RunListing> runs, Set<String> copies, List<Address> nodes, List<String> unreadable) {
+public record DiskContents(List<RunListing> runs, Set<String> copies, List<Address> nodes, long lastRun, List<String> unreadable) {
     public DiskContents(List<RunListing> runs, Set<String> copies, List<Address> nodes) {
-        this(runs, copies, nodes, List.of());
+        this(runs, copies, nodes, 0, List.of());
     }
 }

@@ -16,7 +16,10 @@ import org.jspecify.annotations.Nullable;
 record Hello(String cluster, String jdk, String build, Lane lane, Peer peer, Era era) {
     static final int MAX_BYTES = 1024;
 
-    private static final String CLIENT = "client";
+    /** Begins the objection of a node of the same cluster. Other builds send it too, so it must not change. */
+static final String OTHER_BUILD = "it runs ";
+
+private static final String CLIENT = "client";
 
     static Hello of(ClusterConfig config, Lane lane, Peer self) {
         return new Hello(config.id(), Build.JDK, Build.IDEM, lane, self, config.era());
@@ -55,10 +58,10 @@ record Hello(String cluster, String jdk, String build, Lane lane, Peer peer, Era
             return "it belongs to another cluster; check the cluster's folder";
         }
         if (!jdk.equals(other.jdk)) {
-            return "it runs JDK " + jdk + ", not " + other.jdk + "; use the same JDK everywhere";
+            return OTHER_BUILD + "JDK " + jdk + ", not " + other.jdk + "; use the same JDK everywhere";
         }
         if (!build.equals(other.build)) {
-            return "it runs Idem " + build + ", not " + other.build
+            return OTHER_BUILD + "Idem " + build + ", not " + other.build
                     + "; use the same build everywhere (see `idem --version`)";
         }
         return null;

@@ -1,5 +1,6 @@
 package idem.cluster.transport;
 
+import java.util.concurrent.CompletableFuture;
 import idem.cluster.time.Timeouts;
 import java.io.IOException;
 import java.time.Duration;
@@ -51,6 +52,20 @@ public final class Reach {
             }
         }
         throw explain(nodes, failures);
+    }
+
+    /** Fails if any of some nodes is up, and of this cluster, but runs another build or JDK. It is then far from lost. */
+    public static void requireThisBuild(Transport transport, List<Address> nodes) throws TurnedAwayException {
+        List<CompletableFuture<String>> objections = nodes.stream()
+                .map(node -> transport
+                        .request(node, Service.PING, new byte[0], Timeouts.SLOW_ANSWER)
+                        .handle((_, failure) -> failure instanceof TurnedAwayException ? String.valueOf(failure.getMessage()) : ""))
+                .toList();
+        for (CompletableFuture<String> objection : objections) {
+            if (objection.join().contains(": " + Hello.OTHER_BUILD)) {
+                throw new TurnedAwayException("turned away by " + objection.join());
+            }
+        }
     }
 
     private static IOException explain(List<Address> nodes, List<Throwable> failures) {

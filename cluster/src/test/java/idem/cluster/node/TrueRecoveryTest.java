@@ -92,6 +92,15 @@ class TrueRecoveryTest {
         }
     }
 
+    @Test
+    void aSecondRecoverySkipsTheNumbersThatTheFirstMayHaveGivenOut() throws Exception {
+        try (var cluster = new InProcessCluster(root, 1)) {
+            long first = recover(cluster).status().lastRun();
+
+            assertThat(recover(cluster).status().lastRun()).isGreaterThanOrEqualTo(first + 1000);
+        }
+    }
+
     private static Recovery.Report recover(InProcessCluster cluster) throws IOException, InterruptedException {
         try (Recovery recovery = Recovery.survey(cluster.config, List.of())) {
             return recovery.carryOut(0);

@@ -1,5 +1,9 @@
 package idem.cluster.transport;
 
+import java.net.InetAddress;
+import java.io.OutputStream;
+import java.net.ServerSocket;
+import idem.cluster.recovery.Recovery;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -120,6 +124,30 @@ class AdmissionTest {
         assertThat(PosixFilePermissions.toString(
                         Files.getPosixFilePermissions(ours.credentials().key())))
                 .isEqualTo("rw-------");
+    }
+
+    @Test
+    void aRecoveryDoesNotTakeANodeOfAnotherBuildForLost() throws Exception {
+        ClusterConfig config = ClusterConfig.onLoopback(FreePorts.onLoopback(1));
+        Hello ours = Hello.of(config, Lane.BULK, new Peer(null, 1));
+        Hello theirs = new Hello(ours.cluster(), ours.jdk(), "0.0.1", Lane.BULK, ours.peer(), ours.era());
+        byte[] objection = bytesOf(Frame.ofHandshake(Frame.Kind.TURNED_AWAY, Objects.requireNonNull(theirs.objectionTo(ours))));
+        try (var node = new ServerSocket(config.founders().getFirst().port(), 8, InetAddress.getLoopbackAddress())) {
+            Thread.ofPlatform().daemon().start(() -> {
+                while (!node.isClosed()) {
+                    try (Socket caller = node.accept()) {
+                        caller.getOutputStream().write(objection);
+                        caller.getInputStream().transferTo(OutputStream.nullOutputStream());
+                    } catch (IOException hungUp) {
+                        // The next caller is told the same.
+                    }
+                }
+            });
+
+            assertThatThrownBy(() -> Recovery.survey(config, List.of()).close())
+                    .isInstanceOf(TurnedAwayException.class)
+                    .hasMessageContaining("it runs Idem 0.0.1");
+        }
     }
 
     /** Returns what the node says before it hangs up, which it must. */

@@ -33,9 +33,10 @@ import org.slf4j.LoggerFactory;
  * came before any damage.
  *
  * @param nodes the addresses of the cluster's members
+ * @param lastRun the highest number that it has given out or skipped, perhaps without a commit
  * @param unreadable the files that could not be read to their ends
  */
-public record SeatArchive(List<RunListing> runs, List<Address> nodes, List<String> unreadable) {
+public record SeatArchive(List<RunListing> runs, List<Address> nodes, long lastRun, List<String> unreadable) {
     private static final Pattern SNAPSHOT = Pattern.compile("snapshot\\.\\d+_(\\d{1,18})");
     private static final Pattern SEGMENT = Pattern.compile("log_(?:inprogress_)?(\\d{1,18})(?:-\\d+)?");
     private static final SizeInBytes LARGEST_ENTRY = SizeInBytes.valueOf("32MB");
@@ -74,7 +75,7 @@ public record SeatArchive(List<RunListing> runs, List<Address> nodes, List<Strin
                         .filter(node -> !node.standing().isRetired())
                         .map(NodeRecord::address)
                         .toList(),
-                replay.unreadable);
+                replay.ledger.lastRun(), replay.unreadable);
     }
 
     /**
