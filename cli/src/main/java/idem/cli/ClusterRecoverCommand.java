@@ -1,8 +1,5 @@
 package idem.cli;
 
-import idem.cluster.transport.TurnedAwayException;
-import idem.cluster.transport.Reach;
-import idem.cluster.transport.Transport;
 import idem.cli.report.RecoveryReport;
 import idem.cluster.ledger.RunListing;
 import idem.cluster.local.LocalCluster;
@@ -13,6 +10,9 @@ import idem.cluster.recovery.FoundRun;
 import idem.cluster.recovery.Recovery;
 import idem.cluster.transport.Address;
 import idem.cluster.transport.ClusterConfig;
+import idem.cluster.transport.Reach;
+import idem.cluster.transport.Transport;
+import idem.cluster.transport.TurnedAwayException;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -57,8 +57,9 @@ final class ClusterRecoverCommand extends Subcommand {
                 return dryRun ? foretell(recovery) : carryOut(recovery, config, submitted);
             }
         } catch (TurnedAwayException e) {
-throw CommandException.badUsage(String.valueOf(e.getMessage()));
-} catch (IOException e) { throw CommandException.runFailed(String.valueOf(e.getMessage()));
+            throw CommandException.badUsage(String.valueOf(e.getMessage()));
+        } catch (IOException e) {
+            throw CommandException.runFailed(String.valueOf(e.getMessage()));
         }
     }
 
@@ -68,9 +69,9 @@ throw CommandException.badUsage(String.valueOf(e.getMessage()));
         if (LocalCluster.hasBeenUp(cluster.folder())) {
             nodes.addAll(LocalRoll.members(cluster.folder()));
             if (!dryRun) {
-try (Transport transport = Transport.client(config)) {
-Reach.requireThisBuild(transport, nodes);
-}
+                try (Transport transport = Transport.client(config)) {
+                    Reach.requireThisBuild(transport, nodes);
+                }
                 var options = new LocalOptions();
                 options.recallSizeFrom(cluster.folder());
                 LocalCluster.startSurvivors(

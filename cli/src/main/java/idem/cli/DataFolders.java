@@ -1,14 +1,14 @@
 package idem.cli;
 
-import java.io.PrintWriter;
-import idem.cluster.protocol.DiskContents;
 import idem.cluster.local.LocalRoll;
 import idem.cluster.node.DiskReader;
+import idem.cluster.protocol.DiskContents;
 import idem.cluster.recovery.Findings;
 import idem.cluster.recovery.FoundRun;
 import idem.cluster.transport.ClusterConfig;
 import idem.engine.ports.BlobRef;
 import java.io.IOException;
+import java.io.PrintWriter;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -42,7 +42,9 @@ final class DataFolders {
         for (int disk = 0; disk < disks.size(); disk++) {
             try {
                 DiskContents contents = disks.get(disk).contents();
-                contents.unreadable().forEach(what -> err.println("warning: could not read all of " + what + ", so it may know of more"));
+                contents.unreadable()
+                        .forEach(what ->
+                                err.println("warning: could not read all of " + what + ", so it may know of more"));
                 findings.add(disk, contents);
             } catch (IOException e) {
                 failures.add(e);

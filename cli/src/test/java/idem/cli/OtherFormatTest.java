@@ -1,8 +1,8 @@
 package idem.cli;
 
-import idem.cluster.local.Folders;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import idem.cluster.local.Folders;
 import idem.cluster.store.Sha256;
 import idem.cluster.transport.ClusterConfig;
 import java.io.IOException;

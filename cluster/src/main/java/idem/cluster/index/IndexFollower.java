@@ -88,7 +88,7 @@ public final class IndexFollower implements AutoCloseable {
         try {
             if (!closed && reply instanceof Reply.IndexUpdates(List<IndexUpdate> updates)) {
                 index.add(updates);
-index.keepLastRun(news.lastRun());
+                index.keepLastRun(news.lastRun());
                 return updates.isEmpty() && !index.isUnreadable();
             }
         } catch (IOException | OutOfMemoryError e) {

@@ -1,6 +1,5 @@
 package idem.cluster.index;
 
-import java.util.concurrent.atomic.AtomicLong;
 import idem.cluster.ledger.Extent;
 import idem.cluster.ledger.IndexUpdate;
 import idem.cluster.ledger.RunListing;
@@ -23,6 +22,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 
@@ -47,7 +47,7 @@ public final class ResultIndex implements ResultNames {
     private final Map<String, Certain> certain = new ConcurrentHashMap<>();
 
     private final AtomicLong lastRun = new AtomicLong();
-private volatile boolean unreadable;
+    private volatile boolean unreadable;
     private final boolean incomplete;
 
     private static final class Certain {
@@ -107,7 +107,9 @@ private volatile boolean unreadable;
         if (reading.unreadable()) {
             onUnreadable.accept(path.toString());
         }
-        return reading.updates().stream().map(IndexUpdate::listing).filter(listing -> !listing.identity().equals(NO_RUN));
+        return reading.updates().stream()
+                .map(IndexUpdate::listing)
+                .filter(listing -> !listing.identity().equals(NO_RUN));
     }
 
     /** Says whether there is an index, all of whose sound records this build can decode. */

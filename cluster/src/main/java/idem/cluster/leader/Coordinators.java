@@ -223,7 +223,7 @@ final class Coordinators {
 
     /** The tick for an entry comes before its commit completes, so a coordinator has seen the effect by then. */
     private CompletableFuture<?> advance(long run, RunCommand command) {
-return commit(run, command).whenCompleteAsync((_, failure) -> failIfOversized(run, failure), this::execute);
+        return commit(run, command).whenCompleteAsync((_, failure) -> failIfOversized(run, failure), this::execute);
     }
 
     private CompletableFuture<Ledger> commit(long run, RunCommand command) {
@@ -238,7 +238,6 @@ return commit(run, command).whenCompleteAsync((_, failure) -> failIfOversized(ru
                 ? commit.get()
                 : CompletableFuture.completedFuture(blobs)
                         .thenComposeAsync(_ -> custody.name(blobs, commit), term.loop());
-
     }
 
     /** Proposing such a command again could not help. */
@@ -246,6 +245,5 @@ return commit(run, command).whenCompleteAsync((_, failure) -> failIfOversized(ru
         if (failure != null && failure.getCause() instanceof OversizedEntryException oversized) {
             var _ = advance(run, new RunCommand.Fail("a record of the run " + oversized.getMessage()));
         }
-
     }
 }

@@ -1,8 +1,8 @@
 package idem.cluster.leader;
 
-import idem.cluster.ledger.Roster;
 import idem.cluster.ledger.Ledger;
 import idem.cluster.ledger.NodeRecord;
+import idem.cluster.ledger.Roster;
 import idem.cluster.store.Holders;
 import idem.cluster.time.Timeouts;
 import idem.engine.ports.BlobRef;
@@ -47,8 +47,8 @@ final class DrainAudit {
         long askedNs;
         boolean passed;
 
-/** Whether so few of the machines that stay are up that new results may rest on those that leave. */
-boolean thin;
+        /** Whether so few of the machines that stay are up that new results may rest on those that leave. */
+        boolean thin;
     }
 
     DrainAudit(Term term, Holders holders, Custody custody, RecoveryDesk recovery) {

@@ -107,7 +107,8 @@ final class Registrar {
                 .handle((reply, _) -> reply instanceof Reply.Identified(Applicant there)
                                 && there.folder().equals(twin.who().folder())
                         ? new Reply.Refused("its data folder and that of the live node at " + twin.address()
-                                + " are copies of one; stop that one first, or delete only `identity`, `identity.mirror` and `control` here," + " so that this node joins as a new disk with all the results that it holds")
+                                + " are copies of one; stop that one first, or delete only `identity`, `identity.mirror` and `control` here,"
+                                + " so that this node joins as a new disk with all the results that it holds")
                         : new Reply.NotYet("its data folder was at " + twin.address() + " a moment ago"));
     }
 

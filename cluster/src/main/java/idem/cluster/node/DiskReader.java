@@ -1,7 +1,5 @@
 package idem.cluster.node;
 
-import java.io.UncheckedIOException;
-import java.util.Set;
 import idem.cluster.consensus.ratis.SeatArchive;
 import idem.cluster.index.ResultIndex;
 import idem.cluster.ledger.RunListing;
@@ -9,11 +7,13 @@ import idem.cluster.protocol.DiskContents;
 import idem.cluster.store.LastingFiles;
 import idem.engine.ports.BlobRef;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.stream.Stream;
 
 /** Reads a data folder without locking or changing it, whether or not a node is running on it. */
@@ -38,7 +38,9 @@ public record DiskReader(Path root) {
                         seats.stream().flatMap(seat -> seat.runs().stream()),
                         ResultIndex.read(DataFolder.indexIn(root), unreadable::add))),
                 hashes(unreadable),
-                seats.stream().flatMap(seat -> seat.nodes().stream()).distinct().toList(), seats.stream().mapToLong(SeatArchive::lastRun).max().orElse(0), unreadable);
+                seats.stream().flatMap(seat -> seat.nodes().stream()).distinct().toList(),
+                seats.stream().mapToLong(SeatArchive::lastRun).max().orElse(0),
+                unreadable);
     }
 
     /** Returns those of some hashes for which the folder has a copy with the right bytes. */

@@ -161,7 +161,12 @@ public final class Node implements AutoCloseable {
                     .toList();
             return new Reply.Inventory(
                     new Reply.Whereabouts(transport.era(), member.disk()),
-                    new DiskContents(onDisk.runs(), onDisk.copies(), members, Math.max(onDisk.lastRun(), index.lastRun()), onDisk.unreadable()));
+                    new DiskContents(
+                            onDisk.runs(),
+                            onDisk.copies(),
+                            members,
+                            Math.max(onDisk.lastRun(), index.lastRun()),
+                            onDisk.unreadable()));
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }

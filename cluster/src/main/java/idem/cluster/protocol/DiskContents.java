@@ -13,7 +13,8 @@ import java.util.Set;
  * @param lastRun the highest number that it knows to have been given out or skipped
  * @param unreadable the files and folders that could not be read whole
  */
-public record DiskContents(List<RunListing> runs, Set<String> copies, List<Address> nodes, long lastRun, List<String> unreadable) {
+public record DiskContents(
+        List<RunListing> runs, Set<String> copies, List<Address> nodes, long lastRun, List<String> unreadable) {
     public DiskContents(List<RunListing> runs, Set<String> copies, List<Address> nodes) {
         this(runs, copies, nodes, 0, List.of());
     }

@@ -1,6 +1,5 @@
 package idem.cluster.recovery;
 
-import idem.cluster.transport.Reach;
 import idem.cluster.ledger.IndexUpdate;
 import idem.cluster.ledger.RunListing;
 import idem.cluster.protocol.Calls;
@@ -12,6 +11,7 @@ import idem.cluster.time.Timeouts;
 import idem.cluster.transport.Address;
 import idem.cluster.transport.ClusterConfig;
 import idem.cluster.transport.Era;
+import idem.cluster.transport.Reach;
 import idem.cluster.transport.Transport;
 import java.io.IOException;
 import java.time.Duration;
@@ -70,7 +70,7 @@ public final class Recovery implements AutoCloseable {
         this.transport = transport;
         this.calls = new Calls(transport);
         this.survivors = Survivors.find(calls, nodes, _ -> true);
-Reach.requireThisBuild(transport, survivors.silent());
+        Reach.requireThisBuild(transport, survivors.silent());
         if (survivors.nodes().isEmpty()) {
             throw new IOException("no node answers; start `idem node` on each disk that survives, without --found,"
                     + " and name any that is not among the cluster's first");
@@ -121,7 +121,9 @@ Reach.requireThisBuild(transport, survivors.silent());
                 Stream.concat(nodes.stream(), survivors.silent().stream()).toList(),
                 joined);
         long lastRun = NUMBERS_SKIPPED
-                + found.runs().stream().mapToLong(run -> run.listing().number()).reduce(Math.max(lastKnownRun, found.lastRun()), Math::max);
+                + found.runs().stream()
+                        .mapToLong(run -> run.listing().number())
+                        .reduce(Math.max(lastKnownRun, found.lastRun()), Math::max);
         commit(nodes, new Request.SkipRuns(lastRun));
         for (FoundRun run : found.runs()) {
             restore(nodes, run.listing());

@@ -32,7 +32,8 @@ import java.util.stream.Collectors;
  * @param lastRun the highest number that any disk knows to have been given out or skipped
  * @param unreadable the files that could not be read whole, each with its node
  */
-public record Survivors(Map<Address, Era> eras, List<Address> silent, List<FoundRun> runs, long lastRun, List<String> unreadable) {
+public record Survivors(
+        Map<Address, Era> eras, List<Address> silent, List<FoundRun> runs, long lastRun, List<String> unreadable) {
     private static final int AT_ONCE = 32;
     private static final Duration READING_TIMEOUT = Duration.ofMinutes(2);
 
@@ -65,8 +66,11 @@ public record Survivors(Map<Address, Era> eras, List<Address> silent, List<Found
             });
         }
         unreadable.addAll(readBack(calls, inventories, findings));
-        long lastRun = inventories.values().stream().mapToLong(inventory -> inventory.contents().lastRun()).max().orElse(0);
-return new Survivors(eras, silent, findings.runs(), lastRun, unreadable);
+        long lastRun = inventories.values().stream()
+                .mapToLong(inventory -> inventory.contents().lastRun())
+                .max()
+                .orElse(0);
+        return new Survivors(eras, silent, findings.runs(), lastRun, unreadable);
     }
 
     /** Takes the copies that are corrupt or can't be read out of the findings, and names the disks that did not say. */

@@ -17,9 +17,9 @@ record Hello(String cluster, String jdk, String build, Lane lane, Peer peer, Era
     static final int MAX_BYTES = 1024;
 
     /** Begins the objection of a node of the same cluster. Other builds send it too, so it must not change. */
-static final String OTHER_BUILD = "it runs ";
+    static final String OTHER_BUILD = "it runs ";
 
-private static final String CLIENT = "client";
+    private static final String CLIENT = "client";
 
     static Hello of(ClusterConfig config, Lane lane, Peer self) {
         return new Hello(config.id(), Build.JDK, Build.IDEM, lane, self, config.era());

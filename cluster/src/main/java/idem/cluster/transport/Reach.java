@@ -1,12 +1,12 @@
 package idem.cluster.transport;
 
-import java.util.concurrent.CompletableFuture;
 import idem.cluster.time.Timeouts;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
@@ -59,7 +59,8 @@ public final class Reach {
         List<CompletableFuture<String>> objections = nodes.stream()
                 .map(node -> transport
                         .request(node, Service.PING, new byte[0], Timeouts.SLOW_ANSWER)
-                        .handle((_, failure) -> failure instanceof TurnedAwayException ? String.valueOf(failure.getMessage()) : ""))
+                        .handle((_, failure) ->
+                                failure instanceof TurnedAwayException ? String.valueOf(failure.getMessage()) : ""))
                 .toList();
         for (CompletableFuture<String> objection : objections) {
             if (objection.join().contains(": " + Hello.OTHER_BUILD)) {

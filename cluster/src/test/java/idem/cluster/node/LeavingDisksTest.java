@@ -1,6 +1,5 @@
 package idem.cluster.node;
 
-import java.util.concurrent.TimeUnit;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import idem.cluster.index.ResultIndex;
@@ -26,6 +25,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicReference;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -75,7 +75,8 @@ class LeavingDisksTest {
         }
     }
 
-    @Test void resultsLeaveADiskThatIsNotYetOnRecordAsTheirHolder() throws IOException {
+    @Test
+    void resultsLeaveADiskThatIsNotYetOnRecordAsTheirHolder() throws IOException {
         try (var cluster = new InProcessCluster(root, 3)) {
             Address returned = cluster.newAddress();
             Node.format(cluster.config, returned, cluster.data(returned));

@@ -1,16 +1,16 @@
 package idem.cluster.transport;
 
-import java.net.InetAddress;
-import java.io.OutputStream;
-import java.net.ServerSocket;
-import idem.cluster.recovery.Recovery;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import idem.cluster.recovery.Recovery;
 import idem.cluster.transport.Ends.End;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import java.io.IOException;
+import java.io.OutputStream;
+import java.net.InetAddress;
+import java.net.ServerSocket;
 import java.net.Socket;
 import java.net.SocketException;
 import java.nio.ByteBuffer;
@@ -131,7 +131,8 @@ class AdmissionTest {
         ClusterConfig config = ClusterConfig.onLoopback(FreePorts.onLoopback(1));
         Hello ours = Hello.of(config, Lane.BULK, new Peer(null, 1));
         Hello theirs = new Hello(ours.cluster(), ours.jdk(), "0.0.1", Lane.BULK, ours.peer(), ours.era());
-        byte[] objection = bytesOf(Frame.ofHandshake(Frame.Kind.TURNED_AWAY, Objects.requireNonNull(theirs.objectionTo(ours))));
+        byte[] objection =
+                bytesOf(Frame.ofHandshake(Frame.Kind.TURNED_AWAY, Objects.requireNonNull(theirs.objectionTo(ours))));
         try (var node = new ServerSocket(config.founders().getFirst().port(), 8, InetAddress.getLoopbackAddress())) {
             Thread.ofPlatform().daemon().start(() -> {
                 while (!node.isClosed()) {

@@ -448,7 +448,7 @@ public final class Coordinator {
     private void save(int node, Report.Published published) {
         var command = new RunCommand.Save(
                 published.shard(), published.incarnation(), published.results(), published.traces());
-var _ = propose.apply(command).whenComplete((_, failure) -> {
+        var _ = propose.apply(command).whenComplete((_, failure) -> {
             List<BlobRef> lacking = TooFewCopiesException.blobsOf(failure);
             if (failure == null) {
                 synchronized (this) {

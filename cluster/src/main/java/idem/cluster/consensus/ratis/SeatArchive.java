@@ -75,7 +75,8 @@ public record SeatArchive(List<RunListing> runs, List<Address> nodes, long lastR
                         .filter(node -> !node.standing().isRetired())
                         .map(NodeRecord::address)
                         .toList(),
-                replay.ledger.lastRun(), replay.unreadable);
+                replay.ledger.lastRun(),
+                replay.unreadable);
     }
 
     /**
