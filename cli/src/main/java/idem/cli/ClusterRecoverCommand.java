@@ -66,8 +66,8 @@ final class ClusterRecoverCommand extends Subcommand {
     private List<Address> nodesToAsk(ClusterConfig config) throws IOException, InterruptedException {
         List<Address> nodes =
                 new ArrayList<>(others.stream().map(Address::parse).toList());
-        if (LocalCluster.hasBeenUp(cluster.folder())) {
-            nodes.addAll(LocalRoll.members(cluster.folder()));
+        nodes.addAll(new UnfinishedRecovery(cluster.folder()).nodes());
+if (LocalCluster.hasBeenUp(cluster.folder())) { nodes.addAll(LocalRoll.members(cluster.folder()));
             if (!dryRun) {
                 try (Transport transport = Transport.client(config)) {
                     Reach.requireThisBuild(transport, nodes);
@@ -95,7 +95,10 @@ final class ClusterRecoverCommand extends Subcommand {
 
     private int carryOut(Recovery recovery, ClusterConfig config, SubmissionLog submitted)
             throws IOException, InterruptedException {
-        Recovery.Report done = recovery.carryOut(submitted.lastNumber());
+        var unfinished = new UnfinishedRecovery(cluster.folder());
+unfinished.begin(recovery.survivors().nodes(), stderr());
+Recovery.Report done = recovery.carryOut(submitted.lastNumber());
+unfinished.end();
         ClusterStatus status = done.status();
         List<String> deeds = new ArrayList<>();
         for (RunStatus run : status.runs()) {

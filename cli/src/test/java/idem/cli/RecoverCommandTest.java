@@ -1,5 +1,9 @@
 package idem.cli;
 
+import java.io.PrintWriter;
+import java.io.StringWriter;
+import idem.cluster.transport.Address;
+import idem.cluster.transport.FreePorts;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import idem.cluster.local.Folders;
@@ -129,6 +133,16 @@ class RecoverCommandTest {
 
         assertThat(succeed("submit", "hello").err()).contains("hello is run 3");
         assertThat(invoke("results", 2).err()).contains("has no run 2", "it was submitted from here");
+    }
+
+    @Test
+    void aRecoveryAsksTheNodesThatAnUnfinishedOneHadBegunToMove() throws IOException {
+        succeed("cluster", "up", "--nodes", 1, "--heap", "256m", "--cores", 1);
+        Address moved = FreePorts.onLoopback(1).getFirst();
+        new UnfinishedRecovery(folder.resolve("cluster")).begin(List.of(moved), new PrintWriter(new StringWriter()));
+
+        assertThat(succeed("cluster", "recover").out()).contains("nodes that did not: " + moved);
+        assertThat(succeed("cluster", "recover", "--dry-run").out()).doesNotContain("nodes that did not");
     }
 
     private void forgetTheSecondRun() throws IOException {

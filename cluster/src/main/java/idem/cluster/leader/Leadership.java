@@ -182,6 +182,7 @@ public final class Leadership implements Catalogue {
     }
 
     private Reply status(Ledger ledger) {
+List<String> lacking = recovery.forgottenOn(ledger, _ -> true);
         return new Reply.Status(new ClusterStatus(
                 ledger.era(),
                 term.leader(),
@@ -190,6 +191,6 @@ public final class Leadership implements Catalogue {
                 seats.isSettled(ledger.roster()),
                 ledger.runs().stream().map(run -> runs.status(run, ledger)).toList(),
                 ledger.lastRun(),
-                recovery.forgottenOn(ledger, _ -> true)));
+                lacking.stream().filter(run -> ledger.runWithIdentity(run).isEmpty()).toList(), lacking.stream().filter(run -> ledger.runWithIdentity(run).isPresent()).toList()));
     }
 }

@@ -49,17 +49,16 @@ final class RunDesk {
             return CompletableFuture.completedFuture(
                     new Reply.NotYet("too few of the cluster's first nodes have joined to keep a program safe"));
         }
+        // A run that the ledger has stays accepted, whatever has become of its blobs.
+        if (term.ledger().runWithIdentity(submit.identity()).isPresent()) {
+            return accept(submit, List.of());
+        }
+        List<BlobRef> blobs = Stream.concat(submit.origin().blobs(), submit.state().lastingBlobs().stream()).filter(Origin::isKnown).toList();
         submissions.values().removeIf(CompletableFuture::isDone);
-        return submissions.computeIfAbsent(submit.identity(), _ -> accept(submit));
+        return submissions.computeIfAbsent(submit.identity(), _ -> accept(submit, blobs));
     }
 
-    /** A run that the ledger has stays accepted, whatever has become of its blobs. */
-    private CompletableFuture<Reply> accept(Request.Submit submit) {
-        List<BlobRef> blobs = term.ledger().runWithIdentity(submit.identity()).isPresent()
-                ? List.of()
-                : Stream.concat(submit.origin().blobs(), submit.state().lastingBlobs().stream())
-                        .filter(Origin::isKnown)
-                        .toList();
+    private CompletableFuture<Reply> accept(Request.Submit submit, List<BlobRef> blobs) {
         return custody.name(
                         blobs, () -> term.commit(new Entry.Submit(submit.identity(), submit.origin(), submit.state())))
                 .<Reply>thenApply(ledger -> new Reply.Submitted(

@@ -12,7 +12,8 @@ import java.util.List;
  * @param voters where the control group's seats are
  * @param settled whether every one of those seats is serving, with no change under way
  * @param lastRun the highest number that a run has had
- * @param forgotten the identities of runs of which some disk knows more than the control group does
+ * @param forgotten the identities of runs that some disk knows, and the control group does not
+ * @param behind the identities of runs that the control group knows, but with fewer results than a disk, or without their end
  */
 public record ClusterStatus(
         Era era,
@@ -22,7 +23,7 @@ public record ClusterStatus(
         boolean settled,
         List<RunStatus> runs,
         long lastRun,
-        List<String> forgotten) {
+        List<String> forgotten, List<String> behind) {
     public List<NodeRecord> live() {
         return nodes.stream().filter(NodeRecord::isLive).toList();
     }

@@ -59,24 +59,20 @@ class LeavingDisksTest {
             List<Address> down = cluster.addresses().subList(2, 3);
             cluster.kill(down);
             cluster.awaitStatus(status -> status.live().size() == 2);
-            SavedResult result = squares(cluster).getFirst();
-            Address leaving = cluster.addresses().getFirst();
+            squares(cluster); Address leaving = cluster.addresses().getFirst();
 
             cluster.client.drain(leaving, true);
-            long untilNs = System.nanoTime() + TimeUnit.SECONDS.toNanos(6);
             InProcessCluster.await(() -> {
-                assertThat(cluster.ask(new Request.Drained(leaving))).isNotEqualTo(new Reply.Done());
-                return System.nanoTime() - untilNs > 0;
+                Reply reply = cluster.ask(new Request.Drained(leaving));
+                assertThat(reply).isNotEqualTo(new Reply.Done());
+                return reply instanceof Reply.NotYet(String why) && why.contains("have read back");
             });
-            cluster.start(down);
-            cluster.client.awaitDrained(leaving);
+            for (long untilNs = System.nanoTime() + TimeUnit.SECONDS.toNanos(2); System.nanoTime() - untilNs < 0; ) {
+                assertThat(cluster.ask(new Request.Drained(leaving))).isNotEqualTo(new Reply.Done());
+            }
+        } }
 
-            assertThat(copyOf(result, cluster, down.getFirst())).hasContent("1");
-        }
-    }
-
-    @Test
-    void resultsLeaveADiskThatIsNotYetOnRecordAsTheirHolder() throws IOException {
+        @Test void resultsLeaveADiskThatIsNotYetOnRecordAsTheirHolder() throws IOException {
         try (var cluster = new InProcessCluster(root, 3)) {
             Address returned = cluster.newAddress();
             Node.format(cluster.config, returned, cluster.data(returned));

@@ -68,10 +68,10 @@ class TrueRecoveryTest {
                     .keep(List.of(new RunListing(run, identity, null, cancelled, results, List.of())));
             cluster.start(List.of(survivor));
 
-            cluster.awaitStatus(status -> status.forgotten().equals(List.of(identity)));
+            cluster.awaitStatus(status -> status.behind().equals(List.of(identity)));
             ClusterStatus recovered = recover(cluster).status();
 
-            assertThat(recovered.forgotten()).isEmpty();
+            assertThat(recovered.behind()).isEmpty();
             assertThat(recovered.runs().getFirst().phase()).isEqualTo(Phase.CANCELLED);
             assertThat(cluster.client.results(run))
                     .extracting(SavedResult::name)
