@@ -67,7 +67,8 @@ final class ClusterRecoverCommand extends Subcommand {
         List<Address> nodes =
                 new ArrayList<>(others.stream().map(Address::parse).toList());
         nodes.addAll(new UnfinishedRecovery(cluster.folder()).nodes());
-if (LocalCluster.hasBeenUp(cluster.folder())) { nodes.addAll(LocalRoll.members(cluster.folder()));
+        if (LocalCluster.hasBeenUp(cluster.folder())) {
+            nodes.addAll(LocalRoll.members(cluster.folder()));
             if (!dryRun) {
                 try (Transport transport = Transport.client(config)) {
                     Reach.requireThisBuild(transport, nodes);
@@ -96,9 +97,9 @@ if (LocalCluster.hasBeenUp(cluster.folder())) { nodes.addAll(LocalRoll.members(c
     private int carryOut(Recovery recovery, ClusterConfig config, SubmissionLog submitted)
             throws IOException, InterruptedException {
         var unfinished = new UnfinishedRecovery(cluster.folder());
-unfinished.begin(recovery.survivors().nodes(), stderr());
-Recovery.Report done = recovery.carryOut(submitted.lastNumber());
-unfinished.end();
+        unfinished.begin(recovery.survivors().nodes(), stderr());
+        Recovery.Report done = recovery.carryOut(submitted.lastNumber());
+        unfinished.end();
         ClusterStatus status = done.status();
         List<String> deeds = new ArrayList<>();
         for (RunStatus run : status.runs()) {

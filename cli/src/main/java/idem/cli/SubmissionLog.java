@@ -79,9 +79,12 @@ final class SubmissionLog {
                     ? cluster.forgotten().getFirst()
                     : "run " + logged.getFirst().number();
             err.println("warning: the cluster has forgotten " + count + " of its runs, such as " + such
-                    + "; if disks were restored from a backup, run `idem cluster recover`"); }
+                    + "; if disks were restored from a backup, run `idem cluster recover`");
+        }
         if (!cluster.behind().isEmpty()) {
-            err.println("warning: a disk knows of results or an end that the cluster has forgotten, in " + cluster.behind().size() + " of its runs, such as " + cluster.behind().getFirst() + "; run `idem cluster recover`");
+            err.println("warning: a disk knows of results or an end that the cluster has forgotten, in "
+                    + cluster.behind().size() + " of its runs, such as "
+                    + cluster.behind().getFirst() + "; run `idem cluster recover`");
         }
     }
 

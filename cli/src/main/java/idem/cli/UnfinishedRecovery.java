@@ -1,13 +1,14 @@
 package idem.cli;
 
-import java.nio.file.StandardCopyOption;
-import java.nio.file.Files;
-import java.util.stream.Stream;
-import java.io.IOException;
 import idem.cluster.transport.Address;
+import java.io.IOException;
 import java.io.PrintWriter;
-import java.util.List;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.util.List;
+import java.util.stream.Stream;
+
 /**
  * The nodes that a recovery has begun to move, as the file {@code recovering} in the cluster's folder notes them until it
  * has ended. A node that has entered the new era no longer knows the others, so it could not name them to a second try.
@@ -20,17 +21,25 @@ final class UnfinishedRecovery {
     }
 
     List<Address> nodes() throws IOException {
-        return Files.exists(file) ? Files.readAllLines(file).stream().map(Address::parse).toList() : List.of();
+        return Files.exists(file)
+                ? Files.readAllLines(file).stream().map(Address::parse).toList()
+                : List.of();
     }
 
     /** A folder that can't be written is no reason not to recover. */
     void begin(List<Address> nodes, PrintWriter err) {
         try {
             Path draft = file.resolveSibling("recovering.draft");
-            Files.write(draft, Stream.concat(nodes().stream(), nodes.stream()).distinct().map(Address::toString).toList());
+            Files.write(
+                    draft,
+                    Stream.concat(nodes().stream(), nodes.stream())
+                            .distinct()
+                            .map(Address::toString)
+                            .toList());
             Files.move(draft, file, StandardCopyOption.ATOMIC_MOVE);
         } catch (IOException e) {
-            err.println("warning: " + file + " can't be written; if this is interrupted, name these nodes next time: " + nodes);
+            err.println("warning: " + file + " can't be written; if this is interrupted, name these nodes next time: "
+                    + nodes);
         }
     }
 

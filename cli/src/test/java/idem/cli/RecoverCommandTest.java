@@ -1,14 +1,14 @@
 package idem.cli;
 
-import java.io.PrintWriter;
-import java.io.StringWriter;
-import idem.cluster.transport.Address;
-import idem.cluster.transport.FreePorts;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import idem.cluster.local.Folders;
 import idem.cluster.store.Sha256;
+import idem.cluster.transport.Address;
+import idem.cluster.transport.FreePorts;
 import java.io.IOException;
+import java.io.PrintWriter;
+import java.io.StringWriter;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Comparator;

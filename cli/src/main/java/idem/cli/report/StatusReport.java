@@ -59,7 +59,8 @@ public record StatusReport(Inspection inspection, List<RunStatus> runs, Map<Long
         return new Json()
                 .put("leader", inspection.status().leader().address())
                 .put("settled", inspection.status().settled())
-                .put("forgotten_runs", inspection.status().forgotten()).put("partly_forgotten_runs", inspection.status().behind())
+                .put("forgotten_runs", inspection.status().forgotten())
+                .put("partly_forgotten_runs", inspection.status().behind())
                 .put("nodes", nodes().map(NodeReport::json).toList())
                 .put("runs", runs.stream().map(this::jsonInDetail).toList());
     }

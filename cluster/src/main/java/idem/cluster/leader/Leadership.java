@@ -182,7 +182,7 @@ public final class Leadership implements Catalogue {
     }
 
     private Reply status(Ledger ledger) {
-List<String> lacking = recovery.forgottenOn(ledger, _ -> true);
+        List<String> lacking = recovery.forgottenOn(ledger, _ -> true);
         return new Reply.Status(new ClusterStatus(
                 ledger.era(),
                 term.leader(),
@@ -191,6 +191,11 @@ List<String> lacking = recovery.forgottenOn(ledger, _ -> true);
                 seats.isSettled(ledger.roster()),
                 ledger.runs().stream().map(run -> runs.status(run, ledger)).toList(),
                 ledger.lastRun(),
-                lacking.stream().filter(run -> ledger.runWithIdentity(run).isEmpty()).toList(), lacking.stream().filter(run -> ledger.runWithIdentity(run).isPresent()).toList()));
+                lacking.stream()
+                        .filter(run -> ledger.runWithIdentity(run).isEmpty())
+                        .toList(),
+                lacking.stream()
+                        .filter(run -> ledger.runWithIdentity(run).isPresent())
+                        .toList()));
     }
 }

@@ -53,7 +53,9 @@ final class RunDesk {
         if (term.ledger().runWithIdentity(submit.identity()).isPresent()) {
             return accept(submit, List.of());
         }
-        List<BlobRef> blobs = Stream.concat(submit.origin().blobs(), submit.state().lastingBlobs().stream()).filter(Origin::isKnown).toList();
+        List<BlobRef> blobs = Stream.concat(submit.origin().blobs(), submit.state().lastingBlobs().stream())
+                .filter(Origin::isKnown)
+                .toList();
         submissions.values().removeIf(CompletableFuture::isDone);
         return submissions.computeIfAbsent(submit.identity(), _ -> accept(submit, blobs));
     }

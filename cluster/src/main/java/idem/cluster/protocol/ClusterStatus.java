@@ -23,7 +23,8 @@ public record ClusterStatus(
         boolean settled,
         List<RunStatus> runs,
         long lastRun,
-        List<String> forgotten, List<String> behind) {
+        List<String> forgotten,
+        List<String> behind) {
     public List<NodeRecord> live() {
         return nodes.stream().filter(NodeRecord::isLive).toList();
     }

@@ -59,7 +59,8 @@ class LeavingDisksTest {
             List<Address> down = cluster.addresses().subList(2, 3);
             cluster.kill(down);
             cluster.awaitStatus(status -> status.live().size() == 2);
-            squares(cluster); Address leaving = cluster.addresses().getFirst();
+            squares(cluster);
+            Address leaving = cluster.addresses().getFirst();
 
             cluster.client.drain(leaving, true);
             InProcessCluster.await(() -> {
@@ -70,9 +71,11 @@ class LeavingDisksTest {
             for (long untilNs = System.nanoTime() + TimeUnit.SECONDS.toNanos(2); System.nanoTime() - untilNs < 0; ) {
                 assertThat(cluster.ask(new Request.Drained(leaving))).isNotEqualTo(new Reply.Done());
             }
-        } }
+        }
+    }
 
-        @Test void resultsLeaveADiskThatIsNotYetOnRecordAsTheirHolder() throws IOException {
+    @Test
+    void resultsLeaveADiskThatIsNotYetOnRecordAsTheirHolder() throws IOException {
         try (var cluster = new InProcessCluster(root, 3)) {
             Address returned = cluster.newAddress();
             Node.format(cluster.config, returned, cluster.data(returned));
