@@ -13,6 +13,7 @@ import idem.cluster.transport.ClusterConfig;
 import idem.cluster.transport.Reach;
 import idem.cluster.transport.Transport;
 import idem.cluster.transport.TurnedAwayException;
+import idem.cluster.transport.Era;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -70,7 +71,7 @@ final class ClusterRecoverCommand extends Subcommand {
         if (LocalCluster.hasBeenUp(cluster.folder())) {
             nodes.addAll(LocalRoll.members(cluster.folder()));
             if (!dryRun) {
-                try (Transport transport = Transport.client(config)) {
+                try (Transport transport = Transport.client(config.in(Era.FIRST))) {
                     Reach.requireThisBuild(transport, nodes);
                 }
                 var options = new LocalOptions();
@@ -115,6 +116,7 @@ final class ClusterRecoverCommand extends Subcommand {
                 + " (voters: " + status.voters().size() + ", runs: "
                 + status.runs().size() + "); the next run is number "
                 + (status.lastRun() + 1));
+        noteEra(config, status.era());
         // A local cluster finds each node's folder by its place among the founders.
         if (!LocalCluster.hasBeenUp(cluster.folder())
                 && Collections.disjoint(config.founders(), done.found().nodes())) {
@@ -132,6 +134,17 @@ final class ClusterRecoverCommand extends Subcommand {
                                 .toList()),
                 recovery,
                 deeds);
+    }
+
+    private void noteEra(ClusterConfig config, Era era) {
+        try {
+            if (era.isAfter(config.era())) {
+                ClusterConfig.enter(cluster.folder(), era);
+            }
+        } catch (IOException e) {
+            stderr().println("warning: could not note the recovery in " + cluster.folder() + "; add the line era=" + era
+                    + " to its cluster.properties");
+        }
     }
 
     private int print(RecoveryReport report, Recovery recovery, List<String> deeds) {

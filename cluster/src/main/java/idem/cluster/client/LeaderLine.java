@@ -13,12 +13,15 @@ import idem.cluster.transport.Address;
 import idem.cluster.transport.ClusterConfig;
 import idem.cluster.transport.Era;
 import java.time.Duration;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Puts requests to whichever node leads, through failovers, until its patience runs out. It is thread-safe. */
@@ -35,6 +38,9 @@ final class LeaderLine {
     private final Directory directory = new Directory(this::askLater);
     private final LeaderSearch search;
     private volatile @Nullable Leader leader;
+    private volatile Consumer<String> onOverdue = why -> {
+        throw new ClusterException(why);
+    };
     private volatile Consumer<ClusterStatus> onStatus = _ -> {};
     private Era era = Era.FIRST;
 
@@ -65,20 +71,39 @@ final class LeaderLine {
         return status;
     }
 
+    void whenOverdue(Consumer<String> action) {
+        onOverdue = action;
+    }
+
+    /** Gives up by throwing, or returns if the wait is to begin again. */
+    void overdue(String why) {
+        onOverdue.accept(why);
+    }
+
     <R extends Reply> R ask(Request.ForLeader request, Class<R> expected) {
-        long deadlineNs = System.nanoTime() + patience.toNanos();
+        Reply reply = answerTo(request, expected);
+        if (reply instanceof Reply.Refused refused) {
+            throw new ClusterException(refused.why());
+        }
+        return expected.cast(reply);
+    }
+
+    /** Returns the expected reply or a refusal, so it throws only if it is unknown what became of the request. */
+    Reply answerTo(Request.ForLeader request, Class<? extends Reply> expected) {
+        AwakeDeadline deadline = new AwakeDeadline(patience);
         Duration held = Duration.ofMillis(request instanceof Request.Watch watch ? watch.waitMillis() : 0);
         while (true) {
-            Reply reply = attempt(request, held);
+            Reply reply = attempt(request, held, deadline);
             if (expected.isInstance(reply)) {
                 search.succeeded();
-                return expected.cast(reply);
+                return reply;
             }
-            if (reply instanceof Reply.Refused refused) {
-                throw new ClusterException(refused.why());
+            if (reply instanceof Reply.Refused) {
+                return reply;
             }
-            if (System.nanoTime() - deadlineNs > 0) {
-                throw new ClusterException(reply instanceof Reply.NotYet notYet ? stillNot(notYet) : noLeader());
+            if (deadline.hasPassed()) {
+                overdue(reply instanceof Reply.NotYet notYet ? stillNot(notYet) : noLeader());
+                deadline.restart();
             }
             if (!(reply instanceof Reply.NotYet)) {
                 leader = reply instanceof Reply.Redirect redirect ? redirect.leader() : null;
@@ -114,7 +139,7 @@ final class LeaderLine {
         directory.update(status.nodes());
     }
 
-    private Reply attempt(Request request, Duration held) {
+    private Reply attempt(Request request, Duration held, AwakeDeadline deadline) {
         Leader target = leader;
         if (target == null) {
             target = search.find().join().orElse(null);
@@ -127,6 +152,7 @@ final class LeaderLine {
                 .exceptionally(_ -> SILENCE);
         // A leader that is paused or cut off has a successor well before the request times out.
         for (Duration wait = held.plus(OVERDUE); !isDoneWithin(wait, reply); wait = OVERDUE) {
+            deadline.advance();
             long term = target.term();
             var _ = search.find()
                     .thenAccept(found -> found.filter(other -> other.term() > term)
@@ -150,14 +176,23 @@ final class LeaderLine {
     }
 
     private String noLeader() {
-        List<CompletableFuture<String>> probes = config.founders().stream()
+        Map<Address, CompletableFuture<Reply>> probes = new LinkedHashMap<>();
+        config.founders().stream()
                 .limit(MOST_NAMED)
-                .map(node -> calls.send(node, new Request.WhoLeads(), Timeouts.ANSWER)
-                        .handle((_, failure) -> failure == null ? node + " is up" : trouble(node, failure)))
-                .toList();
-        return "no leader answered in " + patience.toSeconds() + " s ("
-                + probes.stream().map(CompletableFuture::join).collect(Collectors.joining(", "))
-                + "); most voters must be up and in touch, or all of them at a cluster's first start;"
+                .forEach(node -> probes.put(node, calls.send(node, new Request.WhyNoLeader(), Timeouts.ANSWER)));
+        String nodes = probes.entrySet().stream()
+                .map(probe -> probe.getValue()
+                        .handle((_, failure) ->
+                                failure == null ? probe.getKey() + " is up" : trouble(probe.getKey(), failure))
+                        .join())
+                .collect(Collectors.joining(", "));
+        String awaited = probes.values().stream()
+                .map(probe -> probe.exceptionally(_ -> SILENCE).join())
+                .flatMap(reply -> reply instanceof Reply.NotYet(String why) ? Stream.of("; " + why) : Stream.empty())
+                .findFirst()
+                .orElse("");
+        return "no leader answered in " + patience.toSeconds() + " s (" + nodes + ")" + awaited
+                + "; most voters must be up and in touch, or all of them at a cluster's first start;"
                 + " only if some are lost for good, see `idem cluster recover`";
     }
 

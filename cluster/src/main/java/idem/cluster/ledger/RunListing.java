@@ -35,16 +35,21 @@ public record RunListing(
 
     /** How a run stopped, and how many {@code results} it had saved by then. */
     public record Stop(Phase phase, @Nullable BlobRef outcome, String error, int results) {
-        /** A run that has finished has no error, which leaves room for this mark in indexes of any age. */
-        private static final String UNCONFIRMED = "unconfirmed";
+        /** Comes before the error. It is no field of its own, so that indexes of any age have one encoding. */
+        private static final String UNCONFIRMED = "\0unconfirmed\0";
 
-        /** Of a run that had saved all its results, though the entry that says so may not have been committed. */
-        public static Stop finishing(@Nullable BlobRef outcome, int results) {
-            return new Stop(Phase.FINISHED, outcome, UNCONFIRMED, results);
+        /** Returns this end as one whose entry may not have been committed. */
+        public Stop unconfirmed() {
+            return new Stop(phase, outcome, UNCONFIRMED + why(), results);
         }
 
         public boolean isConfirmed() {
-            return phase != Phase.FINISHED || !error.equals(UNCONFIRMED);
+            return !error.startsWith(UNCONFIRMED);
+        }
+
+        /** Returns the run's own error, which may be empty. */
+        public String why() {
+            return isConfirmed() ? error : error.substring(UNCONFIRMED.length());
         }
     }
 

@@ -39,7 +39,7 @@ public record RunRecord(
                         stop.phase(),
                         List.copyOf(byName.values()),
                         stop.outcome(),
-                        stop.isConfirmed() ? stop.error() : ""),
+                        stop.why()),
                 listing.wholeStop().isEmpty(),
                 listing.unconfirmed().stream().map(SavedResult::name).collect(Collectors.toSet()));
     }

@@ -4,11 +4,19 @@ import idem.engine.checkpoint.NewLayers;
 import idem.engine.ports.BlobRef;
 import idem.engine.trace.ResultTrace;
 import idem.engine.wire.Excerpts;
+import idem.verifier.outcome.Outcome;
 import java.util.Comparator;
 import java.util.List;
 
 /** An entry in the control group's log. One that names an epoch has no effect in any other, so repeats are harmless. */
 public sealed interface RunCommand {
+    /** Ends a run with an outcome that has been stored as {@code blob}. */
+    static RunCommand finish(Outcome outcome, BlobRef blob) {
+        return outcome.succeeded()
+                ? new Finish(blob)
+                : new FinishInTrouble(blob, outcome.report().getFirst());
+    }
+
     /** Gives shards new owners. */
     record Reassign(int epoch, List<Move> moves) implements RunCommand {
         public long count(Cause cause) {
@@ -47,6 +55,15 @@ public sealed interface RunCommand {
     }
 
     record Cancel() implements RunCommand {}
+
+    /** Ends a run whose outcome is not a success. {@code trouble} is the first line of its report. */
+    record FinishInTrouble(BlobRef outcome, String trouble) implements RunCommand {
+        private static final int MOST_CHARS = 500;
+
+        public FinishInTrouble {
+            trouble = Excerpts.of(trouble, MOST_CHARS);
+        }
+    }
 
     record Move(int shard, int node, Cause cause) {}
 

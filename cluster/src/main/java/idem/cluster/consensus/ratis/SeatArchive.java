@@ -71,12 +71,12 @@ public record SeatArchive(List<RunListing> runs, List<Address> nodes, long lastR
                 RunListing.byRun(Stream.concat(
                         committed.runs().stream().map(RunRecord::listing),
                         replay.ledger.runs().stream().map(SeatArchive::unlessUncommitted))),
-                replay.ledger.roster().disks().stream()
-                        .filter(node -> !node.standing().isRetired())
-                        .map(NodeRecord::address)
-                        .toList(),
-                replay.ledger.lastRun(),
-                replay.unreadable);
+                Stream.concat(
+                                replay.ledger.roster().disks().stream()
+                                        .filter(node -> !node.standing().isRetired())
+                                        .map(NodeRecord::address),
+                                replay.ledger.roster().missed().stream())
+                        .toList(), replay.ledger.lastRun(), replay.unreadable);
     }
 
     /**
@@ -89,8 +89,7 @@ public record SeatArchive(List<RunListing> runs, List<Address> nodes, long lastR
         if (run.state().phase() != Phase.FINISHED) {
             return new RunListing(number, run.identity(), listing.origin(), null, List.of(), listing.results());
         }
-        var stop = RunListing.Stop.finishing(
-                run.state().outcome(), listing.results().size());
+        RunListing.Stop stop = Objects.requireNonNull(listing.stop()).unconfirmed();
         return new RunListing(
                 number, run.identity(), listing.origin(), stop, listing.confirmed(), listing.unconfirmed());
     }
