@@ -27,9 +27,6 @@ import idem.verifier.outcome.Outcome;
 import idem.verifier.program.CheckedProgram;
 import java.io.IOException;
 import java.time.Duration;
-import java.util.ArrayList;
-import java.util.Collections;
-import java.util.IdentityHashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -380,7 +377,7 @@ public final class ClusterClient implements AutoCloseable {
         AwakeDeadline deadline = new AwakeDeadline(limit);
         try {
             while (true) {
-meanwhile.run();
+                meanwhile.run();
                 try {
                     return transfer.get(REFRESH.toMillis(), TimeUnit.MILLISECONDS);
                 } catch (TimeoutException slow) {

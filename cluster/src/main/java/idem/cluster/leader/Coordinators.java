@@ -232,7 +232,7 @@ final class Coordinators {
             case RunCommand.Save save ->
                 save.results().stream().map(SavedResult::blob).toList();
             case RunCommand.Finish finish -> List.of(finish.outcome());
-case RunCommand.FinishInTrouble finish -> List.of(finish.outcome());
+            case RunCommand.FinishInTrouble finish -> List.of(finish.outcome());
             default -> List.of();
         };
         return blobs.isEmpty()

@@ -35,11 +35,7 @@ public record RunRecord(
                 id,
                 listing.identity(),
                 Objects.requireNonNullElse(listing.origin(), Origin.UNKNOWN),
-                RunState.stopped(
-                        stop.phase(),
-                        List.copyOf(byName.values()),
-                        stop.outcome(),
-                        stop.why()),
+                RunState.stopped(stop.phase(), List.copyOf(byName.values()), stop.outcome(), stop.why()),
                 listing.wholeStop().isEmpty(),
                 listing.unconfirmed().stream().map(SavedResult::name).collect(Collectors.toSet()));
     }

@@ -145,7 +145,8 @@ final class ControlLoop implements AutoCloseable {
         if (term >= 0 && voter.seating().seats().contains(voter.seat())) {
             Leadership begun = new Leadership(
                     new Leader(term, address),
-                    voter, disk,
+                    voter,
+                    disk,
                     calls,
                     ports,
                     membership.get(),

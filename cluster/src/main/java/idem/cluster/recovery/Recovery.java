@@ -129,7 +129,7 @@ public final class Recovery implements AutoCloseable {
                 + found.runs().stream()
                         .mapToLong(run -> run.listing().number())
                         .reduce(Math.max(lastKnownRun, found.lastRun()), Math::max);
-commit(nodes, new Request.Unanswered(found.silent()));
+        commit(nodes, new Request.Unanswered(found.silent()));
         commit(nodes, new Request.SkipRuns(lastRun));
         for (FoundRun run : found.runs()) {
             restore(nodes, run.listing());

@@ -62,7 +62,7 @@ public final class MirroredFile {
             }
         }
         return record;
-}
+    }
 
     public static void delete(Path file) throws IOException {
         Files.deleteIfExists(file);

@@ -76,7 +76,9 @@ public record SeatArchive(List<RunListing> runs, List<Address> nodes, long lastR
                                         .filter(node -> !node.standing().isRetired())
                                         .map(NodeRecord::address),
                                 replay.ledger.roster().missed().stream())
-                        .toList(), replay.ledger.lastRun(), replay.unreadable);
+                        .toList(),
+                replay.ledger.lastRun(),
+                replay.unreadable);
     }
 
     /**
