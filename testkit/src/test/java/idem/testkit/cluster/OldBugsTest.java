@@ -48,7 +48,7 @@ class OldBugsTest {
 
     @Test
     void aDrainThatTrustsTheRecordedHolders() throws Exception {
-        assertShown("drainAfterAHolderLostItsCopies", "one copy", always(CLUSTER + "leader/NodeDesk", "wasSeen"));
+        assertShown("drainAfterAHolderLostItsCopies", "one copy", always(CLUSTER + "leader/DrainAudit", "wasReadBack"));
     }
 
     @Test
