@@ -10,6 +10,6 @@ one node that stayed.
 **Fix.** It follows from all the machines that are neither draining nor retired. When one of them returns, the leaving disk is
 surveyed again, for what was saved meanwhile.
 
-**Test.** `LeavingDisksTest.aDrainWaitsForAMachineThatStaysAndIsDown`.
+**Test.** `LeavingDisksTest.aDrainWaitsForAMachineThatStaysAndIsDown`, which fails without the fix.
 
 **Cost.** Such a drain waits until the other machine is back, is replaced or is removed.

@@ -17,3 +17,27 @@ results. Neither needs a new field, so the index keeps its encoding.
 
 **Cost.** A run that was accepted, but was never placed and reached no index, gets a new number in a recovery. It has saved
 nothing. A submission that was never accepted may still be listed, as a failed run with a new number.
+
+**The script.** The review's script can no longer set its scene, and can't tell: a leader that is cut off now logs no submission, since no
+holder answers it. A leader can still lose its followers just after the holders have answered. So a copy of the script uses a
+scratch build in which only that question is left out:
+
+```diff
+24a25,38
+> def without_asking_holders():
+>     """A leader that is cut off now logs no submission, since no holder answers it. This scratch build logs it unasked."""
+>     jdk, lib, source = sh("scripts/find-jdk").strip(), f"{TMP}/idem/cli/target/lib", "cluster/src/main/java/idem/cluster/leader/RunDesk.java"
+>     shutil.copytree("cli/target/lib", lib, ignore=shutil.ignore_patterns("*.aot"))
+>     os.mkdir(f"{TMP}/idem/scripts")
+>     [shutil.copy(file, f"{TMP}/idem/{file}") for file in ("idem", "scripts/find-jdk")]
+>     before, after = open(source).read().split("Origin::isKnown")
+>     open(f"{TMP}/RunDesk.java", "w").write(before + "_ -> false" + after)
+>     jars = glob.glob(lib + "/*.jar") + glob.glob(os.path.expanduser("~/.m2/repository/org/jspecify/*/*/*.jar"))
+>     sh(jdk + "/bin/javac", "-proc:none", "-cp", ":".join(jars), "-d", f"{TMP}/patch", f"{TMP}/RunDesk.java")
+>     sh(jdk + "/bin/jar", "uf", *glob.glob(lib + "/idem-cluster-*.jar"), "-C", f"{TMP}/patch", ".")
+>     sys.modules["net"].IDEM = f"{TMP}/idem/idem"
+> 
+> 
+25a40
+>     without_asking_holders()
+```

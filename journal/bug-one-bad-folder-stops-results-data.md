@@ -9,6 +9,6 @@
 **Fix.** Blobs that can't be listed count as none, and a folder that can't be read at all is left out, each with a warning. The
 command fails only if no folder can be read. A recovery's inventory reads a disk in the same way.
 
-**Test.** `OtherFormatTest.foldersThatCannotBeReadKeepNobodyFromTheOthers`.
+**Test.** `OtherFormatTest.foldersThatCannotBeReadKeepNobodyFromTheOthers`, which fails without the fix.
 
 **Cost.** None.

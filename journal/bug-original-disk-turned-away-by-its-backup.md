@@ -11,6 +11,7 @@ it was turned away and told to take an empty folder. **It is still turned away;*
 disk with its index and its results, which a recovery then adds. The node does not do that by itself, since it would also have to
 give up its seat safely.
 
-**Test.** None for the part that is open.
+**Test.** `RecoverCommandTest.aDiskJoinsBesideItsOwnOlderBackup` is expected to fail.
+`aDiskThatItsBackupTurnsAwayBringsItsResultsAsANewOne` follows the advice, and gets the run back.
 
 **Cost.** None.

@@ -10,6 +10,6 @@ new build, and founded a second group beside them.
 **Fix.** A recovery stops with exit code 2 if any node of this cluster objects to its build or JDK. On a local cluster it asks
 before it starts any node. A node of another cluster at an old address still counts as silent.
 
-**Test.** `AdmissionTest.aRecoveryDoesNotTakeANodeOfAnotherBuildForLost`.
+**Test.** `AdmissionTest.aRecoveryDoesNotTakeANodeOfAnotherBuildForLost`, which fails without the fix.
 
 **Cost.** A node that neither answers nor refuses is waited for once or twice more, for up to ten seconds.

@@ -13,7 +13,18 @@ ledger is never behind either, so no healthy run is interrupted. The report list
 tells the leader how many confirmed results it knows of each run, from any history, and whether it knows the end (`Extent`), so
 `status` warns whenever a disk is ahead, also for a run that has stopped again with fewer results.
 
-**Test.** `TrueRecoveryTest.aRunThatWasRunningInTheBackupGetsItsLaterResultsAndItsEnd`. Another case there shows that a sound run
+**Test.** `TrueRecoveryTest.aRunThatWasRunningInTheBackupGetsItsLaterResultsAndItsEnd`, which fails without the fix.
+Another case there shows that a sound run
 is left to run.
 
 **Cost.** An index keeps its results' names in memory, and its requests are a few bytes a run longer. New messages.
+
+**The script.** The review's script waits for the restored cluster to serve, which it no longer does once it has met a disk that is ahead.
+A copy waits for that halt instead:
+
+```diff
+28c28
+< need(c.settled(6), "the restored cluster did not come up")
+---
+> need(until(120, lambda: any("control group has halted" in c.log(i) for i in range(6))), "the restored cluster did not halt")
+```

@@ -13,6 +13,6 @@ the copies that are not on record from round to round. A fetch of a blob with no
 result is back as soon as its disk has joined. A disk that has lost its identity is covered in the same way. Holders are still
 recorded one entry at a time.
 
-**Test.** `LeavingDisksTest.resultsLeaveADiskThatIsNotYetOnRecordAsTheirHolder`.
+**Test.** `LeavingDisksTest.resultsLeaveADiskThatIsNotYetOnRecordAsTheirHolder`, which fails without the fix.
 
 **Cost.** A drain waits for a new survey, which is up to about three seconds.

@@ -12,7 +12,7 @@ as long as the same process serves the disk. A corrupt copy is dropped by that r
 reads again, unless it carries on with a drain that had not ended. What is saved during a drain must be on machines that stay
 before it is recorded (`Custody`).
 
-**Test.** `LeavingDisksTest.aRottenCopyIsReplacedBeforeTheSoundOnesLeave`.
+**Test.** `LeavingDisksTest.aRottenCopyIsReplacedBeforeTheSoundOnesLeave`, which fails without the fix.
 
 **Cost.** A drain reads all that the leaving disk holds, on each other holder. While a node drains, a run waits if the machines
 that stay are up but have no room for its results.

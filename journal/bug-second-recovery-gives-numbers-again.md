@@ -10,6 +10,6 @@
 **Fix.** It skips from the highest number that any seat has given out or skipped. Each index keeps that number too, so it outlives
 the seats. A disk that saw neither the first recovery nor any later run still can't know of them.
 
-**Test.** `TrueRecoveryTest.aSecondRecoverySkipsTheNumbersThatTheFirstMayHaveGivenOut`.
+**Test.** `TrueRecoveryTest.aSecondRecoverySkipsTheNumbersThatTheFirstMayHaveGivenOut`, which fails without the fix.
 
 **Cost.** Every recovery now uses up a thousand numbers. An index has one more kind of record, in the old encoding.

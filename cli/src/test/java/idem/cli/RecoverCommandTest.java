@@ -1,11 +1,17 @@
 package idem.cli;
 
+import idem.cluster.node.NodeRunner;
+import java.util.concurrent.TimeUnit;
+import idem.cluster.transport.ClusterConfig;
+import idem.cluster.node.NodeSettings;
+import idem.cluster.client.ClusterClient;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import idem.cluster.local.Folders;
 import idem.cluster.store.Sha256;
 import idem.cluster.transport.Address;
 import idem.cluster.transport.FreePorts;
+import idem.testkit.bugs.OpenBug;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.StringWriter;
@@ -142,7 +148,48 @@ class RecoverCommandTest {
         new UnfinishedRecovery(folder.resolve("cluster")).begin(List.of(moved), new PrintWriter(new StringWriter()));
 
         assertThat(succeed("cluster", "recover").out()).contains("nodes that did not: " + moved);
-        assertThat(succeed("cluster", "recover", "--dry-run").out()).doesNotContain("nodes that did not");
+        assertThat(new UnfinishedRecovery(folder.resolve("cluster")).nodes()).isEmpty(); }
+
+    @Test
+    @OpenBug(name = "original-disk-turned-away-by-its-backup", symptom = "copies of one")
+    void aDiskJoinsBesideItsOwnOlderBackup() throws Exception {
+        try (NodeRunner original = startOn(runTheBackupInPlaceOfTheOriginal())) {
+            assertThat(original.refusal().completeOnTimeout("", 20, TimeUnit.SECONDS).join()).isEmpty();
+        }
+    }
+
+    @Test
+    void aDiskThatItsBackupTurnsAwayBringsItsResultsAsANewOne() throws Exception {
+        Path original = runTheBackupInPlaceOfTheOriginal();
+        Files.delete(original.resolve("identity"));
+        Files.delete(original.resolve("identity.mirror"));
+        Folders.delete(original.resolve("control"));
+
+        try (NodeRunner _ = startOn(original);
+                ClusterClient client = ClusterClient.connect(ClusterConfig.load(folder.resolve("cluster")))) {
+            client.awaitMembers(2);
+            succeed("cluster", "recover");
+            succeed("results", identityIn("later"), "--out", folder.resolve("again"));
+        }
+        assertThat(onlyFileIn("again")).hasSameBinaryContentAs(onlyFileIn("later"));
+    }
+
+    /** Returns the original, which alone has a run. */
+    private Path runTheBackupInPlaceOfTheOriginal() throws IOException {
+        succeed("cluster", "up", "--nodes", 1, "--heap", "256m", "--cores", 1);
+        succeed("cluster", "down");
+        Folders.copy(data(0), folder.resolve("backup"));
+        succeed("cluster", "up");
+        succeed("submit", "hello", "--out", folder.resolve("later"));
+        succeed("cluster", "down");
+        Folders.copy(data(0), folder.resolve("original"));
+        restoreTheBackup();
+        return folder.resolve("original");
+    }
+
+    private NodeRunner startOn(Path data) throws IOException {
+        ClusterConfig config = ClusterConfig.load(folder.resolve("cluster"));
+        return NodeRunner.start(new NodeSettings(config, FreePorts.onLoopback(1).getFirst(), "other", data, 1, false, false));
     }
 
     private void forgetTheSecondRun() throws IOException {
