@@ -2,11 +2,13 @@ package idem.cli;
 
 import idem.cluster.local.LocalRoll;
 import idem.cluster.node.DiskReader;
+import idem.cluster.protocol.DiskContents;
 import idem.cluster.recovery.Findings;
 import idem.cluster.recovery.FoundRun;
 import idem.cluster.transport.ClusterConfig;
 import idem.engine.ports.BlobRef;
 import java.io.IOException;
+import java.io.PrintWriter;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -33,11 +35,25 @@ final class DataFolders {
         }
     }
 
-    List<FoundRun> runs() throws IOException {
+    /** Warns of whatever can't be read, and fails only if no folder can. */
+    List<FoundRun> runs(PrintWriter err) throws IOException {
         Findings findings = new Findings();
+        List<IOException> failures = new ArrayList<>();
         for (int disk = 0; disk < disks.size(); disk++) {
-            findings.add(disk, disks.get(disk).contents());
+            try {
+                DiskContents contents = disks.get(disk).contents();
+                contents.unreadable()
+                        .forEach(what ->
+                                err.println("warning: could not read all of " + what + ", so it may know of more"));
+                findings.add(disk, contents);
+            } catch (IOException e) {
+                failures.add(e);
+            }
         }
+        if (failures.size() == disks.size()) {
+            throw failures.getFirst();
+        }
+        failures.forEach(failure -> err.println("warning: left out a folder: " + failure.getMessage()));
         return findings.runs();
     }
 

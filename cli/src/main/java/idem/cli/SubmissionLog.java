@@ -81,6 +81,11 @@ final class SubmissionLog {
             err.println("warning: the cluster has forgotten " + count + " of its runs, such as " + such
                     + "; if disks were restored from a backup, run `idem cluster recover`");
         }
+        if (!cluster.behind().isEmpty()) {
+            err.println("warning: a disk knows of results or an end that the cluster has forgotten, in "
+                    + cluster.behind().size() + " of its runs, such as "
+                    + cluster.behind().getFirst() + "; run `idem cluster recover`");
+        }
     }
 
     /** A folder that can't be written is no reason to fail a run. */

@@ -19,6 +19,7 @@ import org.jspecify.annotations.Nullable;
  * What is known of a run without the control group: some or all of its results, and perhaps how it began and ended.
  * Disks keep these, and a recovery merges them.
  *
+ * @param number {@link #NO_NUMBER} unless one is known to have been committed
  * @param stop null unless the run is known to have stopped
  * @param confirmed results that the control group is known to have recorded
  * @param unconfirmed results that the run published and stored, but that may never have been recorded
@@ -30,8 +31,27 @@ public record RunListing(
         @Nullable Stop stop,
         List<SavedResult> confirmed,
         List<SavedResult> unconfirmed) {
+    public static final long NO_NUMBER = 0;
+
     /** How a run stopped, and how many {@code results} it had saved by then. */
-    public record Stop(Phase phase, @Nullable BlobRef outcome, String error, int results) {}
+    public record Stop(Phase phase, @Nullable BlobRef outcome, String error, int results) {
+        /** Comes before the error. It is no field of its own, so that indexes of any age have one encoding. */
+        private static final String UNCONFIRMED = "\0unconfirmed\0";
+
+        /** Returns this end as one whose entry may not have been committed. */
+        public Stop unconfirmed() {
+            return new Stop(phase, outcome, UNCONFIRMED + why(), results);
+        }
+
+        public boolean isConfirmed() {
+            return !error.startsWith(UNCONFIRMED);
+        }
+
+        /** Returns the run's own error, which may be empty. */
+        public String why() {
+            return isConfirmed() ? error : error.substring(UNCONFIRMED.length());
+        }
+    }
 
     /** Returns one listing for each run. */
     public static List<RunListing> byRun(Stream<RunListing> listings) {
@@ -52,8 +72,9 @@ public record RunListing(
         Stop stop = parts.stream()
                 .map(RunListing::stop)
                 .filter(Objects::nonNull)
-                .max(Comparator.comparing((Stop one) -> one.phase() == Phase.FINISHED)
-                        .thenComparingInt(Stop::results))
+                .max(Comparator.comparingInt(Stop::results)
+                        .thenComparing(Stop::isConfirmed)
+                        .thenComparing(one -> one.phase() == Phase.FINISHED))
                 .orElse(null);
         boolean whole = stop != null && settled.size() >= stop.results();
         return new RunListing(
