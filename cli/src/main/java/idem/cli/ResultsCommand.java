@@ -94,7 +94,7 @@ final class ResultsCommand extends Subcommand {
     }
 
     private int readFrom(DataFolders folders) throws IOException {
-        List<FoundRun> runs = Setup.attempt(folders::runs);
+        List<FoundRun> runs = Setup.attempt(() -> folders.runs(stderr()));
         FoundRun found = run.find(runs);
         if (!run.isGiven() && runs.size() > 1) {
             runs.forEach(other -> stderr().println(RecoveryReport.line(other)));
@@ -136,13 +136,13 @@ final class ResultsCommand extends Subcommand {
     /** Older folders have a finished run's troubles only in its outcome. */
     private static String errorOf(RunListing listing, DataFolders folders) {
         return listing.wholeStop()
-                .flatMap(stop -> stop.error().isEmpty()
+                .flatMap(stop -> stop.why().isEmpty()
                         ? Optional.ofNullable(stop.outcome())
                                 .flatMap(folders::read)
                                 .map(StoredOutcome::decode)
                                 .filter(outcome -> !outcome.succeeded())
                                 .map(outcome -> outcome.report().getFirst())
-                        : Optional.of(stop.error()))
+                        : Optional.of(stop.why()))
                 .orElse("");
     }
 

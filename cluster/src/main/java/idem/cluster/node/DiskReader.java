@@ -7,10 +7,13 @@ import idem.cluster.protocol.DiskContents;
 import idem.cluster.store.LastingFiles;
 import idem.engine.ports.BlobRef;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.stream.Stream;
 
 /** Reads a data folder without locking or changing it, whether or not a node is running on it. */
@@ -28,17 +31,35 @@ public record DiskReader(Path root) {
             throw FolderFormat.refusal(root, format);
         }
         List<SeatArchive> seats = current ? SeatArchive.readAll(DataFolder.controlIn(root)) : List.of();
+        List<String> unreadable = new ArrayList<>();
+        seats.forEach(seat -> unreadable.addAll(seat.unreadable()));
         return new DiskContents(
                 RunListing.byRun(Stream.concat(
                         seats.stream().flatMap(seat -> seat.runs().stream()),
-                        ResultIndex.read(DataFolder.indexIn(root)))),
-                copies().hashes(),
-                seats.stream().flatMap(seat -> seat.nodes().stream()).distinct().toList());
+                        ResultIndex.read(DataFolder.indexIn(root), unreadable::add))),
+                hashes(unreadable),
+                seats.stream().flatMap(seat -> seat.nodes().stream()).distinct().toList(),
+                seats.stream().mapToLong(SeatArchive::lastRun).max().orElse(0),
+                unreadable);
+    }
+
+    /** Returns those of some hashes for which the folder has a copy with the right bytes. */
+    List<String> intact(List<String> hashes) {
+        return hashes.stream().filter(copies()::isIntact).toList();
     }
 
     /** Returns a blob's bytes, if the folder has a copy that matches its hash. */
     public Optional<byte[]> read(BlobRef blob) {
         return copies().read(blob.sha256());
+    }
+
+    private Set<String> hashes(List<String> unreadable) {
+        try {
+            return copies().hashes();
+        } catch (IOException | UncheckedIOException e) {
+            unreadable.add(DataFolder.blobsIn(root).toString());
+            return Set.of();
+        }
     }
 
     private LastingFiles copies() {

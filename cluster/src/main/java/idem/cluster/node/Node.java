@@ -6,6 +6,7 @@ import idem.cluster.consensus.ratis.PartnerFile;
 import idem.cluster.consensus.ratis.SeatFolders;
 import idem.cluster.index.ResultIndex;
 import idem.cluster.ledger.Applicant;
+import idem.cluster.node.Machine.Hosted;
 import idem.cluster.protocol.Calls;
 import idem.cluster.protocol.DiskContents;
 import idem.cluster.protocol.Reply;
@@ -157,7 +158,7 @@ public final class Node implements AutoCloseable {
                 member.hosts().map(hosts -> hosts.inspect(runs)).orElse(Map.of()));
     }
 
-    private Reply inventory() {
+    private Reply inventory(ResultIndex index) {
         try {
             DiskContents onDisk = new DiskReader(settings.data()).contents();
             List<Address> members = Stream.concat(
@@ -166,7 +167,12 @@ public final class Node implements AutoCloseable {
                     .toList();
             return new Reply.Inventory(
                     new Reply.Whereabouts(transport.era(), member.disk()),
-                    new DiskContents(onDisk.runs(), onDisk.copies(), members));
+                    new DiskContents(
+                            onDisk.runs(),
+                            onDisk.copies(),
+                            members,
+                            Math.max(onDisk.lastRun(), index.lastRun()),
+                            onDisk.unreadable()));
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
@@ -184,9 +190,10 @@ public final class Node implements AutoCloseable {
 
     private final class RealMachine implements Machine, LinkListener {
         private final SeatDisk seats;
-        private final ResultIndex index = new ResultIndex(DataFolder.indexIn(settings.data()));
+        private final ResultIndex index;
 
-        RealMachine(SeatDisk seats) {
+        RealMachine(SeatDisk seats) throws IOException {
+            index = data.openIndex();
             this.seats = seats;
         }
 
@@ -241,7 +248,11 @@ public final class Node implements AutoCloseable {
         public CompletableFuture<Reply> answer(Request.ForMachine request) {
             return switch (request) {
                 case Request.Inspect inspect -> transport.loop().offload(() -> inspect(inspect.runs()));
-                case Request.Inventory _ -> transport.loop().offload(Node.this::inventory);
+                case Request.Inventory _ -> transport.loop().offload(() -> inventory(index));
+                case Request.ReadBack asked ->
+                    transport
+                            .loop()
+                            .offload(() -> new Reply.Intact(new DiskReader(settings.data()).intact(asked.hashes())));
                 case Request.Counters counters ->
                     CompletableFuture.completedFuture(new Reply.Counters(counters(counters.run())));
                 case Request.EnterEra enter -> {

@@ -13,6 +13,7 @@ import java.util.List;
  * @param settled whether every one of those seats is serving, with no change under way
  * @param lastRun the highest number that a run has had
  * @param forgotten the identities of runs that some disk knows, and the control group does not
+ * @param behind the identities of runs that the control group knows, but with fewer results than a disk, or without their end
  */
 public record ClusterStatus(
         Era era,
@@ -22,7 +23,8 @@ public record ClusterStatus(
         boolean settled,
         List<RunStatus> runs,
         long lastRun,
-        List<String> forgotten) {
+        List<String> forgotten,
+        List<String> behind) {
     public List<NodeRecord> live() {
         return nodes.stream().filter(NodeRecord::isLive).toList();
     }
