@@ -101,7 +101,7 @@ public final class Leadership implements Catalogue {
 
     public CompletableFuture<Reply> answer(Request.ForLeader request) {
         if (recovery.holdsBack(request)) {
-            return CompletableFuture.completedFuture(recovery.delay());
+            return CompletableFuture.completedFuture(recovery.excuse(request));
         }
         return switch (request) {
             case Request.Join join -> registrar.join(join);

@@ -47,6 +47,14 @@ final class RecoveryDesk {
                         + "` to keep the runs of both");
     }
 
+    /** A halted group will never serve a run again, so its clients are not left waiting for one. */
+    Reply excuse(Request.ForLeader heldBack) {
+        boolean halted = term.ledger().roster().lineage().forkedAt() != null;
+        return halted && (heldBack instanceof Request.Submit || heldBack instanceof Request.Watch)
+                ? new Reply.Refused(delay().why())
+                : delay();
+    }
+
     /** Says why requests are held back. May be called from any thread. */
     Reply.NotYet delay() {
         Address forkedAt = term.ledger().roster().lineage().forkedAt();

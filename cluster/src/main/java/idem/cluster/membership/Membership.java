@@ -260,6 +260,10 @@ public final class Membership {
         public void adopt(View later) {
             View held = Objects.requireNonNull(view);
             if (!later.stamp().isAfter(held.stamp())) {
+                if (later.leader().term() > held.leader().term()) {
+                    // A later leader that knows less is of another history, and must hear of this one.
+                    joiner.seek();
+                }
                 return;
             }
             // A view of this history may be behind the mark only if its own leader has since given that.

@@ -124,6 +124,7 @@ class SecondHistoryTest {
             cluster.start(later.subList(0, 1));
             InProcessCluster.await(() ->
                     cluster.ask(new Request.Status()) instanceof Reply.NotYet(String why) && why.contains("halted"));
+            InProcessCluster.await(() -> cluster.ask(new Request.Watch(1, 0, 0)) instanceof Reply.Refused);
             cluster.start(later.subList(1, 2));
             try (Recovery recovery = Recovery.survey(cluster.config, later)) {
                 var _ = recovery.carryOut(0);
