@@ -27,7 +27,10 @@ class QuorumTest {
         scene.world.kill(dead, false);
         scene.pass(5);
 
-        scene.remove(live);
+        var removed = scene.simulation.client.ask(new Request.Remove(live.address), Reply.Done.class);
+        scene.pass(5);
+        scene.remove(dead);
+        scene.await("the removal of the live one", 120, removed::isDone);
 
         assertThat(scene.voters()).containsExactly(scene.world.leader());
     }
