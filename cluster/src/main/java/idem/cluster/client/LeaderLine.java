@@ -32,6 +32,10 @@ final class LeaderLine {
     private final ClusterConfig config;
     private final Calls calls;
     private final Duration patience;
+
+    /** The leader's answers wait for the other voters, however far away. One that has failed is noticed sooner. */
+    private final Duration timeout;
+
     private final Directory directory = new Directory(this::askLater);
     private final LeaderSearch search;
     private volatile @Nullable Leader leader;
@@ -42,6 +46,8 @@ final class LeaderLine {
         this.config = config;
         this.calls = calls;
         this.patience = patience;
+        this.timeout = Duration.ofMillis(
+                Math.clamp(patience.toMillis(), Timeouts.ANSWER.toMillis(), Timeouts.SLOW_ANSWER.toMillis()));
         this.search = new LeaderSearch(config, calls, directory, loop);
     }
 
@@ -113,7 +119,7 @@ final class LeaderLine {
         if (target == null) {
             return SILENCE;
         }
-        CompletableFuture<Reply> reply = calls.send(target.address(), request, held.plus(Timeouts.ANSWER))
+        CompletableFuture<Reply> reply = calls.send(target.address(), request, held.plus(timeout))
                 .exceptionally(_ -> SILENCE);
         // A leader that is paused or cut off has a successor well before the request times out.
         for (Duration wait = held.plus(OVERDUE); !isDoneWithin(wait, reply); wait = OVERDUE) {

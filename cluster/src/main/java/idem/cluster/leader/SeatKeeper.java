@@ -165,7 +165,7 @@ final class SeatKeeper {
      * down is the one way to call the change off. The ledger tells the next leader whose fault that was.
      */
     private void abandonDeadOffer(Roster roster) {
-        if (offered != null && clock.millis() - offeredServedAtMs > ABANDON_AFTER_MS) {
+        if (offered != null && clock.millis() - offeredServedAtMs > stretched(ABANDON_AFTER_MS)) {
             LOG.info("the new seat at {} does not serve, so this leader steps down", offered.address());
             offeredServedAtMs = clock.millis();
             var _ = term.loop()
@@ -188,7 +188,7 @@ final class SeatKeeper {
     }
 
     private boolean isLost(Seat seat, Roster roster) {
-        boolean absent = roster.at(seat.address()).map(node -> !node.isLive()).orElse(clock.millis() > TIME_TO_JOIN_MS);
+        boolean absent = roster.at(seat.address()).map(node -> !node.isLive()).orElse(clock.millis() > stretched(TIME_TO_JOIN_MS));
         return !seat.equals(term.voter().seat()) && (absent || !serves.getOrDefault(seat, true));
     }
 
@@ -263,6 +263,10 @@ final class SeatKeeper {
             List<Address> addresses = next.stream().map(Seat::address).toList();
             LOG.info("could not make {} the voters: {}", addresses, failure.toString());
         }
+    }
+
+    private long stretched(long usualMs) {
+        return usualMs + calls.allowance().toMillis();
     }
 
     private void pause() {

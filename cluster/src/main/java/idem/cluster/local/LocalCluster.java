@@ -1,5 +1,7 @@
 package idem.cluster.local;
 
+import java.time.temporal.ChronoUnit;
+import java.util.Objects;
 import idem.cluster.client.ClusterClient;
 import idem.cluster.client.ClusterException;
 import idem.cluster.ledger.NodeRecord;
@@ -41,6 +43,10 @@ import java.util.stream.Collectors;
  */
 public final class LocalCluster implements AutoCloseable {
     private static final Duration START_TIMEOUT = Duration.ofSeconds(90);
+
+    /** A start is allowed so many times an injected delay on top. */
+    private static final int TRIPS_TO_START = 100;
+
     private static final Duration POLL = Duration.ofMillis(10);
     private static final String FOUNDED = "founded";
 
@@ -306,8 +312,10 @@ public final class LocalCluster implements AutoCloseable {
     }
 
     private void pauseUnlessLate(long startNs, String what) throws IOException, InterruptedException {
-        if (System.nanoTime() - startNs > START_TIMEOUT.toNanos()) {
-            throw new IOException(what + " within " + START_TIMEOUT.toSeconds()
+        Faults faults = Objects.requireNonNullElse(options.faults(), Faults.NONE);
+        Duration limit = START_TIMEOUT.plus(TRIPS_TO_START * (faults.delayMicros() + faults.jitterMicros()), ChronoUnit.MICROS);
+        if (System.nanoTime() - startNs > limit.toNanos()) {
+            throw new IOException(what + " within " + limit.toSeconds()
                     + " s; see the nodes' logs in a cluster folder that you keep, or try fewer nodes;"
                     + " if data folders were lost, see `idem cluster recover`");
         }

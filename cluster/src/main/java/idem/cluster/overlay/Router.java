@@ -1,5 +1,6 @@
 package idem.cluster.overlay;
 
+import idem.cluster.transport.Call;
 import idem.cluster.time.Loop;
 import idem.cluster.transport.Address;
 import idem.cluster.transport.Envelope;
@@ -88,10 +89,10 @@ public final class Router {
         send(pairWith(to), message);
     }
 
-    public void call(Address to, Service service, byte[] body, CompletableFuture<byte[]> answer) {
+    public void call(Address to, Call call) {
         Pair pair = pairWith(to);
-        if (!send(pair, pair.calls().open(service, body, answer))) {
-            answer.completeExceptionally(new IOException(to + ": the connection is broken, or too much waits for it"));
+        if (!send(pair, pair.calls().open(call))) {
+            call.answer().completeExceptionally(new IOException(to + ": the connection is broken, or too much waits for it"));
         }
     }
 

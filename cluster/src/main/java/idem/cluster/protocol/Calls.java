@@ -27,7 +27,7 @@ public final class Calls {
     /** Sends a request once. The future may complete on a network thread. */
     public CompletableFuture<Reply> send(Address to, Request request, Duration timeout) {
         return transport
-                .request(to, serviceOf(request), REQUESTS.encode(request), timeout)
+                .request(to, serviceOf(request), request.getClass(), REQUESTS.encode(request), timeout)
                 .thenApply(REPLIES::decode);
     }
 
@@ -37,6 +37,11 @@ public final class Calls {
                 .loop()
                 .limit(new CompletableFuture<Reply>(), Timeouts.RETRY)
                 .exceptionallyCompose(_ -> call));
+    }
+
+    /** See {@link idem.cluster.transport.RoundTrips#allowance()}. */
+    public Duration allowance() {
+        return transport.roundTrips().allowance();
     }
 
     public Era era() {

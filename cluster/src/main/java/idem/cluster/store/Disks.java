@@ -82,7 +82,7 @@ final class Disks {
     CompletableFuture<BlobAnswer> ask(Disk disk, BlobRequest request, Duration timeout) {
         byte[] body = REQUESTS.encode(new BlobRequest.Addressed(disk.id(), request));
         return transport
-                .request(disk.address(), Service.BLOBS, body, timeout)
+                .request(disk.address(), Service.BLOBS, request.getClass(), body, timeout)
                 .thenApply(ANSWERS::decode)
                 .handle((answer, error) -> {
                     if (error != null) {

@@ -1,5 +1,6 @@
 package idem.cluster.store;
 
+import java.util.concurrent.TimeoutException;
 import idem.cluster.time.Loop;
 import idem.cluster.time.Timeouts;
 import idem.engine.ports.BlobGoneException;
@@ -40,6 +41,10 @@ final class Get {
     private final Set<Integer> withoutCopy = new HashSet<>();
     private Headway headway;
     private int attempts;
+
+    /** How many questions in a row the control group has not answered in time. Each gives it longer for the next. */
+    private int lookUpsMissed;
+
     private @Nullable PieceSearch current;
 
     private Get(Operation<byte[]> operation, Disks disks, BlobRef blob, Headway headway) {
@@ -122,7 +127,8 @@ final class Get {
      * @param allLost whether those that have been tried are without a copy
      */
     private CompletableFuture<Boolean> noOtherHolders(boolean allLost) {
-        return loop.limit(disks.directory().holdersOf(blob.sha256()), Timeouts.ANSWER)
+        return loop.limit(disks.directory().holdersOf(blob.sha256()), Timeouts.ANSWER.multipliedBy(1L + lookUpsMissed))
+.whenCompleteAsync((_, failure) -> lookUpsMissed = failure instanceof TimeoutException ? lookUpsMissed + 1 : 0, loop)
                 .thenComposeAsync(
                         recorded -> {
                             boolean untried = holders.addAll(

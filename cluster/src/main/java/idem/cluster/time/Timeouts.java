@@ -2,7 +2,10 @@ package idem.cluster.time;
 
 import java.time.Duration;
 
-/** The times that the cluster's calls share. None decides that a node has failed: a call that runs out is made again. */
+/**
+ * The times that the cluster's calls share. None decides that a node has failed: a call that runs out is made again, and the
+ * transport gives it longer if answers keep coming late.
+ */
 public final class Timeouts {
     /** For a peer that answers from memory, or after one sync. */
     public static final Duration ANSWER = Duration.ofSeconds(2);

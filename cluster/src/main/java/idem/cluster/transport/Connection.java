@@ -43,6 +43,9 @@ final class Connection extends ChannelInboundHandlerAdapter {
     private @Nullable AtomicLong tally;
     private boolean heardSinceSweep = true;
 
+    /** Whether a frame has come. The first may be long on its way, since it leaves only after the greetings. */
+    private boolean used;
+
     /** Takes a null route for an accepted connection, which learns its route from the greeting. */
     Connection(TcpLinks links, EventLoop loop, @Nullable Route route, SendQueue queue) {
         this.links = links;
@@ -110,9 +113,9 @@ final class Connection extends ChannelInboundHandlerAdapter {
         }
     }
 
-    void call(Service service, byte[] body, CompletableFuture<byte[]> answer) {
-        if (!send(calls.open(service, body, answer)) || failure != null) {
-            answer.completeExceptionally(Objects.requireNonNullElseGet(
+    void call(Call call) {
+        if (!send(calls.open(call)) || failure != null) {
+            call.answer().completeExceptionally(Objects.requireNonNullElseGet(
                     failure, () -> new IOException(route + ": too much is waiting to be sent")));
         }
     }
@@ -120,7 +123,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
     /** Closes the connection if nothing has come on it since the last call, and no answer is awaited. */
     void closeIfIdle() {
         onLoop(() -> {
-            if (peer != null && !heardSinceSweep && calls.isEmpty()) {
+            if (used && !heardSinceSweep && calls.isEmpty()) {
                 fail(new IOException("the connection was idle"));
             }
             heardSinceSweep = false;
@@ -257,6 +260,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
         if (frame.envelope() != null && (from.address() == null || links.self().address() == null)) {
             throw new ProtocolException("a routed frame came to or from a client");
         }
+        used = true;
         links.receiver().receive(from, frame, calls, this::send);
     }
 

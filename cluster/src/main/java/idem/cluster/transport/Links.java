@@ -46,7 +46,7 @@ public interface Links extends AutoCloseable {
     void forward(Route route, Frame frame);
 
     /** Sends a request, which fails if its connection breaks. */
-    void call(Route route, Service service, byte[] body, CompletableFuture<byte[]> answer);
+    void call(Route route, Call call);
 
     /** Counts the bytes that have come from one life of a node. */
     long bytesFrom(Peer node);

@@ -1,5 +1,9 @@
 package idem.cluster.transport;
 
+import java.util.concurrent.TimeoutException;
+import java.util.Optional;
+import java.util.LinkedHashMap;
+import java.util.SequencedMap;
 import idem.cluster.time.Loop;
 import java.io.IOException;
 import java.time.Duration;
@@ -11,7 +15,15 @@ import java.util.concurrent.atomic.AtomicLong;
 
 /** The requests to one peer that await their answers. It is thread-safe. */
 public final class PendingCalls {
-    private final Map<Long, CompletableFuture<byte[]>> answers = new ConcurrentHashMap<>();
+    /** How long a call that has timed out is remembered, so that its answer can still show how slow the peer is. */
+    private static final long REMEMBERED_NS = Duration.ofMinutes(2).toNanos();
+
+    private record Awaited(CompletableFuture<byte[]> answer, Runnable onAnswer) {}
+
+    private record Overdue(long sinceNs, Runnable onAnswer) {}
+
+    private final Map<Long, Awaited> awaited = new ConcurrentHashMap<>();
+    private final SequencedMap<Long, Overdue> overdue = new LinkedHashMap<>();
     private final Loop loop;
     /** Starts at random, since an answer that is passed on by another node can outlive the process that asked. */
     private final AtomicLong last;
@@ -22,34 +34,57 @@ public final class PendingCalls {
     }
 
     /** Returns the frame that asks. */
-    public Frame open(Service service, byte[] body, CompletableFuture<byte[]> answer) {
-        long call = last.incrementAndGet();
-        answers.put(call, answer);
-        var _ = answer.whenComplete((_, _) -> answers.remove(call));
-        return Frame.ofCall(Frame.Kind.REQUEST, service, call, body);
+    public Frame open(Call call) {
+        long number = last.incrementAndGet();
+        CompletableFuture<byte[]> answer = call.answer();
+        Runnable onAnswer = call.onAnswer();
+        awaited.put(number, new Awaited(answer, onAnswer));
+        var _ = answer.whenComplete((_, failure) -> {
+            if (awaited.remove(number) != null && failure instanceof TimeoutException) {
+                remember(number, onAnswer);
+            }
+        });
+        return Frame.ofCall(Frame.Kind.REQUEST, call.service(), number, call.body());
     }
 
     public void complete(Frame frame) {
-        CompletableFuture<byte[]> answer = answers.get(frame.call());
-        if (answer != null && frame.kind() == Frame.Kind.REPLY) {
-            answer.complete(frame.body());
-        } else if (answer != null) {
-            answer.completeExceptionally(new RequestFailedException(frame.text()));
+        Awaited call = awaited.remove(frame.call());
+        if (call == null) {
+            recall(frame.call()).ifPresent(late -> late.onAnswer().run());
+            return;
+        }
+        call.onAnswer().run();
+        if (frame.kind() == Frame.Kind.REPLY) {
+            call.answer().complete(frame.body());
+        } else {
+            call.answer().completeExceptionally(new RequestFailedException(frame.text()));
         }
     }
 
     public boolean isEmpty() {
-        return answers.isEmpty();
+        return awaited.isEmpty();
     }
 
     public void fail(IOException why) {
-        List.copyOf(answers.values()).forEach(answer -> answer.completeExceptionally(why));
+        List.copyOf(awaited.values()).forEach(call -> call.answer().completeExceptionally(why));
     }
 
     /** Has the calls that are pending now time out, unless their answers turn out to be merely late. */
     public void giveUpAfter(long graceMs) {
-        List.copyOf(answers.values()).forEach(answer -> {
-            var _ = loop.limit(answer, Duration.ofMillis(graceMs));
+        List.copyOf(awaited.values()).forEach(call -> {
+            var _ = loop.limit(call.answer(), Duration.ofMillis(graceMs));
         });
+    }
+
+    private synchronized void remember(long number, Runnable onAnswer) {
+        long nowNs = loop.nanoTime();
+        overdue.put(number, new Overdue(nowNs, onAnswer));
+        while (nowNs - overdue.firstEntry().getValue().sinceNs() > REMEMBERED_NS) {
+            overdue.pollFirstEntry();
+        }
+    }
+
+    private synchronized Optional<Overdue> recall(long number) {
+        return Optional.ofNullable(overdue.remove(number));
     }
 }

@@ -88,12 +88,12 @@ final class Sockets implements AutoCloseable {
         }
     }
 
-    /** Opens a socket for a connection, or fails the connection. */
-    void dial(Address address, EventLoop loop, Connection connection) {
+    /** Opens a socket for a connection, or fails the connection. One that tries {@code again} waits as long as data would. */
+    void dial(Address address, EventLoop loop, Connection connection, boolean again) {
         Bootstrap bootstrap = new Bootstrap()
                 .group(loop)
                 .channel(epoll ? EpollSocketChannel.class : NioSocketChannel.class)
-                .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, CONNECT_TIMEOUT_MS)
+                .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, again ? UNACKNOWLEDGED_TIMEOUT_MS : CONNECT_TIMEOUT_MS)
                 .disableResolver()
                 .handler(initializer(dialling, _ -> connection));
         // A name server may be slow, and the event loop answers probes.

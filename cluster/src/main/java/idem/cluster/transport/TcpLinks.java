@@ -95,8 +95,8 @@ final class TcpLinks implements Links {
     }
 
     @Override
-    public void call(Route route, Service service, byte[] body, CompletableFuture<byte[]> answer) {
-        to(route).call(service, body, answer);
+    public void call(Route route, Call call) {
+        to(route).call(call);
     }
 
     @Override
@@ -262,21 +262,21 @@ final class TcpLinks implements Links {
         Long failedNs = failedDialsNs.remove(route);
         long waitNs = failedNs == null ? 0 : failedNs + Timeouts.RETRY.toNanos() - loop.nanoTime();
         try {
-            thread.schedule(() -> connect(route.address(), thread, connection), waitNs, TimeUnit.NANOSECONDS);
+            thread.schedule(() -> connect(route.address(), thread, connection, failedNs != null), waitNs, TimeUnit.NANOSECONDS);
         } catch (RejectedExecutionException shutDown) {
             open.remove(connection);
         }
         return connection;
     }
 
-    private void connect(Address address, EventLoop thread, Connection connection) {
+    private void connect(Address address, EventLoop thread, Connection connection, boolean again) {
         if (isolated) {
             connection.reset(ISOLATED);
             return;
         }
         try {
             config.checkAllowed(address);
-            sockets.dial(address, thread, connection);
+            sockets.dial(address, thread, connection, again);
         } catch (TurnedAwayException e) {
             connection.fail(e);
         }

@@ -27,6 +27,7 @@ public final class Transport implements AutoCloseable {
     private final Loop loop;
     private final Handlers handlers = new Handlers();
     private final Inflow inflow;
+    private final RoundTrips roundTrips;
     /** Null at a client, which reaches every node directly. */
     private final @Nullable Router router;
 
@@ -40,6 +41,7 @@ public final class Transport implements AutoCloseable {
         self = links.self();
         loop = links.loop();
         inflow = new Inflow(links.counters().bytesReceived::sum, loop);
+        roundTrips = new RoundTrips(loop::nanoTime);
         Address address = self.address();
         router = address == null ? null : new Router(address, links, handlers);
         links.deliverTo(new Arrivals());
@@ -159,23 +161,36 @@ public final class Transport implements AutoCloseable {
     /**
      * Sends a request once. The future may complete on a network thread. It fails with a {@link TimeoutException}, a
      * {@link TurnedAwayException}, a {@link RequestFailedException}, or another {@link IOException} if the connection
-     * breaks; a request that failed may still have been served.
+     * breaks; a request that failed may still have been served. The timeout is for a fast network, and {@link
+     * RoundTrips} adds to it.
      */
     public CompletableFuture<byte[]> request(Address to, Service service, byte[] body, Duration timeout) {
+        return request(to, service, service, body, timeout);
+    }
+
+    /** Does the same for one {@code kind} of a service's requests, which may be slow where its others are not. */
+    public CompletableFuture<byte[]> request(Address to, Service service, Object kind, byte[] body, Duration timeout) {
         CompletableFuture<byte[]> answer = new CompletableFuture<>();
+        long askedNs = loop.nanoTime();
+        var call = new Call(service, body, answer, () -> roundTrips.answered(to, service, kind, askedNs));
 
         if (to.equals(self.address())) {
             loop.execute(() -> {
                 var _ = handlers.answer(self, service, body).whenComplete((reply, error) -> {
+                    call.onAnswer().run();
                     var _ = error == null ? answer.complete(reply) : answer.completeExceptionally(error);
                 });
             });
         } else if (router != null && service.isRouted()) {
-            router.call(to, service, body, answer);
+            router.call(to, call);
         } else {
-            links.call(new Route(to, service.lane()), service, body, answer);
+            links.call(new Route(to, service.lane()), call);
         }
-        return loop.limit(answer, timeout);
+        return loop.limit(answer, timeout.plus(roundTrips.allowance(to, kind)));
+    }
+
+    public RoundTrips roundTrips() {
+        return roundTrips;
     }
 
     /** Says whether so much has lately been arriving that any one answer may be waiting behind it. */

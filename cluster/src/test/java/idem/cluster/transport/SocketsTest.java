@@ -32,8 +32,8 @@ class SocketsTest {
                 EventLoop loop = sockets.nextLoop();
                 var connection = new Connection(links, loop, null, new SendQueue(new AtomicLong(), HEAP_BYTES));
                 var answer = new CompletableFuture<byte[]>();
-                connection.call(Service.RAFT, new byte[0], answer);
-                sockets.dial(down, loop, connection);
+                connection.call(new Call(Service.RAFT, new byte[0], answer, () -> {}));
+                sockets.dial(down, loop, connection, false);
 
                 String failure =
                         answer.handle((_, thrown) -> String.valueOf(thrown)).join();

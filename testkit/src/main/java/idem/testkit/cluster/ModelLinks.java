@@ -1,5 +1,6 @@
 package idem.testkit.cluster;
 
+import idem.cluster.transport.Call;
 import idem.cluster.time.Loop;
 import idem.cluster.transport.Address;
 import idem.cluster.transport.Counters;
@@ -86,9 +87,9 @@ final class ModelLinks implements Links {
     }
 
     @Override
-    public void call(Route route, Service service, byte[] body, CompletableFuture<byte[]> answer) {
+    public void call(Route route, Call call) {
         ModelSocket socket = to(route);
-        socket.send(socket.calls.open(service, body, answer));
+        socket.send(socket.calls.open(call));
     }
 
     @Override

@@ -243,7 +243,7 @@ final class ModelReplica implements Replica {
     }
 
     private boolean wouldVoteFor(RaftCall.Vote vote) {
-        boolean loyal = leading != null || (followed != null && loop.nanoTime() - heardNs < leastTimeout.toNanos());
+        boolean loyal = leading != null || (followed != null && loop.nanoTime() - heardNs < stretched(leastTimeout).toNanos());
         return !loyal && vote.log().compareTo(state().log()) >= 0;
     }
 
@@ -316,7 +316,7 @@ final class ModelReplica implements Replica {
             ModelLeader elected = leading;
             elected.begin();
             // Nobody proposes to a leader that has yet to commit, so Ratis is idle, and sees that it lacks a majority.
-            loop.after(leastTimeout.multipliedBy(2), () -> {
+            loop.after(leastTimeout.multipliedBy(2).plus(calls.allowance()), () -> {
                 if (elected.equals(leading) && !elected.isReady()) {
                     stepDown();
                 }
@@ -347,8 +347,13 @@ final class ModelReplica implements Replica {
         timeout.cancel();
         if (!closed && leading == null) {
             Duration least = everLed ? leastTimeout : Duration.ofMillis(FIRST_TIMEOUT_MS);
-            timeout = loop.after(least.plusMillis(loop.random().nextLong(TIMEOUT_SPREAD_MS)), () -> stand(true));
+            long spreadMs = TIMEOUT_SPREAD_MS + calls.allowance().toMillis() / 2;
+            timeout = loop.after(stretched(least).plusMillis(loop.random().nextLong(spreadMs)), () -> stand(true));
         }
+    }
+
+    private Duration stretched(Duration least) {
+        return least.plus(calls.allowance().dividedBy(2));
     }
 
     private long term() {

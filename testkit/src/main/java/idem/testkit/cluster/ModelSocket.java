@@ -51,6 +51,7 @@ final class ModelSocket {
     private long writeDueNs = Long.MAX_VALUE;
     private long lastArrivalNs;
     private boolean heardSinceSweep = true;
+    private boolean used;
     private boolean closed;
 
     ModelSocket(ModelLinks links, Server remote, @Nullable Route route) {
@@ -103,7 +104,7 @@ final class ModelSocket {
 
     void closeIfIdle(Set<Address> neighbours) {
         boolean spare = route != null && !neighbours.contains(route.address());
-        if (spare && other != null && !heardSinceSweep && calls.isEmpty()) {
+        if (spare && used && !heardSinceSweep && calls.isEmpty()) {
             fail("the connection was idle");
         }
         heardSinceSweep = false;
@@ -171,6 +172,7 @@ final class ModelSocket {
         transmit(() -> peer.arrive(this, () -> {
             peer.core.spend(NS_PER_BYTE * bytes);
             peer.heardSinceSweep = true;
+            peer.used = true;
             peer.links.received(peer, links.self(), packet, bytes);
         }));
     }

@@ -92,17 +92,19 @@ final class Voter implements Replica {
         this.files = new SeatStorage(folder, GROUP);
         this.rpc = new CarriedRpc(seat, calls, fence, files.vote(), this::addressOf);
         this.machine = new LedgerMachine(files, onChange);
+        var timeouts = new ElectionTimeouts(RatisSettings.forSeatIn(folder, nodes), calls::allowance);
         this.server = RaftServer.newBuilder()
                 .setServerId(RaftPeerId.valueOf(seat.id()))
                 .setGroup(RaftGroup.valueOf(GROUP, peers(founders)))
                 .setOption(RaftStorage.StartupOption.RECOVER)
-                .setProperties(RatisSettings.forSeatIn(folder, nodes))
+                .setProperties(timeouts)
                 .setParameters(rpc.asParameters())
                 .setStateMachine(machine)
                 .setThreadGroup(threads)
                 .build();
         try {
             this.division = server.getDivision(GROUP);
+            timeouts.installIn(division);
             server.start();
             requireWholeHistory();
         } catch (IOException | RuntimeException | OutOfMemoryError e) {

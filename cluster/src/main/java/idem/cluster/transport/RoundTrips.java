@@ -1,0 +1,90 @@
+package idem.cluster.transport;
+
+import java.time.Duration;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.LongSupplier;
+
+/**
+ * Learns from answers, the late ones too, how much longer than usual this process must wait for a peer. That is nothing on
+ * a fast network. It is thread-safe.
+ *
+ * <p>One slow answer may tell of a pause, and so may all the calls that waited with it. A delay counts only once a call that
+ * was made after that answer has been slow too, and one quick answer ends it.
+ */
+public final class RoundTrips {
+    /** Every timeout has room for a round trip of this length. */
+    private static final long USUAL_NS = Duration.ofMillis(250).toNanos();
+
+    /** A call may need a new connection, and its server may have calls of its own to make. */
+    private static final int TRIPS_ALLOWED = 4;
+
+    /** A delay is forgotten when no answer has shown it for this long, on top of its allowance. */
+    private static final long LAPSE_NS = Duration.ofSeconds(30).toNanos();
+
+    /** The kind of all those calls whose quickest takes no more than the network does. */
+    private static final Object NETWORK = new Object();
+
+    private record Key(Address peer, Object kind) {}
+
+    /** @param steadyNs the shorter of the last two round trips, or 0 after the first */
+    private record Delay(long lastNs, long steadyNs, long answeredNs) {
+        long allowanceNs() {
+            return TRIPS_ALLOWED * Math.max(0, steadyNs - USUAL_NS);
+        }
+    }
+
+    private final Map<Key, Delay> delays = new ConcurrentHashMap<>();
+    private final LongSupplier nanoClock;
+
+    RoundTrips(LongSupplier nanoClock) {
+        this.nanoClock = nanoClock;
+    }
+
+    /** Returns the time to add to any wait that depends on the control group's calls, whomever they go to. */
+    public Duration allowance() {
+        return Duration.ofNanos(delays.keySet().stream()
+                .filter(key -> key.kind().equals(NETWORK))
+                .mapToLong(this::allowanceNs)
+                .max()
+                .orElse(0));
+    }
+
+    /** Returns the time to add to the timeout of one kind of call. */
+    Duration allowance(Address peer, Object kind) {
+        return Duration.ofNanos(Math.max(allowanceNs(new Key(peer, kind)), allowanceNs(new Key(peer, NETWORK))));
+    }
+
+    void answered(Address peer, Service service, Object kind, long askedNs) {
+        observe(new Key(peer, kind), askedNs);
+        if (service == Service.RAFT || service == Service.MEMBERSHIP) {
+            observe(new Key(peer, NETWORK), askedNs);
+        }
+    }
+
+    private void observe(Key key, long askedNs) {
+        long nowNs = nanoClock.getAsLong();
+        long tookNs = nowNs - askedNs;
+        if (tookNs <= USUAL_NS) {
+            delays.remove(key);
+        } else {
+            delays.merge(
+                    key,
+                    new Delay(tookNs, 0, nowNs),
+                    (old, first) -> hasLapsed(old, askedNs)
+                            ? first
+                            : askedNs - old.answeredNs() < 0
+                                    ? old
+                                    : new Delay(tookNs, Math.min(old.lastNs(), tookNs), nowNs));
+        }
+    }
+
+    private long allowanceNs(Key key) {
+        Delay delay = delays.get(key);
+        return delay == null || hasLapsed(delay, nanoClock.getAsLong()) ? 0 : delay.allowanceNs();
+    }
+
+    private static boolean hasLapsed(Delay delay, long atNs) {
+        return atNs - delay.answeredNs() > LAPSE_NS + delay.allowanceNs();
+    }
+}
