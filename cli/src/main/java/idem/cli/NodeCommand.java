@@ -1,5 +1,6 @@
 package idem.cli;
 
+import idem.cluster.node.LogBuffer;
 import idem.cluster.node.AddressUnavailableException;
 import idem.cluster.node.Crowding;
 import idem.cluster.node.Node;
@@ -90,6 +91,7 @@ final class NodeCommand extends Subcommand {
         if (found) {
             Node.format(config, own, data);
         }
+        LogBuffer.install();
         try {
             return NodeRunner.start(settings);
         } catch (AddressUnavailableException e) {

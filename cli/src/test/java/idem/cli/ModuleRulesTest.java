@@ -104,6 +104,7 @@ class ModuleRulesTest {
                         "Rehearsal",
                         "Workers",
                         "MemoryGuard",
+                        "LogBuffer",
                         "Watchdog");
     }
 

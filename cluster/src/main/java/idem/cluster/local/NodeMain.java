@@ -1,5 +1,6 @@
 package idem.cluster.local;
 
+import idem.cluster.node.LogBuffer;
 import idem.cluster.node.NodeRunner;
 import idem.cluster.node.NodeSettings;
 import idem.cluster.transport.ClusterConfig;
@@ -20,6 +21,7 @@ public final class NodeMain {
     private NodeMain() {}
 
     public static void main(String[] arguments) {
+        LogBuffer.install();
         if (Lifetime.valueOf(arguments[4]) == Lifetime.TIED) {
             Thread.ofPlatform().name("idem-parent").daemon().start(NodeMain::haltWithParent);
         }
@@ -41,6 +43,7 @@ public final class NodeMain {
         } catch (IOException | UnsuitableJvmException e) {
             System.err.println(e.getMessage());
         }
+        LogBuffer.drain();
         Runtime.getRuntime().halt(1);
     }
 
@@ -51,6 +54,7 @@ public final class NodeMain {
         } catch (IOException e) {
             System.err.println("lost sight of the parent process: " + e.getMessage());
         }
+        LogBuffer.drain();
         Runtime.getRuntime().halt(0);
     }
 }

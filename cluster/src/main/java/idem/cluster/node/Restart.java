@@ -43,7 +43,7 @@ final class Restart {
     /** An option for the next JVM, with room for a sign and the digits. It is made before the command that points to it. */
     private final MemorySegment noteOption = Arena.global().allocateFrom(NOTE_OPTION + "+" + "0".repeat(NOTE_DIGITS));
 
-    private final FileOutputStream log = new FileOutputStream(FileDescriptor.err);
+    private final LogBuffer log = LogBuffer.OF_PROCESS;
     private final @Nullable Exec exec = prepare();
 
     private record Exec(MethodHandle closeRange, MethodHandle execv, MemorySegment program, MemorySegment arguments) {
@@ -66,11 +66,8 @@ final class Restart {
     /** Does not return. */
     void now(byte[] lastWords, long note) {
         leave(note);
-        try {
-            log.write(lastWords);
-        } catch (IOException _) {
-            // The log's disk may be full.
-        }
+        log.write(lastWords, 0, lastWords.length);
+        LogBuffer.drain();
         try {
             if (exec != null) {
                 exec.run(FIRST_OWN_DESCRIPTOR, CLOSE_RANGE_UNSHARE, exec.program());
