@@ -52,6 +52,9 @@ public interface Replica extends AutoCloseable {
     /** Lists the seats to which this leader should be sending its log, and for which it has no sender. */
     List<Seat> neglected();
 
+    /** Says whether it has synced its log up to an index, and has applied as much of that as is committed. */
+    boolean hasDealtWith(long index);
+
     boolean isAlive();
 
     Optional<Throwable> diskFailure();

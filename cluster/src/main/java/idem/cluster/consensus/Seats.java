@@ -217,7 +217,7 @@ public final class Seats implements AutoCloseable {
         }
     }
 
-    private Stream<Replica> voters() {
+    public Stream<Replica> voters() {
         return held.values().stream().flatMap(seat -> seat.voter().stream());
     }
 

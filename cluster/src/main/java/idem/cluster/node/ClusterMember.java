@@ -90,6 +90,11 @@ public final class ClusterMember implements AutoCloseable {
         return membership;
     }
 
+    /** See {@link ControlLoop#caughtUp()}. */
+    CompletableFuture<?> controlCaughtUp() {
+        return control.caughtUp();
+    }
+
     Seats seats() {
         return control.seats();
     }

@@ -1,5 +1,7 @@
 package idem.cluster.node;
 
+import idem.cluster.time.Timeouts;
+import idem.cluster.time.Tasks;
 import idem.cluster.consensus.Replica;
 import idem.cluster.consensus.Seats;
 import idem.cluster.leader.Leadership;
@@ -43,7 +45,7 @@ final class ControlLoop implements AutoCloseable {
     private final Supplier<Membership> membership;
     private volatile @Nullable Leadership leadership;
     private @Nullable Repairer repairer;
-    private boolean ticking;
+    private volatile boolean ticking;
     private volatile boolean closed;
 
     ControlLoop(
@@ -90,6 +92,17 @@ final class ControlLoop implements AutoCloseable {
                 .exceptionally(_ -> new Reply.Redirect(null));
     }
 
+    /**
+     * Completes once this loop has had a turn, and the seats have dealt with all that their logs held then. Ratis sends
+     * heartbeats whatever becomes of either, so the other voters can't tell that a leader is stuck.
+     */
+    CompletableFuture<?> caughtUp() {
+        return ticking
+                ? Tasks.call(() -> seats.voters().map(voter -> caughtUp(voter, voter.report().log().index())).toArray(CompletableFuture<?>[]::new), loop)
+                        .thenCompose(CompletableFuture::allOf)
+                : CompletableFuture.completedFuture(null);
+    }
+
     @Override
     public void close() {
         closed = true;
@@ -98,6 +111,12 @@ final class ControlLoop implements AutoCloseable {
         coordinating.close();
         repairing.close();
         seats.close();
+    }
+
+    private CompletableFuture<Void> caughtUp(Replica voter, long index) {
+        return seats.voters().noneMatch(voter::equals) || voter.hasDealtWith(index)
+                ? CompletableFuture.completedFuture(null)
+                : loop.pause(Timeouts.RETRY).thenCompose(_ -> caughtUp(voter, index));
     }
 
     /** Ratis calls this before it completes a proposal, so the tick comes before whatever awaits the proposal. */

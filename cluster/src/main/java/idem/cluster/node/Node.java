@@ -99,7 +99,7 @@ public final class Node implements AutoCloseable {
         var machine = new RealMachine(new SeatFolders(data.control(), settings.config(), new Calls(transport)));
         member = new ClusterMember(settings.config(), who, transport, machine);
         watchdog =
-                new Watchdog(settings, data.probe(), transport, this::breakdown, workers.suspects(), System::nanoTime);
+                new Watchdog(settings, data.probe(), transport, this::breakdown, member::controlCaughtUp, workers.suspects(), System::nanoTime);
         warmUp = new WarmUp(settings.config(), member, this::newHost);
 
         transport.addListener(machine);

@@ -1,5 +1,6 @@
 package idem.cluster.node;
 
+import java.util.concurrent.CompletableFuture;
 import idem.cluster.transport.Transport;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -35,12 +36,16 @@ final class Watchdog implements AutoCloseable {
 
     private boolean isolated;
 
-    /** @param breakdown says what is wrong, once only a restart can mend it */
+    /**
+     * @param breakdown says what is wrong, once only a restart can mend it
+     * @param caughtUp completes when the control group's work on this node has got past where it is now
+     */
     Watchdog(
             NodeSettings settings,
             Path probe,
             Transport transport,
             Supplier<Optional<String>> breakdown,
+            Supplier<CompletableFuture<?>> caughtUp,
             Suspects suspects,
             LongSupplier nanoClock) {
         this.suspects = suspects;
@@ -49,7 +54,9 @@ final class Watchdog implements AutoCloseable {
         this.breakdown = breakdown;
         this.thrashing = new Thrashing(nanoClock);
         this.restart = settings.ownsProcess() ? new Restart() : null;
-        this.disk = new DiskProbe(probe, TICKS_BETWEEN_PROBES, this::aside);
+        this.disk = new DiskProbe(probe, TICKS_BETWEEN_PROBES, write -> {
+            var _ = caughtUp.get().whenComplete((_, _) -> aside(write));
+        });
     }
 
     void start() {
@@ -93,7 +100,7 @@ final class Watchdog implements AutoCloseable {
             transport.isolate(hung);
             isolated = hung;
             String news =
-                    hung ? "does not answer, so the node keeps out of the cluster until it does" : "answers again";
+                    hung ? "or the control thread does not answer, so the node keeps out of the cluster until it does" : "answers again";
             aside(() -> LOG.warn("{}: the disk of {} {}", settings.address(), settings.data(), news));
         }
     }

@@ -149,6 +149,11 @@ final class ModelReplica implements Replica {
     }
 
     @Override
+    public boolean hasDealtWith(long index) {
+        return true;
+    }
+
+    @Override
     public boolean isAlive() {
         return !closed;
     }

@@ -1,5 +1,6 @@
 package idem.cluster.consensus.ratis;
 
+import org.apache.ratis.server.raftlog.RaftLog;
 import idem.cluster.consensus.Fence;
 import idem.cluster.consensus.Promises;
 import idem.cluster.consensus.Replica;
@@ -207,6 +208,14 @@ final class Voter implements Replica {
                 && !threads.lostOne()
                 && !rpc.isLogInDoubt()
                 && diskFailure().isEmpty();
+    }
+
+    @Override
+    public boolean hasDealtWith(long index) {
+        RaftLog log = division.getRaftLog();
+        TermIndex last = log.getLastEntryTermIndex();
+        return (last == null || log.getFlushIndex() >= Math.min(index, last.getIndex()))
+                && division.getInfo().getLastAppliedIndex() >= Math.min(index, log.getLastCommittedIndex());
     }
 
     @Override
