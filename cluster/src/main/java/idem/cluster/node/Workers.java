@@ -1,5 +1,7 @@
 package idem.cluster.node;
 
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.List;
 import idem.engine.frames.StrandThread;
 import java.time.Duration;
 import java.util.Map;
@@ -28,6 +30,7 @@ final class Workers implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(Workers.class);
 
     private final FairPool pool;
+    private final List<StrandThread> started = new CopyOnWriteArrayList<>();
     private final ScheduledExecutorService ticker = Executors.newSingleThreadScheduledExecutor(
             Thread.ofPlatform().name("ticker").daemon().factory());
     private final Map<RunWorkers, Runnable> ticks = new ConcurrentHashMap<>();
@@ -40,10 +43,14 @@ final class Workers implements AutoCloseable {
 
     Workers(int cores, LongSupplier nanoClock) {
         guard = new MemoryGuard(nanoClock);
-        pool = new FairPool(threads(cores), nanoClock);
+        pool = new FairPool(threads(cores, started::add), nanoClock);
     }
 
     static ThreadPoolExecutor threads(int count) {
+        return threads(count, _ -> {});
+    }
+
+    private static ThreadPoolExecutor threads(int count, Consumer<StrandThread> onMade) {
         AtomicInteger made = new AtomicInteger();
         return new ThreadPoolExecutor(
                 count,
@@ -52,8 +59,9 @@ final class Workers implements AutoCloseable {
                 TimeUnit.SECONDS,
                 new PriorityBlockingQueue<>(),
                 task -> {
-                    Thread thread = new StrandThread(task, "worker-" + made.getAndIncrement());
+                    var thread = new StrandThread(task, "worker-" + made.getAndIncrement());
                     thread.setDaemon(true);
+                    onMade.accept(thread);
                     return thread;
                 },
                 new ThreadPoolExecutor.DiscardPolicy());
@@ -84,7 +92,10 @@ final class Workers implements AutoCloseable {
         guard.watch(run, fail);
         ticks.put(run, tick);
         if (timer == null) {
-            Runnable tickAll = () -> ticks.values().forEach(Workers::survive);
+            Runnable tickAll = () -> {
+                nudge();
+                ticks.values().forEach(Workers::survive);
+            };
             timer = ticker.scheduleWithFixedDelay(() -> survive(tickAll), 0, TICK_MS, TimeUnit.MILLISECONDS);
         }
     }
@@ -103,6 +114,9 @@ final class Workers implements AutoCloseable {
     /** Says which run has stopped and still holds a thread, as it does inside a method of the JDK that takes for ever. */
     Optional<String> lostCore() {
         stopping.values().removeIf(RunWorkers.Stragglers::haveLeft);
+        if (!stopping.isEmpty()) {
+            nudge();
+        }
         return stopping.entrySet().stream()
                 .filter(run -> run.getValue().mostCpuNs() > MOST_CPU_AFTER_STOP.toNanos())
                 .map(run -> "run " + run.getKey() + " has stopped, and Java can't stop one of its threads")
@@ -114,6 +128,11 @@ final class Workers implements AutoCloseable {
         guard.close();
         ticker.shutdownNow();
         pool.close();
+    }
+
+    private void nudge() {
+        started.removeIf(thread -> thread.getState() == Thread.State.TERMINATED);
+        started.forEach(StrandThread::nudge);
     }
 
     /** A scheduled task that throws is never run again. */

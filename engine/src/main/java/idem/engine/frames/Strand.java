@@ -27,6 +27,10 @@ public final class Strand {
     private int fuel = DEFAULT_QUANTUM;
     private int quantum = DEFAULT_QUANTUM;
     private int pins;
+
+    /** The one field that other threads write. */
+    private volatile boolean nudged;
+
     private BooleanSupplier yieldTest = NEVER;
 
     /** Whether a frame that cannot save itself may be on the stack. A stale true costs one needless look. */
@@ -81,6 +85,10 @@ public final class Strand {
     /** Makes the very next poll ask the yield test. */
     public void pollSoon() {
         fuel = 0;
+    }
+
+    void nudge() {
+        nudged = true;
     }
 
     /** Forbids suspension until the matching {@link #unpin()}, which belongs in a {@code finally} block. */
@@ -187,17 +195,17 @@ public final class Strand {
 
     /** {@return whether the caller must now save its frame and return} */
     public boolean poll() {
-        return --fuel <= 0 && preempt(false);
+        return isTestDue() && preempt(false);
     }
 
     /** As {@link #poll()}, in a method that the JDK or an initializer may have called. */
     public boolean pollInDoubt() {
-        return --fuel <= 0 && preempt(true);
+        return isTestDue() && preempt(true);
     }
 
     /** Polls in a method that cannot save its frame, so that it can still be aborted. */
     public void pollInPlace() {
-        if (--fuel <= 0) {
+        if (isTestDue()) {
             var _ = refuelAndAsk();
         }
     }
@@ -261,7 +269,14 @@ public final class Strand {
         return true;
     }
 
+    private boolean isTestDue() {
+        return --fuel <= 0 || nudged;
+    }
+
     private boolean refuelAndAsk() {
+        if (nudged) {
+            nudged = false;
+        }
         fuel = quantum;
         return yieldTest.getAsBoolean();
     }

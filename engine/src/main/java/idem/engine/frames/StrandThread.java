@@ -9,4 +9,12 @@ public final class StrandThread extends Thread {
     public StrandThread(Runnable task, String name) {
         super(null, task, name, Stacks.BYTES);
     }
+
+    /**
+     * Makes this thread's next poll ask the yield test. Polls are only counted, and a counted loop or a call of the JDK may
+     * put seconds between two of them. Any thread may call it.
+     */
+    public void nudge() {
+        strand.nudge();
+    }
 }

@@ -156,4 +156,14 @@ class Endless {
             return "ended";
         }
     }
+
+    static class CountedButSlow implements Case {
+        public Object run(Probe p) {
+            double sum = 0;
+            for (int i = 0; i < 1_000_000; i++) {
+                sum += StrictMath.exp(StrictMath.sin(i));
+            }
+            return sum;
+        }
+    }
 }

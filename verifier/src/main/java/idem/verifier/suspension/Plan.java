@@ -24,6 +24,10 @@ final class Plan {
             "java/lang/String.length",
             "java/lang/String.charAt");
 
+    /** Arithmetic that takes many times as long as a poll. One counted loop of it could last for minutes. */
+    private static final Set<String> SLOW_ARITHMETIC = Set.of(
+            "sin", "cos", "tan", "asin", "acos", "atan", "atan2", "sinh", "cosh", "tanh", "exp", "expm1", "log", "log10", "log1p", "pow", "cbrt", "hypot", "IEEEremainder");
+
     private final CallGraph graph;
     private final Set<String> oversized;
     private final Map<ProgramMethod, Loops.Checks> checks = new HashMap<>();
@@ -102,7 +106,7 @@ final class Plan {
         }
         return graph.staysInProgram(call)
                 ? Collections.disjoint(lengthy, graph.targets(call))
-                : isArithmetic(call) || BRIEF_CALLS.contains(call.owner + '.' + call.name);
+                : (isArithmetic(call) && !SLOW_ARITHMETIC.contains(call.name)) || BRIEF_CALLS.contains(call.owner + '.' + call.name);
     }
 
     /** A static library method of primitives alone has no way to reach the program or a reference. */
