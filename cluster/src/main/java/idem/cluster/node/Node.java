@@ -1,5 +1,6 @@
 package idem.cluster.node;
 
+import org.jspecify.annotations.Nullable;
 import idem.cluster.consensus.SeatDisk;
 import idem.cluster.consensus.ratis.SeatFolders;
 import idem.cluster.index.ResultIndex;
@@ -49,6 +50,7 @@ public final class Node implements AutoCloseable {
     private final Watchdog watchdog;
     private final WarmUp warmUp;
     private final CompletableFuture<Era> laterEra = new CompletableFuture<>();
+    private volatile @Nullable String disabledClass;
 
     /**
      * Prepares the data folder of one of a new cluster's founders. The cluster begins once its first voters have all been
@@ -141,6 +143,9 @@ public final class Node implements AutoCloseable {
         HostSettings limits =
                 HostSettings.of(workers.cores(), Runtime.getRuntime().maxMemory());
         RunHost host = new RunHost(node, plan, network, blobs, share, System::nanoTime, limits);
+        if (settings.ownsProcess()) {
+            host.whenRestartIsNeeded(why -> disabledClass = why);
+        }
         workers.watch(run, share, host::tick, host::outOfMemory);
         return new Machine.Hosted(host, () -> workers.forget(run, share));
     }
@@ -173,7 +178,7 @@ public final class Node implements AutoCloseable {
     }
 
     private Optional<String> breakdown() {
-        return workers.lostCore().or(member.seats()::lostLock);
+        return workers.lostCore().or(member.seats()::lostLock).or(() -> Optional.ofNullable(disabledClass));
     }
 
     private final class RealMachine implements Machine, LinkListener {

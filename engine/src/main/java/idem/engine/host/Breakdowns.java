@@ -1,5 +1,7 @@
 package idem.engine.host;
 
+import java.util.regex.Pattern;
+import java.util.Optional;
 import idem.engine.futures.ValueDivergence;
 import idem.verifier.runtime.Exceptions;
 import java.lang.System.Logger.Level;
@@ -8,7 +10,26 @@ import java.lang.System.Logger.Level;
 final class Breakdowns {
     private static final System.Logger LOG = System.getLogger(Breakdowns.class.getName());
 
+    private static final String NOT_INITIALIZED = "Could not initialize class ";
+    private static final Pattern BY_ACCIDENT = Pattern.compile("StackOverflowError|OutOfMemoryError|" + NOT_INITIALIZED);
+
     private Breakdowns() {}
+
+    /**
+     * Names the class, if a failure comes of one that all runs share, and whose initializer once met the end of the stack or
+     * the heap. Java never runs that again, so only a new process can use the class.
+     */
+    static Optional<String> disabledClass(Throwable thrown) {
+        Throwable cause = thrown.getCause();
+        String message = thrown instanceof NoClassDefFoundError ? String.valueOf(thrown.getMessage()) : "";
+        if (!message.startsWith(NOT_INITIALIZED)) {
+            return cause == null ? Optional.empty() : disabledClass(cause);
+        }
+        // With no stack or heap left, the JVM may fail to record a cause.
+        return Optional.of(message.substring(NOT_INITIALIZED.length()))
+                .filter(_ -> cause == null || BY_ACCIDENT.matcher(cause.toString()).find())
+                .filter(name -> ClassLoader.getSystemResource(name.replace('.', '/') + ".class") != null);
+    }
 
     static boolean isLackOfMemory(Throwable thrown) {
         Throwable cause = thrown.getCause();

@@ -1,5 +1,6 @@
 package idem.engine.host;
 
+import java.util.Optional;
 import idem.engine.checkpoint.Bundler;
 import idem.engine.futures.FutureName;
 import idem.engine.futures.Parcel;
@@ -89,6 +90,7 @@ public final class RunHost implements AutoCloseable {
     /** Why a view was only half adopted, if one was. */
     private @Nullable OutOfMemoryError cutShort;
 
+    private volatile @Nullable Consumer<String> restart;
     private int firstEpoch;
     private boolean closed;
     private long shardsStarted;
@@ -157,6 +159,11 @@ public final class RunHost implements AutoCloseable {
         launcher = new Launcher(world, blobs, nanoClock, settings.standbyBytes());
     }
 
+    /** Has {@code action} told why, instead of the run being failed, when only a new process could go on with it. */
+    public void whenRestartIsNeeded(Consumer<String> action) {
+        restart = action;
+    }
+
     public BlobRef plan() {
         return plan;
     }
@@ -183,7 +190,7 @@ public final class RunHost implements AutoCloseable {
             return;
         }
         if (failure == null && !runners.isEmpty() && world.isCompletedExceptionally()) {
-            fail(Launcher.lost("the program", world.exceptionNow()));
+            failUnlessDisabled(Launcher.lost("the program", world.exceptionNow()), world.exceptionNow());
         }
         if (cutShort != null) {
             outOfMemory(Breakdowns.describe(cutShort, ""));
@@ -269,6 +276,16 @@ public final class RunHost implements AutoCloseable {
                 backlog.heldBytes(),
                 "future_values_received",
                 relay.valuesReceived()));
+    }
+
+    private void failUnlessDisabled(String why, Throwable cause) {
+        Consumer<String> action = restart;
+        Optional<String> disabled = Breakdowns.disabledClass(cause);
+        if (action != null && disabled.isPresent()) {
+            action.accept("the stack or the heap once ran out while " + disabled.get() + " was being initialized");
+        } else {
+            fail(why);
+        }
     }
 
     private synchronized void fail(String why) {
@@ -587,7 +604,7 @@ public final class RunHost implements AutoCloseable {
             if (Breakdowns.isLackOfMemory(cause)) {
                 outOfMemory(why);
             } else {
-                RunHost.this.fail(why);
+                failUnlessDisabled(why, cause);
             }
         }
     }
