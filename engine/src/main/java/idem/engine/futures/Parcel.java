@@ -14,6 +14,7 @@ import java.util.List;
  *
  * @param goodUntil the latest checkpoint that a shard may have taken and still open it. A parcel can mention further,
  *     unsettled futures, which nobody pins while it travels, so after a later epoch their homes may have forgotten them.
+ *     A shard that has pinned them in all those epochs may open it all the same.
  * @param contents as {@link CellWriter} writes them
  * @param largeValue empty, or the words of the one future named. All the shards of a node share this array.
  * @param chain what the values waited for, as the trace has it; empty if they were ready before they were wanted
@@ -57,6 +58,20 @@ public record Parcel(List<FutureName> names, int goodUntil, int[] contents, int[
     /** Returns it as it is kept for those who want it later, and so do not wait for whatever it did. */
     Parcel withoutChain() {
         return new Parcel(names, goodUntil, contents, largeValue, Arrival.NO_CHAIN);
+    }
+
+    /** Lists the futures that it mentions without their values. */
+    List<FutureName> lacking() {
+        var in = new WordCursor(contents);
+        List<FutureName> lacking = new ArrayList<>();
+        for (int left = in.getInt(); left > 0; left--) {
+            FutureName name = FutureName.read(in);
+            int kind = in.getInt();
+            if (kind == CellWriter.UNSETTLED || kind == CellWriter.AT_HOME) {
+                lacking.add(name);
+            }
+        }
+        return lacking;
     }
 
     boolean isLarge() {

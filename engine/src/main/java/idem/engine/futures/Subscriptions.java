@@ -41,6 +41,10 @@ public final class Subscriptions implements FutureTable.Listener {
     private final Map<FutureName, Audience> audiences = new HashMap<>();
     private final Map<FutureName, Integer> pinnedIn = new HashMap<>();
 
+
+    /** For each future whose parcel came too late, those that it mentioned, and the epoch after which they are pinned. */
+    private final Map<FutureName, Map<FutureName, Integer>> foreseen = new LinkedHashMap<>();
+
     private List<FutureName> keptAtCheckpoint = List.of();
     private List<FutureName> unknownAtCheckpoint = List.of();
     private long nowNs;
@@ -111,13 +115,20 @@ public final class Subscriptions implements FutureTable.Listener {
 
     /** Opens a parcel, or asks for its futures again if it is too old. {@code checkpointed} is this shard's latest epoch. */
     public void receive(Parcel parcel, int checkpointed, FutureTable table) {
-        if (checkpointed <= parcel.goodUntil()) {
+        if (checkpointed <= parcel.goodUntil() || wasForeseen(parcel)) {
             Cell[] _ = table.absorb(new WordCursor(parcel.contents()), parcel.largeValue());
         } else {
+            foresee(parcel, checkpointed);
             parcel.names().forEach(this::released);
             parcel.names().stream().filter(table::isWanted).forEach(this::wanted);
         }
         keptBytes += parcel.isLarge() ? relay.takeUnaccountedBytes() : 0;
+    }
+
+    /** Lists the futures that this shard must pin for the sake of parcels that are on their way again. */
+    public List<FutureName> foreseen(FutureTable table) {
+        foreseen.keySet().removeIf(name -> !table.isWanted(name));
+        return foreseen.values().stream().flatMap(names -> names.keySet().stream()).toList();
     }
 
     /** Keeps some of this shard's futures past the commit of an epoch. */
@@ -211,6 +222,21 @@ public final class Subscriptions implements FutureTable.Listener {
     /** Estimates the memory that the next commit will free. */
     public long backlogBytes() {
         return keptBytes;
+    }
+
+    /** A large value may take longer to come than an epoch lasts, every time. A small one gets through in a batch. */
+    private void foresee(Parcel late, int checkpointed) {
+        if (late.isLarge()) {
+            var pinnedAfter = foreseen.computeIfAbsent(late.names().getFirst(), _ -> new LinkedHashMap<>());
+            late.lacking().forEach(name -> pinnedAfter.putIfAbsent(name, checkpointed));
+        }
+    }
+
+    private boolean wasForeseen(Parcel parcel) {
+        var pinnedAfter = parcel.isLarge() ? foreseen.get(parcel.names().getFirst()) : null;
+        return pinnedAfter != null
+                && parcel.lacking().stream()
+                        .allMatch(name -> pinnedAfter.getOrDefault(name, Parcel.FOR_EVER) <= parcel.goodUntil());
     }
 
     private void send(List<Cell> cells, List<Integer> nodes, int checkpointed, byte[] chain) {

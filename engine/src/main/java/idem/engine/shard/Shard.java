@@ -613,6 +613,7 @@ public final class Shard {
         names.removeIf(this::isHomeOf);
         names.addAll(futures.wanted());
         names.addAll(largeInUse);
+        names.addAll(subscriptions.foreseen(futures));
         for (Pin pin : Pin.covering(names, epoch, futures::isWanted)) {
             int home = world.program().shardOf(pin.first().caller());
             if (home == index) {
