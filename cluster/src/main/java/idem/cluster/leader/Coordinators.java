@@ -90,6 +90,17 @@ final class Coordinators {
     }
 
     /** May be called from any thread. */
+    void fail(long runTag, String why) {
+        long run = RunTag.numberIn(runTag);
+        execute(() -> {
+            Tagged tagged = byRun.get(run);
+            if (tagged != null && tagged.tag() == runTag) {
+                var _ = advance(run, new RunCommand.Fail(why));
+            }
+        });
+    }
+
+    /** May be called from any thread. */
     void accused(Set<Integer> nodes) {
         execute(() -> List.copyOf(byRun.entrySet())
                 .forEach(run ->

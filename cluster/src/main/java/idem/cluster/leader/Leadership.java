@@ -105,6 +105,11 @@ public final class Leadership implements Catalogue {
         };
     }
 
+    /** Fails a run whose report is too large ever to come. May be called from any thread. */
+    public void fail(long runTag, String why) {
+        coordinators.fail(runTag, why);
+    }
+
     /** Hands a packet to a run's coordinator. May be called from any thread. */
     public void receive(long runTag, int fromNode, byte[] packet) {
         coordinators.receive(runTag, fromNode, packet);

@@ -99,6 +99,14 @@ final class Hosts implements AutoCloseable {
         }
     }
 
+    /** Takes the news that a packet is too large ever to come. */
+    void outOfMemory(Label label, String why) {
+        Hosted hosted = hostOf(label.run());
+        if (hosted != null && label.toNode() == node) {
+            hosted.host().outOfMemory(why);
+        }
+    }
+
     void connectionReset(Address peer) {
         if (!byRun.isEmpty()) {
             membership.directory().nodesAt(peer).forEach(this::connectionReset);

@@ -1,5 +1,6 @@
 package idem.cluster.overlay;
 
+import java.util.function.BiConsumer;
 import idem.cluster.transport.Address;
 import idem.cluster.transport.DistinctLog;
 import idem.cluster.transport.Era;
@@ -26,11 +27,16 @@ import java.util.stream.Stream;
 public final class Handlers {
     private final Map<Service, MessageHandler> messages = new ConcurrentHashMap<>();
     private final Map<Service, RequestHandler> requests = new ConcurrentHashMap<>();
+    private final Map<Service, BiConsumer<Label, String>> oversized = new ConcurrentHashMap<>();
     private final List<LinkListener> listeners = new CopyOnWriteArrayList<>();
     private final DistinctLog log = new DistinctLog();
 
     public void onMessage(Service service, MessageHandler handler) {
         messages.put(service, handler);
+    }
+
+    public void onOversized(Service service, BiConsumer<Label, String> handler) {
+        oversized.put(service, handler);
     }
 
     public void onRequest(Service service, RequestHandler handler) {
@@ -45,6 +51,7 @@ public final class Handlers {
     public void take(Peer from, Frame frame, PendingCalls calls, Consumer<Frame> back) {
         switch (frame.kind()) {
             case MESSAGE, DATAGRAM -> deliver(from, frame.service(), frame.label(), frame.body());
+            case OVERSIZED -> oversized.getOrDefault(frame.service(), (_, why) -> log.report(why)).accept(frame.label(), frame.text());
             case REQUEST -> reply(from, frame.service(), frame.call(), frame.body(), back);
             case REPLY, FAILURE -> calls.complete(frame);
             case HELLO, TURNED_AWAY, RECEIPT, SCOUT, SCOUT_BACK, RESUME -> {}

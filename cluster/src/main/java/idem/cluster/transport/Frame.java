@@ -47,7 +47,9 @@ public record Frame(
         /** Follows a broken connection. It is answered like a scout, and by a numbered one, so that both ends see any loss. */
         RESUME,
         /** A routed message that is neither numbered nor confirmed. */
-        DATAGRAM
+        DATAGRAM,
+        /** Goes on in place of a routed message that a node had no room for. Its body says so, in words. */
+        OVERSIZED
     }
 
     public Frame(Kind kind, Service service, Label label, byte[] body) {
@@ -105,7 +107,7 @@ public record Frame(
         return label.run();
     }
 
-    String text() {
+    public String text() {
         return new String(body, StandardCharsets.UTF_8);
     }
 

@@ -1,5 +1,6 @@
 package idem.cluster.transport;
 
+import java.nio.charset.StandardCharsets;
 import io.netty.buffer.ByteBuf;
 import java.net.ProtocolException;
 import java.nio.ByteBuffer;
@@ -26,6 +27,7 @@ final class FrameReader {
     private @Nullable Frame partial;
     private int length;
     private int filled;
+    private boolean skipping;
 
     /** Consumes input up to the end of the next frame and returns it, or consumes all of it and returns null. */
     @Nullable
@@ -39,10 +41,14 @@ final class FrameReader {
             frame = begin(maxBodyBytes);
         }
         int taken = Math.min(length - filled, in.readableBytes());
-        if (filled + taken > frame.body().length) {
-            frame = frame.withBody(Arrays.copyOf(frame.body(), roomFor(filled + taken)));
+        if (skipping) {
+            in.skipBytes(taken);
+        } else {
+            if (filled + taken > frame.body().length) {
+                frame = frame.withBody(Arrays.copyOf(frame.body(), roomFor(filled + taken)));
+            }
+            in.readBytes(frame.body(), filled, taken);
         }
-        in.readBytes(frame.body(), filled, taken);
         filled += taken;
         partial = filled < length ? frame : null;
         return partial == null ? frame : null;
@@ -90,10 +96,17 @@ final class FrameReader {
                 || (envelope != null && envelope.goesRound())) {
             throw new ProtocolException("a frame is malformed");
         }
+        filled = 0;
+        // Its sender would take a broken connection for a passing loss, and send it again for ever.
+        skipping = length > maxBodyBytes && maxBodyBytes > Hello.MAX_BYTES && envelope != null && KINDS[kind] == Frame.Kind.MESSAGE;
+        if (skipping) {
+            String why = "a message of " + (length >> 20) + " MiB came to a node that takes at most " + (maxBodyBytes >> 20)
+                    + " MiB, which is half its heap; give nodes a larger heap, or send less at once";
+            return new Frame(Frame.Kind.OVERSIZED, SERVICES[service], label, why.getBytes(StandardCharsets.UTF_8), envelope, Linger.NONE, null);
+        }
         if (length < 0 || length > maxBodyBytes) {
             throw new ProtocolException("a frame is over the limit of " + maxBodyBytes + " bytes");
         }
-        filled = 0;
         return new Frame(
                 KINDS[kind], SERVICES[service], label, new byte[roomFor(0)], envelope, new Linger(linger), null);
     }

@@ -1,5 +1,6 @@
 package idem.cluster.transport;
 
+import java.util.function.BiConsumer;
 import idem.cluster.overlay.Grid;
 import idem.cluster.overlay.Handlers;
 import idem.cluster.overlay.Router;
@@ -112,6 +113,11 @@ public final class Transport implements AutoCloseable {
 
     public void onMessage(Service service, MessageHandler handler) {
         handlers.onMessage(service, handler);
+    }
+
+    /** Has {@code handler} told why a message will never come: this node, or one on the way, has no room for it. */
+    public void onOversized(Service service, BiConsumer<Label, String> handler) {
+        handlers.onOversized(service, handler);
     }
 
     public void onRequest(Service service, RequestHandler handler) {

@@ -42,6 +42,22 @@ class FrameReaderTest {
         assertThat(frame).extracting(Frame::body).isEqualTo(body);
     }
 
+    @Test
+    void aRoutedMessageOverTheLimitIsSkippedAndLeavesWordOfThat() throws ProtocolException {
+        var label = new Label(7, 1, 2);
+        var envelope = new Envelope(1, 5, 0, 0, new long[] {1, 2});
+        ByteBuf stream = Unpooled.buffer();
+        new Frame(Frame.Kind.MESSAGE, Service.HOST, label, new byte[3 << 20]).in(envelope).writeHeader(stream);
+        stream.writeZero(3 << 20).writeBytes(bytesOf(new byte[] {42}));
+
+        FrameReader reader = new FrameReader();
+        Frame word = reader.next(stream, 2 << 20);
+
+        assertThat(word).extracting(Frame::kind, Frame::label).containsExactly(Frame.Kind.OVERSIZED, label);
+        assertThat(word).extracting(Frame::text).asString().contains("3 MiB", "2 MiB");
+        assertThat(reader.next(stream, 2 << 20)).extracting(Frame::body).isEqualTo(new byte[] {42});
+    }
+
     private static ByteBuf bytesOf(byte[] body) {
         ByteBuf out = Unpooled.buffer();
         new Frame(Frame.Kind.MESSAGE, Service.HOST, Label.NONE, body).writeHeader(out);
