@@ -37,6 +37,9 @@ final class Coordinators {
     /** An update looks at every node, so a large cluster gets fewer of those that bring no news. */
     private static final int NODES_PER_MS = 10;
 
+    /** So often may a coordinator run out of memory while it gathers an outcome. Once may be another run's fault. */
+    private static final int MOST_STARVATIONS = 3;
+
     private static final int MOST_NAMED = 12;
 
     private static final Logger LOG = LoggerFactory.getLogger(Coordinators.class);
@@ -56,6 +59,7 @@ final class Coordinators {
     private final Map<Long, String> holdups = new ConcurrentHashMap<>();
     private final Map<Long, Tagged> byRun = new HashMap<>();
     private final Set<Long> stopping = new HashSet<>();
+    private final Map<Long, Integer> starvations = new HashMap<>();
     private long updatedVersion;
     private long updatedAtMs;
     private volatile boolean closed;
@@ -204,9 +208,18 @@ final class Coordinators {
             // What it held may be half updated. The next is built from the ledger and the hosts' reports.
             byRun.remove(run);
             LOG.warn("the coordinator of run {} ran out of memory, and starts afresh", run);
+            failIfOutcomeIsTooLarge(run);
         } catch (RuntimeException e) {
             LOG.error("the coordinator of run {} broke", run, e);
             var _ = advance(run, new RunCommand.Fail("its coordinator broke, which is a bug in Idem: " + e));
+        }
+    }
+
+    private void failIfOutcomeIsTooLarge(long run) {
+        boolean ended = term.ledger().run(run).filter(record -> record.state().course().ended()).isPresent();
+        if (ended && starvations.merge(run, 1, Integer::sum) >= MOST_STARVATIONS) {
+            var _ = advance(run, new RunCommand.Fail("the report of the objects that halted or were left waiting is too large for the leader's"
+                    + " heap; its saved results stand, and `idem reference` gives the report"));
         }
     }
 

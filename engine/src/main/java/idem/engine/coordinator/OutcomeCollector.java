@@ -28,6 +28,8 @@ final class OutcomeCollector {
     private final Map<Integer, Report.Ended> parts = new HashMap<>();
     private final Map<Integer, Long> askedNs = new HashMap<>();
 
+    private long firstAskedNs;
+
     void hear(Report.Ended part) {
         parts.put(part.shard(), part);
     }
@@ -42,9 +44,12 @@ final class OutcomeCollector {
                         .add(shard);
             }
         }
+        firstAskedNs = askedNs.isEmpty() ? nowNs : firstAskedNs;
+        // A part may be slow only because it is large, and each question brings another copy.
+        long gapNs = Math.max(ASK_AGAIN_NS, (nowNs - firstAskedNs) / 4);
         ToLongFunction<Integer> waitedNs = node -> nowNs - askedNs.getOrDefault(node, nowNs - Long.MAX_VALUE);
         List<Integer> due = lackingByNode.keySet().stream()
-                .filter(node -> waitedNs.applyAsLong(node) >= ASK_AGAIN_NS)
+                .filter(node -> waitedNs.applyAsLong(node) >= gapNs)
                 .sorted(Comparator.comparingLong(waitedNs).reversed())
                 .toList();
         int awaited = lackingByNode.size() - due.size();

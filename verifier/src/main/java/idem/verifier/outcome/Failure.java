@@ -15,6 +15,11 @@ public record Failure(long id, String object, String during, String exception, S
         exception = new String(exception.getBytes(UTF_8), UTF_8);
     }
 
+    Failure withoutMessage() {
+        int colon = exception.indexOf(':');
+        return colon < 0 ? this : new Failure(id, object, during, exception.substring(0, colon), location);
+    }
+
     /** Says what happened, in one line. */
     public String describe() {
         return object + " halted in " + during + (location.isEmpty() ? "" : " at " + location) + ": " + exception;

@@ -14,6 +14,7 @@ import java.util.stream.Stream;
  * The end of a run in which nothing can move any more. It is the same for every run of a program on an input.
  *
  * @param histories of the wired objects, in wiring order
+ * @param failures in the order of their ids. Only the first thousand keep their messages, since one leader holds them all.
  * @param requestsByMethod how many requests were served, by {@code Interface.method}; none is zero
  */
 public record Outcome(
@@ -23,6 +24,8 @@ public record Outcome(
         List<Failure> failures,
         List<Wait> waits,
         Thrown thrown) {
+    private static final int MOST_MESSAGES = 1_000;
+
     /** Makes an outcome in which nothing is known to have thrown into a future. */
     public Outcome(
             List<History> histories,
@@ -35,8 +38,8 @@ public record Outcome(
 
     public Outcome {
         requestsByMethod = new TreeMap<>(requestsByMethod);
-        failures =
-                failures.stream().sorted(Comparator.comparingLong(Failure::id)).toList();
+        List<Failure> sorted = failures.stream().sorted(Comparator.comparingLong(Failure::id)).toList();
+        failures = Stream.concat(sorted.stream().limit(MOST_MESSAGES), sorted.stream().skip(MOST_MESSAGES).map(Failure::withoutMessage)).toList();
         waits = waits.stream().sorted(Comparator.comparingLong(Wait::id)).toList();
     }
 
