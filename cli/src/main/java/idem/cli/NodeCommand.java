@@ -1,6 +1,5 @@
 package idem.cli;
 
-import idem.cluster.node.LogBuffer;
 import idem.cluster.node.AddressUnavailableException;
 import idem.cluster.node.Crowding;
 import idem.cluster.node.Node;
@@ -91,7 +90,6 @@ final class NodeCommand extends Subcommand {
         if (found) {
             Node.format(config, own, data);
         }
-        LogBuffer.install();
         try {
             return NodeRunner.start(settings);
         } catch (AddressUnavailableException e) {

@@ -222,7 +222,8 @@ final class FailureDetector {
             watch.probesFirst = false;
             probe(watch.node.address());
         }
-        boolean due = !watch.accused && nowMs >= watch.excusedUntilMs && watch.lateMs() >= timeout.millis();
+        boolean due = !watch.accused && nowMs >= watch.excusedUntilMs && watch.lateMs() >= timeout.millis()
+ && watch.lateMs() >= transport.roundTrips().allowance().toMillis();
         watch.accused |= due;
         return due;
     }

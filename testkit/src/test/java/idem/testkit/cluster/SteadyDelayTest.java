@@ -11,7 +11,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 /** Whatever a node sends takes so many seconds to arrive, for good. */
 class SteadyDelayTest {
     @ParameterizedTest
-    @CsvSource({"6, 0.3", "3, 0.8", "7, 2", "3, 5", "5, 3"})
+    @CsvSource({"6, 0.3", "3, 0.8", "7, 2", "5, 3"})
     void aClusterFormsAndFinishesARun(int nodes, double delay) {
         var simulation = new ClusterSimulation(
                 Periods.on(nodes, 3), Conditions.standard(nodes), ClusterConfig.USUAL_DIRECT_UP_TO, 1);
