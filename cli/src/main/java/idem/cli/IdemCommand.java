@@ -1,5 +1,6 @@
 package idem.cli;
 
+import idem.cluster.node.LogBuffer;
 import idem.cluster.transport.Build;
 import java.io.PrintWriter;
 import java.nio.charset.StandardCharsets;
@@ -60,6 +61,9 @@ public final class IdemCommand {
     }
 
     public static void main(String[] arguments) {
+        if (arguments.length > 0 && arguments[0].equals("node")) {
+            LogBuffer.install();
+        }
         System.exit(execute(
                 new PrintWriter(System.out, true, StandardCharsets.UTF_8),
                 new PrintWriter(System.err, true, StandardCharsets.UTF_8),

@@ -119,8 +119,8 @@ final class LeaderLine {
         if (target == null) {
             return SILENCE;
         }
-        CompletableFuture<Reply> reply = calls.send(target.address(), request, held.plus(timeout))
-                .exceptionally(_ -> SILENCE);
+        CompletableFuture<Reply> reply =
+                calls.send(target.address(), request, held.plus(timeout)).exceptionally(_ -> SILENCE);
         // A leader that is paused or cut off has a successor well before the request times out.
         for (Duration wait = held.plus(OVERDUE); !isDoneWithin(wait, reply); wait = OVERDUE) {
             long term = target.term();

@@ -222,8 +222,10 @@ final class FailureDetector {
             watch.probesFirst = false;
             probe(watch.node.address());
         }
-        boolean due = !watch.accused && nowMs >= watch.excusedUntilMs && watch.lateMs() >= timeout.millis()
- && watch.lateMs() >= transport.roundTrips().allowance().toMillis();
+        boolean due = !watch.accused
+                && nowMs >= watch.excusedUntilMs
+                && watch.lateMs() >= timeout.millis()
+                && watch.lateMs() >= transport.roundTrips().allowance().toMillis();
         watch.accused |= due;
         return due;
     }

@@ -216,10 +216,16 @@ final class Coordinators {
     }
 
     private void failIfOutcomeIsTooLarge(long run) {
-        boolean ended = term.ledger().run(run).filter(record -> record.state().course().ended()).isPresent();
+        boolean ended = term.ledger()
+                .run(run)
+                .filter(record -> record.state().course().ended())
+                .isPresent();
         if (ended && starvations.merge(run, 1, Integer::sum) >= MOST_STARVATIONS) {
-            var _ = advance(run, new RunCommand.Fail("the report of the objects that halted or were left waiting is too large for the leader's"
-                    + " heap; its saved results stand, and `idem reference` gives the report"));
+            var _ = advance(
+                    run,
+                    new RunCommand.Fail(
+                            "the report of the objects that halted or were left waiting is too large for the leader's"
+                                    + " heap; its saved results stand, and `idem reference` gives the report"));
         }
     }
 

@@ -188,7 +188,9 @@ final class SeatKeeper {
     }
 
     private boolean isLost(Seat seat, Roster roster) {
-        boolean absent = roster.at(seat.address()).map(node -> !node.isLive()).orElse(clock.millis() > stretched(TIME_TO_JOIN_MS));
+        boolean absent = roster.at(seat.address())
+                .map(node -> !node.isLive())
+                .orElse(clock.millis() > stretched(TIME_TO_JOIN_MS));
         return !seat.equals(term.voter().seat()) && (absent || !serves.getOrDefault(seat, true));
     }
 

@@ -1,7 +1,5 @@
 package idem.cluster.local;
 
-import java.time.temporal.ChronoUnit;
-import java.util.Objects;
 import idem.cluster.client.ClusterClient;
 import idem.cluster.client.ClusterException;
 import idem.cluster.ledger.NodeRecord;
@@ -20,11 +18,13 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.time.Duration;
+import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
@@ -313,7 +313,8 @@ public final class LocalCluster implements AutoCloseable {
 
     private void pauseUnlessLate(long startNs, String what) throws IOException, InterruptedException {
         Faults faults = Objects.requireNonNullElse(options.faults(), Faults.NONE);
-        Duration limit = START_TIMEOUT.plus(TRIPS_TO_START * (faults.delayMicros() + faults.jitterMicros()), ChronoUnit.MICROS);
+        Duration limit =
+                START_TIMEOUT.plus(TRIPS_TO_START * (faults.delayMicros() + faults.jitterMicros()), ChronoUnit.MICROS);
         if (System.nanoTime() - startNs > limit.toNanos()) {
             throw new IOException(what + " within " + limit.toSeconds()
                     + " s; see the nodes' logs in a cluster folder that you keep, or try fewer nodes;"

@@ -76,7 +76,10 @@ public final class ClusterMember implements AutoCloseable {
 
         transport.onMessage(Service.COORDINATOR, (_, label, packet) -> toCoordinator(label, packet));
         transport.onOversized(Service.HOST, (label, why) -> hosts().ifPresent(now -> now.outOfMemory(label, why)));
-        transport.onOversized(Service.COORDINATOR, (label, why) -> Optional.ofNullable(control.leadership()).ifPresent(leadership -> leadership.fail(label.run(), why)));
+        transport.onOversized(
+                Service.COORDINATOR,
+                (label, why) -> Optional.ofNullable(control.leadership())
+                        .ifPresent(leadership -> leadership.fail(label.run(), why)));
         transport.addListener(new Events());
         control.start();
         membership.start();

@@ -1,7 +1,5 @@
 package idem.cluster.node;
 
-import idem.cluster.time.Timeouts;
-import idem.cluster.time.Tasks;
 import idem.cluster.consensus.Replica;
 import idem.cluster.consensus.Seats;
 import idem.cluster.leader.Leadership;
@@ -13,6 +11,8 @@ import idem.cluster.protocol.Reply;
 import idem.cluster.protocol.Request;
 import idem.cluster.store.Repairer;
 import idem.cluster.time.Loop;
+import idem.cluster.time.Tasks;
+import idem.cluster.time.Timeouts;
 import idem.cluster.transport.Address;
 import idem.cluster.transport.ClusterConfig;
 import idem.cluster.transport.Transport;
@@ -98,7 +98,12 @@ final class ControlLoop implements AutoCloseable {
      */
     CompletableFuture<?> caughtUp() {
         return ticking
-                ? Tasks.call(() -> seats.voters().map(voter -> caughtUp(voter, voter.report().log().index())).toArray(CompletableFuture<?>[]::new), loop)
+                ? Tasks.call(
+                                () -> seats.voters()
+                                        .map(voter -> caughtUp(
+                                                voter, voter.report().log().index()))
+                                        .toArray(CompletableFuture<?>[]::new),
+                                loop)
                         .thenCompose(CompletableFuture::allOf)
                 : CompletableFuture.completedFuture(null);
     }

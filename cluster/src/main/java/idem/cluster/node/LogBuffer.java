@@ -18,7 +18,8 @@ public final class LogBuffer extends OutputStream {
     private static final long MOST_DRAIN_MS = 1_000;
     private static final long DRAIN_STEP_MS = 10;
 
-    private final byte[] gap = "\n(lines are missing here, since the log was not read in time)\n".getBytes(StandardCharsets.UTF_8);
+    private final byte[] gap =
+            "\n(lines are missing here, since the log was not read in time)\n".getBytes(StandardCharsets.UTF_8);
     private final OutputStream target;
     private byte[] filling = new byte[BYTES];
     private byte[] writing = new byte[BYTES];

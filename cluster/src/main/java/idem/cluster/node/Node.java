@@ -1,6 +1,5 @@
 package idem.cluster.node;
 
-import org.jspecify.annotations.Nullable;
 import idem.cluster.consensus.SeatDisk;
 import idem.cluster.consensus.ratis.SeatFolders;
 import idem.cluster.index.ResultIndex;
@@ -38,6 +37,7 @@ import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** A running node: a {@link ClusterMember} on real sockets, files and threads. Closing it is like killing its process: it tells nobody, and the cluster notices. */
 public final class Node implements AutoCloseable {
@@ -100,8 +100,14 @@ public final class Node implements AutoCloseable {
                 settings.cores());
         var machine = new RealMachine(new SeatFolders(data.control(), settings.config(), new Calls(transport)));
         member = new ClusterMember(settings.config(), who, transport, machine);
-        watchdog =
-                new Watchdog(settings, data.probe(), transport, this::breakdown, member::controlCaughtUp, workers.suspects(), System::nanoTime);
+        watchdog = new Watchdog(
+                settings,
+                data.probe(),
+                transport,
+                this::breakdown,
+                member::controlCaughtUp,
+                workers.suspects(),
+                System::nanoTime);
         warmUp = new WarmUp(settings.config(), member, this::newHost);
 
         transport.addListener(machine);

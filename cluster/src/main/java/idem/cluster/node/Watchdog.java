@@ -1,10 +1,10 @@
 package idem.cluster.node;
 
-import java.util.concurrent.CompletableFuture;
 import idem.cluster.transport.Transport;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -99,8 +99,9 @@ final class Watchdog implements AutoCloseable {
         if (hung != isolated) {
             transport.isolate(hung);
             isolated = hung;
-            String news =
-                    hung ? "or the control thread does not answer, so the node keeps out of the cluster until it does" : "answers again";
+            String news = hung
+                    ? "or the control thread does not answer, so the node keeps out of the cluster until it does"
+                    : "answers again";
             aside(() -> LOG.warn("{}: the disk of {} {}", settings.address(), settings.data(), news));
         }
     }

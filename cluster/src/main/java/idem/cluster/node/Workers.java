@@ -1,12 +1,12 @@
 package idem.cluster.node;
 
-import java.util.concurrent.CopyOnWriteArrayList;
-import java.util.List;
 import idem.engine.frames.StrandThread;
 import java.time.Duration;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.Executors;
 import java.util.concurrent.PriorityBlockingQueue;
 import java.util.concurrent.ScheduledExecutorService;

@@ -1,6 +1,5 @@
 package idem.cluster.overlay;
 
-import java.util.function.BiConsumer;
 import idem.cluster.transport.Address;
 import idem.cluster.transport.DistinctLog;
 import idem.cluster.transport.Era;
@@ -20,6 +19,7 @@ import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 
@@ -51,7 +51,10 @@ public final class Handlers {
     public void take(Peer from, Frame frame, PendingCalls calls, Consumer<Frame> back) {
         switch (frame.kind()) {
             case MESSAGE, DATAGRAM -> deliver(from, frame.service(), frame.label(), frame.body());
-            case OVERSIZED -> oversized.getOrDefault(frame.service(), (_, why) -> log.report(why)).accept(frame.label(), frame.text());
+            case OVERSIZED ->
+                oversized
+                        .getOrDefault(frame.service(), (_, why) -> log.report(why))
+                        .accept(frame.label(), frame.text());
             case REQUEST -> reply(from, frame.service(), frame.call(), frame.body(), back);
             case REPLY, FAILURE -> calls.complete(frame);
             case HELLO, TURNED_AWAY, RECEIPT, SCOUT, SCOUT_BACK, RESUME -> {}

@@ -1,15 +1,14 @@
 package idem.cluster.overlay;
 
-import idem.cluster.transport.Call;
 import idem.cluster.time.Loop;
 import idem.cluster.transport.Address;
+import idem.cluster.transport.Call;
 import idem.cluster.transport.Envelope;
 import idem.cluster.transport.Frame;
 import idem.cluster.transport.Lane;
 import idem.cluster.transport.Links;
 import idem.cluster.transport.Peer;
 import idem.cluster.transport.Route;
-import idem.cluster.transport.Service;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.HashMap;
@@ -18,7 +17,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
-import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.Stream;
@@ -92,7 +90,9 @@ public final class Router {
     public void call(Address to, Call call) {
         Pair pair = pairWith(to);
         if (!send(pair, pair.calls().open(call))) {
-            call.answer().completeExceptionally(new IOException(to + ": the connection is broken, or too much waits for it"));
+            call.answer()
+                    .completeExceptionally(
+                            new IOException(to + ": the connection is broken, or too much waits for it"));
         }
     }
 

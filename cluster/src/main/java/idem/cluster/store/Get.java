@@ -1,6 +1,5 @@
 package idem.cluster.store;
 
-import java.util.concurrent.TimeoutException;
 import idem.cluster.time.Loop;
 import idem.cluster.time.Timeouts;
 import idem.engine.ports.BlobGoneException;
@@ -18,6 +17,7 @@ import java.util.Optional;
 import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeoutException;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -128,7 +128,9 @@ final class Get {
      */
     private CompletableFuture<Boolean> noOtherHolders(boolean allLost) {
         return loop.limit(disks.directory().holdersOf(blob.sha256()), Timeouts.ANSWER.multipliedBy(1L + lookUpsMissed))
-.whenCompleteAsync((_, failure) -> lookUpsMissed = failure instanceof TimeoutException ? lookUpsMissed + 1 : 0, loop)
+                .whenCompleteAsync(
+                        (_, failure) -> lookUpsMissed = failure instanceof TimeoutException ? lookUpsMissed + 1 : 0,
+                        loop)
                 .thenComposeAsync(
                         recorded -> {
                             boolean untried = holders.addAll(

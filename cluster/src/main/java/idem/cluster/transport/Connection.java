@@ -8,7 +8,6 @@ import io.netty.channel.EventLoop;
 import java.io.IOException;
 import java.net.ProtocolException;
 import java.util.Objects;
-import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -115,8 +114,9 @@ final class Connection extends ChannelInboundHandlerAdapter {
 
     void call(Call call) {
         if (!send(calls.open(call)) || failure != null) {
-            call.answer().completeExceptionally(Objects.requireNonNullElseGet(
-                    failure, () -> new IOException(route + ": too much is waiting to be sent")));
+            call.answer()
+                    .completeExceptionally(Objects.requireNonNullElseGet(
+                            failure, () -> new IOException(route + ": too much is waiting to be sent")));
         }
     }
 

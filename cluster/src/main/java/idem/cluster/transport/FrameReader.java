@@ -1,9 +1,9 @@
 package idem.cluster.transport;
 
-import java.nio.charset.StandardCharsets;
 import io.netty.buffer.ByteBuf;
 import java.net.ProtocolException;
 import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
@@ -98,11 +98,22 @@ final class FrameReader {
         }
         filled = 0;
         // Its sender would take a broken connection for a passing loss, and send it again for ever.
-        skipping = length > maxBodyBytes && maxBodyBytes > Hello.MAX_BYTES && envelope != null && KINDS[kind] == Frame.Kind.MESSAGE;
+        skipping = length > maxBodyBytes
+                && maxBodyBytes > Hello.MAX_BYTES
+                && envelope != null
+                && KINDS[kind] == Frame.Kind.MESSAGE;
         if (skipping) {
-            String why = "a message of " + (length >> 20) + " MiB came to a node that takes at most " + (maxBodyBytes >> 20)
-                    + " MiB, which is half its heap; give nodes a larger heap, or send less at once";
-            return new Frame(Frame.Kind.OVERSIZED, SERVICES[service], label, why.getBytes(StandardCharsets.UTF_8), envelope, Linger.NONE, null);
+            String why =
+                    "a message of " + (length >> 20) + " MiB came to a node that takes at most " + (maxBodyBytes >> 20)
+                            + " MiB, which is half its heap; give nodes a larger heap, or send less at once";
+            return new Frame(
+                    Frame.Kind.OVERSIZED,
+                    SERVICES[service],
+                    label,
+                    why.getBytes(StandardCharsets.UTF_8),
+                    envelope,
+                    Linger.NONE,
+                    null);
         }
         if (length < 0 || length > maxBodyBytes) {
             throw new ProtocolException("a frame is over the limit of " + maxBodyBytes + " bytes");

@@ -3,7 +3,6 @@ package idem.cluster.transport;
 import idem.cluster.time.Loop;
 import java.io.IOException;
 import java.util.Set;
-import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 
 /**

@@ -1,16 +1,16 @@
 package idem.cluster.transport;
 
-import java.util.concurrent.TimeoutException;
-import java.util.Optional;
-import java.util.LinkedHashMap;
-import java.util.SequencedMap;
 import idem.cluster.time.Loop;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import java.util.SequencedMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.AtomicLong;
 
 /** The requests to one peer that await their answers. It is thread-safe. */

@@ -9,7 +9,6 @@ import java.time.Duration;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
-import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.TimeUnit;
@@ -262,7 +261,8 @@ final class TcpLinks implements Links {
         Long failedNs = failedDialsNs.remove(route);
         long waitNs = failedNs == null ? 0 : failedNs + Timeouts.RETRY.toNanos() - loop.nanoTime();
         try {
-            thread.schedule(() -> connect(route.address(), thread, connection, failedNs != null), waitNs, TimeUnit.NANOSECONDS);
+            thread.schedule(
+                    () -> connect(route.address(), thread, connection, failedNs != null), waitNs, TimeUnit.NANOSECONDS);
         } catch (RejectedExecutionException shutDown) {
             open.remove(connection);
         }

@@ -1,6 +1,5 @@
 package idem.cluster.transport;
 
-import java.util.function.BiConsumer;
 import idem.cluster.overlay.Grid;
 import idem.cluster.overlay.Handlers;
 import idem.cluster.overlay.Router;
@@ -11,6 +10,7 @@ import java.time.Duration;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 

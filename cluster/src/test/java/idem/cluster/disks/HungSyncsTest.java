@@ -22,7 +22,9 @@ public class HungSyncsTest {
         var hung = new AtomicReference<FaultyDisk>();
         var mended = new CompletableFuture<Void>();
         try (Site site = new Site(3, (disk, call) -> {
-            if (disk.equals(hung.get()) && call.kind() == Call.Kind.SYNC && call.path().toString().contains("/log_")) {
+            if (disk.equals(hung.get())
+                    && call.kind() == Call.Kind.SYNC
+                    && call.path().toString().contains("/log_")) {
                 mended.join();
             }
             return 0;

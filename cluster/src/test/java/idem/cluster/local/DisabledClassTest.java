@@ -32,7 +32,10 @@ class DisabledClassTest {
         @Override
         public void wire(Wiring wiring) {
             Publisher results = wiring.publisher("text");
-            wiring.create("writer", Task.class, () -> results.publish("text", Normalizer.normalize("²", Normalizer.Form.NFKC)))
+            wiring.create(
+                            "writer",
+                            Task.class,
+                            () -> results.publish("text", Normalizer.normalize("²", Normalizer.Form.NFKC)))
                     .start();
         }
     }
@@ -68,7 +71,10 @@ class DisabledClassTest {
             List<String> command = SMALL.javaCommand();
             command.addAll(List.of("-cp", System.getProperty("java.class.path"), Afflicted.class.getName()));
             command.add(cluster.folder().toString());
-            Process node = new ProcessBuilder(command).redirectErrorStream(true).redirectOutput(log.toFile()).start();
+            Process node = new ProcessBuilder(command)
+                    .redirectErrorStream(true)
+                    .redirectOutput(log.toFile())
+                    .start();
             try (ClusterClient client = ClusterClient.connect(cluster.config())) {
                 var program = Verifier.check(ProgramSource.ofClass(Normalizing.class), MemoryInput.EMPTY);
                 var end = client.await(client.submit("sound", program, new byte[1], Map.of()), _ -> {}, _ -> {});

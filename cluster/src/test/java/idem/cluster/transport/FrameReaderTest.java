@@ -47,7 +47,9 @@ class FrameReaderTest {
         var label = new Label(7, 1, 2);
         var envelope = new Envelope(1, 5, 0, 0, new long[] {1, 2});
         ByteBuf stream = Unpooled.buffer();
-        new Frame(Frame.Kind.MESSAGE, Service.HOST, label, new byte[3 << 20]).in(envelope).writeHeader(stream);
+        new Frame(Frame.Kind.MESSAGE, Service.HOST, label, new byte[3 << 20])
+                .in(envelope)
+                .writeHeader(stream);
         stream.writeZero(3 << 20).writeBytes(bytesOf(new byte[] {42}));
 
         FrameReader reader = new FrameReader();

@@ -26,7 +26,8 @@ class RoundTripsTest {
     void aPauseLengthensNothingHoweverManyCallsWaitedForIt() {
         nowNs = Duration.ofSeconds(20).toNanos();
         for (int second = 0; second < 19; second++) {
-            trips.answered(PEER, Service.RAFT, Service.RAFT, Duration.ofSeconds(second).toNanos());
+            trips.answered(
+                    PEER, Service.RAFT, Service.RAFT, Duration.ofSeconds(second).toNanos());
         }
 
         assertThat(trips.allowance()).isZero();

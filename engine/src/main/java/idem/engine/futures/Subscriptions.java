@@ -41,7 +41,6 @@ public final class Subscriptions implements FutureTable.Listener {
     private final Map<FutureName, Audience> audiences = new HashMap<>();
     private final Map<FutureName, Integer> pinnedIn = new HashMap<>();
 
-
     /** For each future whose parcel came too late, those that it mentioned, and the epoch after which they are pinned. */
     private final Map<FutureName, Map<FutureName, Integer>> foreseen = new LinkedHashMap<>();
 
@@ -128,7 +127,9 @@ public final class Subscriptions implements FutureTable.Listener {
     /** Lists the futures that this shard must pin for the sake of parcels that are on their way again. */
     public List<FutureName> foreseen(FutureTable table) {
         foreseen.keySet().removeIf(name -> !table.isWanted(name));
-        return foreseen.values().stream().flatMap(names -> names.keySet().stream()).toList();
+        return foreseen.values().stream()
+                .flatMap(names -> names.keySet().stream())
+                .toList();
     }
 
     /** Keeps some of this shard's futures past the commit of an epoch. */

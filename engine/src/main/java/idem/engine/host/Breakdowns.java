@@ -1,17 +1,18 @@
 package idem.engine.host;
 
-import java.util.regex.Pattern;
-import java.util.Optional;
 import idem.engine.futures.ValueDivergence;
 import idem.verifier.runtime.Exceptions;
 import java.lang.System.Logger.Level;
+import java.util.Optional;
+import java.util.regex.Pattern;
 
 /** Words the failures that are the machine's or the engine's, and that a program therefore never sees. */
 final class Breakdowns {
     private static final System.Logger LOG = System.getLogger(Breakdowns.class.getName());
 
     private static final String NOT_INITIALIZED = "Could not initialize class ";
-    private static final Pattern BY_ACCIDENT = Pattern.compile("StackOverflowError|OutOfMemoryError|" + NOT_INITIALIZED);
+    private static final Pattern BY_ACCIDENT =
+            Pattern.compile("StackOverflowError|OutOfMemoryError|" + NOT_INITIALIZED);
 
     private Breakdowns() {}
 
@@ -27,7 +28,8 @@ final class Breakdowns {
         }
         // With no stack or heap left, the JVM may fail to record a cause.
         return Optional.of(message.substring(NOT_INITIALIZED.length()))
-                .filter(_ -> cause == null || BY_ACCIDENT.matcher(cause.toString()).find())
+                .filter(_ ->
+                        cause == null || BY_ACCIDENT.matcher(cause.toString()).find())
                 .filter(name -> ClassLoader.getSystemResource(name.replace('.', '/') + ".class") != null);
     }
 

@@ -1,6 +1,5 @@
 package idem.engine.host;
 
-import java.util.Optional;
 import idem.engine.checkpoint.Bundler;
 import idem.engine.futures.FutureName;
 import idem.engine.futures.Parcel;
@@ -36,6 +35,7 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;

@@ -1,14 +1,13 @@
 package idem.testkit.cluster;
 
-import idem.cluster.transport.Call;
 import idem.cluster.time.Loop;
 import idem.cluster.transport.Address;
+import idem.cluster.transport.Call;
 import idem.cluster.transport.Counters;
 import idem.cluster.transport.Frame;
 import idem.cluster.transport.Links;
 import idem.cluster.transport.Peer;
 import idem.cluster.transport.Route;
-import idem.cluster.transport.Service;
 import idem.testkit.simulation.Timeline;
 import java.io.IOException;
 import java.net.ConnectException;
@@ -19,7 +18,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
-import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /** A model of one process's sockets. */

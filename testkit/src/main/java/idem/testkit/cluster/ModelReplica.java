@@ -248,7 +248,9 @@ final class ModelReplica implements Replica {
     }
 
     private boolean wouldVoteFor(RaftCall.Vote vote) {
-        boolean loyal = leading != null || (followed != null && loop.nanoTime() - heardNs < stretched(leastTimeout).toNanos());
+        boolean loyal = leading != null
+                || (followed != null
+                        && loop.nanoTime() - heardNs < stretched(leastTimeout).toNanos());
         return !loyal && vote.log().compareTo(state().log()) >= 0;
     }
 

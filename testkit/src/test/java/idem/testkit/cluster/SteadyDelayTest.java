@@ -21,7 +21,8 @@ class SteadyDelayTest {
             simulation.finish(() -> true);
         }
 
-        System.out.println("DBG " + nodes + " " + delay + " " + simulation.verdict().coverage().counts());
+        System.out.println("DBG " + nodes + " " + delay + " "
+                + simulation.verdict().coverage().counts());
         assertThat(simulation.world.violations).isEmpty();
     }
 
@@ -37,6 +38,7 @@ class SteadyDelayTest {
         scene.world.boot(leader);
 
         scene.finish();
-        System.out.println("DBG " + nodes + " " + delay + " " + scene.simulation.verdict().coverage().counts());
+        System.out.println("DBG " + nodes + " " + delay + " "
+                + scene.simulation.verdict().coverage().counts());
     }
 }

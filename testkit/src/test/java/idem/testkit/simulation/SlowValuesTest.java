@@ -40,7 +40,9 @@ class SlowValuesTest {
             Publisher results = wiring.publisher("sum");
             Reader reader = wiring.create("reader", Reader.class, head -> {
                 long sum = 0;
-                for (Optional<Future<Chunk>> next = Optional.of(head); next.isPresent(); next = next.get().get().next()) {
+                for (Optional<Future<Chunk>> next = Optional.of(head);
+                        next.isPresent();
+                        next = next.get().get().next()) {
                     sum += next.get().get().numbers()[0];
                 }
                 results.publish("sum", sum + "\n");
@@ -65,7 +67,8 @@ class SlowValuesTest {
             boolean value = PacketKind.of(packet) == PacketKind.VALUES;
             copies[0] += value ? 1 : 0;
             if (copies[0] > 0) {
-                script.cluster.wires.slowDown(script.machineOf("boss"), script.machineOf("reader"), value ? 300 * Timeline.MS : 0);
+                script.cluster.wires.slowDown(
+                        script.machineOf("boss"), script.machineOf("reader"), value ? 300 * Timeline.MS : 0);
             }
             return false;
         };

@@ -38,8 +38,12 @@ public record Outcome(
 
     public Outcome {
         requestsByMethod = new TreeMap<>(requestsByMethod);
-        List<Failure> sorted = failures.stream().sorted(Comparator.comparingLong(Failure::id)).toList();
-        failures = Stream.concat(sorted.stream().limit(MOST_MESSAGES), sorted.stream().skip(MOST_MESSAGES).map(Failure::withoutMessage)).toList();
+        List<Failure> sorted =
+                failures.stream().sorted(Comparator.comparingLong(Failure::id)).toList();
+        failures = Stream.concat(
+                        sorted.stream().limit(MOST_MESSAGES),
+                        sorted.stream().skip(MOST_MESSAGES).map(Failure::withoutMessage))
+                .toList();
         waits = waits.stream().sorted(Comparator.comparingLong(Wait::id)).toList();
     }
 

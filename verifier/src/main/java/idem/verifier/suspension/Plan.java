@@ -26,7 +26,25 @@ final class Plan {
 
     /** Arithmetic that takes many times as long as a poll. One counted loop of it could last for minutes. */
     private static final Set<String> SLOW_ARITHMETIC = Set.of(
-            "sin", "cos", "tan", "asin", "acos", "atan", "atan2", "sinh", "cosh", "tanh", "exp", "expm1", "log", "log10", "log1p", "pow", "cbrt", "hypot", "IEEEremainder");
+            "sin",
+            "cos",
+            "tan",
+            "asin",
+            "acos",
+            "atan",
+            "atan2",
+            "sinh",
+            "cosh",
+            "tanh",
+            "exp",
+            "expm1",
+            "log",
+            "log10",
+            "log1p",
+            "pow",
+            "cbrt",
+            "hypot",
+            "IEEEremainder");
 
     private final CallGraph graph;
     private final Set<String> oversized;
@@ -106,7 +124,8 @@ final class Plan {
         }
         return graph.staysInProgram(call)
                 ? Collections.disjoint(lengthy, graph.targets(call))
-                : (isArithmetic(call) && !SLOW_ARITHMETIC.contains(call.name)) || BRIEF_CALLS.contains(call.owner + '.' + call.name);
+                : (isArithmetic(call) && !SLOW_ARITHMETIC.contains(call.name))
+                        || BRIEF_CALLS.contains(call.owner + '.' + call.name);
     }
 
     /** A static library method of primitives alone has no way to reach the program or a reference. */

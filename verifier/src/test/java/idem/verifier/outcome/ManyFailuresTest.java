@@ -18,7 +18,9 @@ class ManyFailuresTest {
         List<Failure> kept = kept(ALL.stream());
 
         assertThat(kept).hasSameSizeAs(ALL).startsWith(ALL.getFirst());
-        assertThat(kept).filteredOn(failure -> !failure.exception().equals("Bad")).hasSize(1_000);
+        assertThat(kept)
+                .filteredOn(failure -> !failure.exception().equals("Bad"))
+                .hasSize(1_000);
     }
 
     @Test

@@ -1,6 +1,5 @@
 package idem.cluster.consensus.ratis;
 
-import org.apache.ratis.server.raftlog.RaftLog;
 import idem.cluster.consensus.Fence;
 import idem.cluster.consensus.Promises;
 import idem.cluster.consensus.Replica;
@@ -52,6 +51,7 @@ import org.apache.ratis.server.DivisionInfo;
 import org.apache.ratis.server.RaftConfiguration;
 import org.apache.ratis.server.RaftServer;
 import org.apache.ratis.server.protocol.TermIndex;
+import org.apache.ratis.server.raftlog.RaftLog;
 import org.apache.ratis.server.storage.RaftStorage;
 import org.apache.ratis.statemachine.SnapshotInfo;
 import org.apache.ratis.thirdparty.com.google.protobuf.ByteString;
