@@ -91,8 +91,15 @@ final class Voter implements Replica {
         this.seat = seat;
         this.fence = fence;
         this.files = new SeatStorage(folder, GROUP);
-        this.rpc = new CarriedRpc(seat, calls, fence, files.vote(), this::addressOf);
-        this.machine = new LedgerMachine(files, onChange);
+        this.rpc = new CarriedRpc(
+                seat,
+                calls,
+                fence,
+                files,
+                this::report,
+                new Strangers(files.vote(), this::report, System::nanoTime),
+                this::addressOf);
+        this.machine = new LedgerMachine(files, () -> fence.admitsLog(report().log()), onChange);
         var timeouts = new ElectionTimeouts(RatisSettings.forSeatIn(folder, nodes), calls::allowance);
         this.server = RaftServer.newBuilder()
                 .setServerId(RaftPeerId.valueOf(seat.id()))
@@ -125,10 +132,23 @@ final class Voter implements Replica {
     }
 
     @Override
+    public LogPosition applied() {
+        return positionOf(machine.getLastAppliedTermIndex());
+    }
+
+    @Override
+    public boolean isElected() {
+        return division.getInfo().isLeader();
+    }
+
+    @Override
     public long leadingTerm() {
         DivisionInfo info = division.getInfo();
         long term = info.getCurrentTerm();
-        boolean leads = info.isAlive() && info.isLeaderReady() && fence.admitsLeader(term);
+        boolean leads = info.isAlive()
+                && info.isLeaderReady()
+                && fence.admitsLeader(term)
+                && diskFailure().isEmpty();
         return leads && term == info.getCurrentTerm() ? term : -1;
     }
 
@@ -164,8 +184,7 @@ final class Voter implements Replica {
     public Optional<Seating> committedSeating() {
         RaftConfiguration configuration = division.getRaftConf();
         return configuration.getPreviousPeers().isEmpty()
-                        && configuration.getLogEntryIndex()
-                                <= division.getRaftLog().getLastCommittedIndex()
+                        && configuration.getLogEntryIndex() <= applied().index()
                 ? Optional.of(new Seating(seats(configuration.getCurrentPeers()), List.of()))
                 : Optional.empty();
     }
@@ -247,8 +266,7 @@ final class Voter implements Replica {
 
     @Override
     public SeatReport report() {
-        TermIndex last = lastEntry();
-        LogPosition log = last == null ? LogPosition.EMPTY : new LogPosition(last.getTerm(), last.getIndex());
+        LogPosition log = positionOf(lastEntry());
         return new SeatReport(division.getInfo().getCurrentTerm(), log, seating(), fence.isCurrent(log));
     }
 
@@ -368,6 +386,10 @@ final class Voter implements Replica {
 
     private Optional<Address> addressOf(RaftPeerId id) {
         return Optional.ofNullable(division.getRaftConf().getPeer(id)).map(peer -> Address.parse(peer.getAddress()));
+    }
+
+    private static LogPosition positionOf(@Nullable TermIndex entry) {
+        return entry == null ? LogPosition.EMPTY : new LogPosition(entry.getTerm(), entry.getIndex());
     }
 
     private static List<RaftPeer> peers(List<Seat> seats) {
