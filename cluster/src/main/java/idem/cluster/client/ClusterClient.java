@@ -1,5 +1,6 @@
 package idem.cluster.client;
 
+import idem.cluster.store.BlobClient.Transfer;
 import idem.cluster.ledger.InputHashes;
 import idem.cluster.ledger.NodeRecord;
 import idem.cluster.ledger.Origin;
@@ -57,7 +58,7 @@ public final class ClusterClient implements AutoCloseable {
     private static final Duration POLL = Duration.ofMillis(20);
     /** How often a slow transfer looks for nodes that have come or gone. */
     private static final Duration REFRESH = Duration.ofSeconds(1);
-    /** A transfer is allowed its patience, and this on top. */
+    /** A transfer may stand still for the client's patience, and this on top, since a disk syncs a blob only at its end. */
     private static final long SLOWEST_BYTES_PER_SECOND = 1 << 20;
 
     private final Transport transport;
@@ -139,11 +140,11 @@ public final class ClusterClient implements AutoCloseable {
                 .filter(node -> !node.draining())
                 .mapToInt(node -> node.who().cores())
                 .toArray();
-        CompletableFuture<BlobRef> storedJar = blobs.putLasting(jar);
+        Transfer<BlobRef> storedJar = blobs.store(jar);
         byte[] inputs = InputHashes.CODEC.encode(new InputHashes(new TreeMap<>(inputHashes)));
-        CompletableFuture<BlobRef> storedInputs = blobs.putLasting(inputs);
-        Map<byte[], CompletableFuture<BlobRef>> uploads = Collections.synchronizedMap(new IdentityHashMap<>());
-        Consumer<byte[]> upload = content -> uploads.put(content, blobs.putLasting(content));
+        Transfer<BlobRef> storedInputs = blobs.store(inputs);
+        Map<byte[], Transfer<BlobRef>> uploads = Collections.synchronizedMap(new IdentityHashMap<>());
+        Consumer<byte[]> upload = content -> uploads.put(content, blobs.store(content));
         Submission submission =
                 Submission.of(program, cores.length, IntStream.of(cores).sum(), upload);
         upload.accept(submission.plan());
@@ -241,7 +242,7 @@ public final class ClusterClient implements AutoCloseable {
         if (line.directory().known().isEmpty()) {
             status();
         }
-        return transfer(blobs.get(blob), blob.size(), "fetch blob " + blob.sha256());
+        return transfer(blobs.fetch(blob), blob.size(), "fetch blob " + blob.sha256());
     }
 
     /** Does the same, but returns nothing if no disk holds the blob any more. */
@@ -341,17 +342,22 @@ public final class ClusterClient implements AutoCloseable {
         return ((Reply.Submitted) reply).run();
     }
 
-    private <T> T transfer(CompletableFuture<T> transfer, long bytes, String purpose) {
+    <T> T transfer(Transfer<T> transfer, long bytes, String purpose) {
         Duration limit = patience.plusSeconds(bytes / SLOWEST_BYTES_PER_SECOND);
         AwakeDeadline deadline = new AwakeDeadline(limit);
+        long progress = transfer.progress().getAsLong();
         try {
             while (true) {
                 try {
-                    return transfer.get(REFRESH.toMillis(), TimeUnit.MILLISECONDS);
+                    return transfer.result().get(REFRESH.toMillis(), TimeUnit.MILLISECONDS);
                 } catch (TimeoutException slow) {
                     status();
                 }
-                if (deadline.hasPassed() && !transfer.isDone()) {
+                long before = progress;
+                progress = transfer.progress().getAsLong();
+                if (progress != before) {
+                    deadline.restart();
+                } else if (deadline.hasPassed() && !transfer.result().isDone()) {
                     line.overdue("could not " + purpose + " in " + limit.toSeconds()
                             + " s; `idem status` shows which nodes are down");
                     deadline.restart();
@@ -364,7 +370,7 @@ public final class ClusterClient implements AutoCloseable {
             Thread.currentThread().interrupt();
             throw new ClusterException("interrupted while trying to " + purpose, e);
         } finally {
-            transfer.cancel(true);
+            transfer.result().cancel(true);
         }
     }
 }

@@ -1,5 +1,6 @@
 package idem.cluster.store;
 
+import java.util.function.LongSupplier;
 import idem.cluster.transport.Transport;
 import idem.engine.ports.BlobRef;
 import java.io.IOException;
@@ -12,6 +13,9 @@ public final class BlobClient implements AutoCloseable {
 
     /** A small blob's time goes on connecting and syncing, so more of those go at once, but not so many as to swamp a disk. */
     private static final int LEAST_BYTES_PER_PUT = BlobRequest.PIECE_BYTES / 4;
+
+    /** @param progress a number that grows for as long as the transfer is getting anywhere */
+    public record Transfer<T>(CompletableFuture<T> result, LongSupplier progress) {}
 
     private final Disks disks;
     private final Operations operations;
@@ -38,7 +42,17 @@ public final class BlobClient implements AutoCloseable {
     }
 
     public CompletableFuture<byte[]> get(BlobRef blob) {
-        return operations.start(get -> Get.start(get, disks, blob));
+        return fetch(blob).result();
+    }
+
+    public Transfer<byte[]> fetch(BlobRef blob) {
+        var headway = new Headway(disks.window());
+        return new Transfer<>(operations.start(get -> Get.start(get, disks, blob, headway)), headway::bytes);
+    }
+
+    /** Puts take turns, so each moves for as long as any does. */
+    public Transfer<BlobRef> store(byte[] bytes) {
+        return new Transfer<>(putLasting(bytes), disks::piecesStored);
     }
 
     @Override

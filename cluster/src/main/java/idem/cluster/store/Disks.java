@@ -1,5 +1,6 @@
 package idem.cluster.store;
 
+import java.util.concurrent.atomic.AtomicLong;
 import idem.cluster.overlay.Grid;
 import idem.cluster.time.Loop;
 import idem.cluster.transport.Address;
@@ -47,6 +48,7 @@ final class Disks {
     private final Map<Integer, UploadWindow> uploadWindows = new HashMap<>();
     private final Map<Integer, Long> answeredNs = new ConcurrentHashMap<>();
     private final Map<Integer, Long> shunnedNs = new ConcurrentHashMap<>();
+    private final AtomicLong piecesStored = new AtomicLong();
     private volatile View view = new View(List.of(), List.of(), Set.of(), Map.of(), 1, 1);
 
     Disks(Transport transport, DiskDirectory directory, Loop loop) {
@@ -90,8 +92,15 @@ final class Disks {
                         return new BlobAnswer.Silence();
                     }
                     answeredNs.put(disk.id(), loop.nanoTime());
+                    if (request instanceof BlobRequest.Write && answer instanceof BlobAnswer.Done) {
+                        piecesStored.incrementAndGet();
+                    }
                     return answer;
                 });
+    }
+
+    long piecesStored() {
+        return piecesStored.get();
     }
 
     /** Puts a disk behind all others for a while, so that one paused node delays one operation and not each. */

@@ -1,0 +1,24 @@
+package idem.cluster.client;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import idem.cluster.local.LocalCluster;
+import idem.cluster.local.NodeOptions;
+import idem.cluster.store.BlobClient.Transfer;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import org.junit.jupiter.api.Test;
+
+class SlowTransferTest {
+    @Test
+    void oneThatKeepsMovingOutlastsTheClientsPatience() throws Exception {
+        try (var cluster = LocalCluster.start(1, new NodeOptions(128, 1, null, List.of()));
+                var client = ClusterClient.connect(cluster.config(), Duration.ofSeconds(6))) {
+            var result = new CompletableFuture<String>().completeOnTimeout("all", 9, TimeUnit.SECONDS);
+
+            assertThat(client.transfer(new Transfer<>(result, System::nanoTime), 0, "fetch")).isEqualTo("all");
+        }
+    }
+}
