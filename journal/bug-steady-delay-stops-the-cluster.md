@@ -10,7 +10,7 @@ Ratis for votes and heartbeats.
 **Fix.** The transport times every answer, also one whose caller has given up. `RoundTrips` believes in a delay once two round trips in
 a row have taken over 250 ms, so that a pause does not count, and forgets it at the first quick answer. It adds four times the excess
 to each call's timeout. Ratis's election timeouts follow it (`ElectionTimeouts`, which must replace a private field to do so), as do the
-simulator's model of them and the waits of `SeatKeeper`. Neighbours:
+simulator's model of them, the waits of `SeatKeeper`, and the time that a silent node is given before it is accused and suspected. Neighbours:
 
 - A client waits up to 10 s for a leader, whose answer needs the other voters. It goes on looking for a successor meanwhile.
 - A fetch gives the control group longer after each question that it did not answer in time.
@@ -18,8 +18,10 @@ simulator's model of them and the waits of `SeatKeeper`. Neighbours:
 - A local cluster's start is allowed longer by the delay that was injected.
 
 Left: the kernel gives up on data that is unconfirmed for 5 s, which is what ends a partition quickly. A real network must stay under
-that. Injected delays are above TCP, and delays below it were not tried. While a delay begins there may be elections and false verdicts.
+that. Injected delays are above TCP, and delays below it were not tried. With 3 s each way, five simulated nodes elected a leader and committed, but had not
+settled after the 200 s that the simulator allows; whether they would have is not known. While a delay begins there may be elections and false verdicts.
 
 **Test.** `SteadyDelayTest`, on whole simulated nodes, and `SlowNetworkTest`, on Ratis. `RoundTripsTest` shows that a pause lengthens nothing.
+Six real nodes also finished `hello` with 2 s each way, in about three minutes from their start.
 
-**Cost.** No format or protocol changes. Under a steady delay, a leader that falls silent is replaced later, in proportion.
+**Cost.** No format or protocol changes. Under a steady delay, a node that falls silent is replaced later, in proportion.

@@ -1,6 +1,5 @@
 package idem.cluster.client;
 
-import idem.cluster.store.BlobClient.Transfer;
 import idem.cluster.ledger.InputHashes;
 import idem.cluster.ledger.NodeRecord;
 import idem.cluster.ledger.Origin;
@@ -10,6 +9,7 @@ import idem.cluster.protocol.Reply;
 import idem.cluster.protocol.Request;
 import idem.cluster.protocol.RunStatus;
 import idem.cluster.store.BlobClient;
+import idem.cluster.store.BlobClient.Transfer;
 import idem.cluster.store.Sha256;
 import idem.cluster.transport.Address;
 import idem.cluster.transport.Build;
@@ -36,7 +36,6 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.UUID;
-import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;

@@ -103,7 +103,14 @@ public final class Node implements AutoCloseable {
         var machine = new RealMachine(
                 new SeatFolders(data.control(), data.mark(), settings.config(), new Calls(transport), partner));
         member = new ClusterMember(settings.config(), who, transport, machine);
-        watchdog = new Watchdog(settings, data, transport, this::breakdown, member::controlCaughtUp, workers.suspects(), System::nanoTime);
+        watchdog = new Watchdog(
+                settings,
+                data,
+                transport,
+                this::breakdown,
+                member::controlCaughtUp,
+                workers.suspects(),
+                System::nanoTime);
         warmUp = new WarmUp(settings.config(), member, this::newHost);
 
         transport.addListener(machine);

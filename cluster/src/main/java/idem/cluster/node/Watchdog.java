@@ -54,14 +54,13 @@ final class Watchdog implements AutoCloseable {
         this.breakdown = breakdown;
         this.thrashing = new Thrashing(nanoClock);
         this.restart = settings.ownsProcess() ? new Restart() : null;
-        this.disk = new DiskProbe(
-                data.probe(),
-                TICKS_BETWEEN_PROBES,
-                write -> {
- var _ = caughtUp.get().whenComplete((_, _) -> aside(() -> {
-                    vanished = data.hasVanished();
-                    write.run();
-                }));});
+        this.disk = new DiskProbe(data.probe(), TICKS_BETWEEN_PROBES, write -> {
+            var _ = caughtUp.get()
+                    .whenComplete((_, _) -> aside(() -> {
+                        vanished = data.hasVanished();
+                        write.run();
+                    }));
+        });
     }
 
     void start() {

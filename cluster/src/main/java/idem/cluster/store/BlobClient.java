@@ -1,10 +1,10 @@
 package idem.cluster.store;
 
-import java.util.function.LongSupplier;
 import idem.cluster.transport.Transport;
 import idem.engine.ports.BlobRef;
 import java.io.IOException;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.LongSupplier;
 
 /** Stores and fetches lasting blobs from a process that has no disk in the cluster. It keeps trying, as {@link Blobs} does. */
 public final class BlobClient implements AutoCloseable {

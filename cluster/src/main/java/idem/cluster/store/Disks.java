@@ -1,6 +1,5 @@
 package idem.cluster.store;
 
-import java.util.concurrent.atomic.AtomicLong;
 import idem.cluster.overlay.Grid;
 import idem.cluster.time.Loop;
 import idem.cluster.transport.Address;
@@ -18,6 +17,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;

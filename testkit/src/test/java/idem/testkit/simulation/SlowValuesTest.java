@@ -74,7 +74,6 @@ class SlowValuesTest {
         };
 
         assertThat(script.finish().violations()).isEmpty();
-        System.out.println("DBG copies " + copies[0]);
         assertThat(copies[0]).isBetween(CHUNKS + 1, 3 * CHUNKS);
     }
 }
