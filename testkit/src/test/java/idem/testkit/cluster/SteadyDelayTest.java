@@ -21,7 +21,6 @@ class SteadyDelayTest {
             simulation.finish(() -> true);
         }
 
-                + simulation.verdict().coverage().counts());
         assertThat(simulation.world.violations).isEmpty();
     }
 
@@ -37,6 +36,5 @@ class SteadyDelayTest {
         scene.world.boot(leader);
 
         scene.finish();
-                + scene.simulation.verdict().coverage().counts());
     }
 }
