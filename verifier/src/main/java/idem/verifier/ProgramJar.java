@@ -1,6 +1,7 @@
 package idem.verifier;
 
 import java.io.ByteArrayInputStream;
+import java.io.File;
 import java.io.IOException;
 import java.io.InputStream;
 import java.net.URI;
@@ -8,14 +9,19 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collections;
-import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.jar.Attributes;
 import java.util.jar.JarFile;
 import java.util.jar.Manifest;
+import java.util.stream.Stream;
 import java.util.zip.CRC32;
 import java.util.zip.ZipEntry;
 import java.util.zip.ZipFile;
@@ -31,13 +37,31 @@ final class ProgramJar {
     private static final int MAX_CLASS_BYTES = 16 << 20;
     private static final int MAX_ENTRIES = 500_000;
     private static final int MAX_NESTING = 4;
+    private static final String VERSIONS = "META-INF/versions/";
 
-    private final Map<String, byte[]> classFiles = new HashMap<>();
-    private final List<String> ownClasses = new ArrayList<>();
+    private final Map<String, byte[]> classFiles = new LinkedHashMap<>();
+    private final Set<String> ownClasses = new LinkedHashSet<>();
+    private final List<Folder> folders = new ArrayList<>();
+    private final Map<String, Optional<byte[]>> chosen = new ConcurrentHashMap<>();
     private final Set<Path> visited = new HashSet<>();
     private Attributes attributes = new Attributes();
     private int unpackedBytes;
     private int entries;
+
+    /** It may hold anything, so its files are read only when asked for. The jars before it have the {@code hidden} ones. */
+    private record Folder(Path root, Set<String> hidden) {
+        Optional<byte[]> classFile(String path) {
+            File file = new File(root.toFile(), path);
+            if (hidden.contains(path) || !file.isFile()) {
+                return Optional.empty();
+            }
+            try (InputStream in = Files.newInputStream(file.toPath())) {
+                return Optional.of(in.readNBytes(MAX_CLASS_BYTES));
+            } catch (IOException e) {
+                throw new BadProgramException("can't read " + file + ": " + e.getMessage(), e);
+            }
+        }
+    }
 
     private ProgramJar() {}
 
@@ -49,7 +73,9 @@ final class ProgramJar {
         List<Path> classPath = new ArrayList<>(List.of(jar));
         for (int i = 0; i < classPath.size(); i++) {
             try {
-                classPath.addAll(contents.readFile(classPath.get(i), i == 0));
+                // Like the JVM, this looks beside the program's real file, and at what a library names before the next
+                // library.
+                classPath.addAll(i + 1, contents.readFile(i == 0 ? jar.toRealPath() : classPath.get(i), i == 0));
             } catch (IOException | IllegalArgumentException e) {
                 throw new BadProgramException(
                         classPath.get(i) + " is not a usable jar (" + e.getMessage() + "); build or copy it again", e);
@@ -62,12 +88,26 @@ final class ProgramJar {
     }
 
     byte @Nullable [] classFile(String path) {
-        return classFiles.get(path);
+        return chosen.computeIfAbsent(
+                        path,
+                        _ -> folders.stream()
+                                .flatMap(folder -> folder.classFile(path).stream())
+                                .findFirst()
+                                .or(() -> Optional.ofNullable(classFiles.get(path))))
+                .orElse(null);
     }
 
     /** Returns the paths of the class files that are in the jar itself, rather than in a library. */
     List<String> ownClasses() {
-        return ownClasses;
+        return List.copyOf(ownClasses);
+    }
+
+    /** Tells whether a class is in another jar, or in a package that the manifest names as a library's. */
+    boolean isLibrary(String path) {
+        String packages = Objects.requireNonNullElse(attribute("Idem-Libraries"), "");
+        return !ownClasses.contains(path)
+                || Stream.of(packages.trim().split("[ ,]+", -1))
+                        .anyMatch(name -> path.startsWith(name.replace('.', '/') + "/"));
     }
 
     @Nullable
@@ -75,12 +115,16 @@ final class ProgramJar {
         return attributes.getValue(name);
     }
 
-    /** Reads one jar on the class path, and returns those that its manifest adds. */
+    /** Reads one jar or folder on the class path, and returns those that its manifest adds. */
     private List<Path> readFile(Path jar, boolean own) throws IOException {
         if (!visited.add(jar.toRealPath())) {
             return List.of();
+        } else if (Files.isDirectory(jar)) {
+            folders.add(new Folder(jar.normalize(), Set.copyOf(classFiles.keySet())));
+            return List.of();
         }
         Attributes manifest = new Attributes();
+        Map<String, byte[]> classes = new LinkedHashMap<>();
         List<byte[]> nested = new ArrayList<>();
         try (ZipFile zip = new ZipFile(jar.toFile())) {
             for (ZipEntry entry : Collections.list(zip.entries())) {
@@ -94,12 +138,14 @@ final class ProgramJar {
                     manifest = new Manifest(new ByteArrayInputStream(bytes)).getMainAttributes();
                 } else if (!isClass(path)) {
                     nested.add(bytes);
-                } else if (classFiles.putIfAbsent(path, bytes) == null && own) {
-                    ownClasses.add(path);
+                } else {
+                    classes.putIfAbsent(path, bytes);
                 }
             }
         }
+        add(classes, manifest);
         if (own) {
+            ownClasses.addAll(classFiles.keySet());
             attributes = manifest;
         }
         for (byte[] library : nested) {
@@ -112,17 +158,47 @@ final class ProgramJar {
         if (depth > MAX_NESTING) {
             throw new IOException("jars are nested more than " + MAX_NESTING + " deep");
         }
+        Attributes manifest = new Attributes();
+        Map<String, byte[]> classes = new LinkedHashMap<>();
+        List<byte[]> nested = new ArrayList<>();
         try (ZipInputStream zip = new ZipInputStream(new ByteArrayInputStream(jar))) {
             for (ZipEntry entry = zip.getNextEntry(); entry != null; entry = zip.getNextEntry()) {
                 // Even an entry of no interest is inflated on the way to the next, so it counts against the limits.
                 byte[] bytes = unpack(entry, zip);
                 if (isClass(entry.getName())) {
-                    classFiles.putIfAbsent(entry.getName(), bytes);
+                    classes.putIfAbsent(entry.getName(), bytes);
                 } else if (entry.getName().endsWith(".jar")) {
-                    readNested(bytes, depth + 1);
+                    nested.add(bytes);
+                } else if (entry.getName().equalsIgnoreCase(JarFile.MANIFEST_NAME)) {
+                    manifest = new Manifest(new ByteArrayInputStream(bytes)).getMainAttributes();
                 }
             }
         }
+        add(classes, manifest);
+        for (byte[] library : nested) {
+            readNested(library, depth + 1);
+        }
+    }
+
+    /** Adds one jar's classes. Of a multi-release jar's, it takes the versions that Java would. */
+    private void add(Map<String, byte[]> classes, Attributes manifest) {
+        if (Boolean.parseBoolean(manifest.getValue(Attributes.Name.MULTI_RELEASE))) {
+            for (int release = Runtime.version().feature();
+                    release >= JarFile.baseVersion().feature();
+                    release--) {
+                String folder = VERSIONS + release + "/";
+                classes.forEach((path, bytes) -> {
+                    if (path.startsWith(folder)) {
+                        classFiles.putIfAbsent(path.substring(folder.length()), bytes);
+                    }
+                });
+            }
+        }
+        classes.forEach((path, bytes) -> {
+            if (!path.startsWith(VERSIONS)) {
+                classFiles.putIfAbsent(path, bytes);
+            }
+        });
     }
 
     private byte[] unpack(ZipEntry entry, InputStream in) throws IOException {
@@ -149,9 +225,14 @@ final class ProgramJar {
     private static List<Path> libraries(Path jar, Attributes manifest) {
         String classPath = manifest.getValue(Attributes.Name.CLASS_PATH);
         List<Path> libraries = new ArrayList<>();
-        for (String name : classPath == null ? new String[0] : classPath.trim().split(" +", -1)) {
+        for (String name : classPath == null || classPath.isBlank()
+                ? new String[0]
+                : classPath.trim().split(" +", -1)) {
             URI location = jar.toUri().resolve(name);
-            if ("file".equals(location.getScheme()) && Files.isRegularFile(Path.of(location))) {
+            if ("file".equals(location.getScheme())
+                    && (location.getPath().endsWith("/")
+                            ? Files.isDirectory(Path.of(location))
+                            : Files.isRegularFile(Path.of(location)))) {
                 libraries.add(Path.of(location));
             }
         }
@@ -159,6 +240,6 @@ final class ProgramJar {
     }
 
     private static boolean isClass(String path) {
-        return path.endsWith(".class") && !path.startsWith("META-INF/");
+        return path.endsWith(".class") && (!path.startsWith("META-INF/") || path.startsWith(VERSIONS));
     }
 }
