@@ -14,7 +14,7 @@ public final class BlobClient implements AutoCloseable {
     /** A small blob's time goes on connecting and syncing, so more of those go at once, but not so many as to swamp a disk. */
     private static final int LEAST_BYTES_PER_PUT = BlobRequest.PIECE_BYTES / 4;
 
-    /** @param progress a number that grows for as long as the transfer is getting anywhere */
+    /** A put or a fetch, whose {@code progress} grows for as long as it is getting anywhere. */
     public record Transfer<T>(CompletableFuture<T> result, LongSupplier progress) {}
 
     private final Disks disks;
