@@ -10,6 +10,9 @@
 for a full heap, for Idem's own classes, and while a program is being loaded. The run that overflowed still fails, and restarts nothing, so it
 can't take one node after another with it.
 
+The first fix showed a neighbour. The JVM reads a stack trace when an initializer fails, and so could lose `StackTraceElement$HashedModules` to the same
+overflow. No failure could then be described, and the run hung. That class is now initialized in advance, and a failure is reported without its place if need be.
+
 **Test.** `DisabledClassTest`.
 
 **Cost.** One restart of the node, when the class is next needed.

@@ -33,6 +33,11 @@ final class Breakdowns {
                 .filter(name -> ClassLoader.getSystemResource(name.replace('.', '/') + ".class") != null);
     }
 
+    /** Initializes what reading a stack trace needs. The JVM would otherwise first do so where the stack has just ended. */
+    static void rehearse() {
+        var _ = describe(new StackOverflowError(), "");
+    }
+
     static boolean isLackOfMemory(Throwable thrown) {
         Throwable cause = thrown.getCause();
         return thrown instanceof OutOfMemoryError || (cause != null && isLackOfMemory(cause));
@@ -40,6 +45,14 @@ final class Breakdowns {
 
     /** Describes a failure for the user. {@code object} names the one that ran last, if any did. */
     static String describe(Throwable thrown, String object) {
+        try {
+            return describeInFull(thrown, object);
+        } catch (LinkageError disabled) {
+            return "a shard broke down: " + thrown;
+        }
+    }
+
+    private static String describeInFull(Throwable thrown, String object) {
         String location = Exceptions.location(thrown);
         String where =
                 (object.isEmpty() ? "" : " while running " + object) + (location.isEmpty() ? "" : " at " + location);

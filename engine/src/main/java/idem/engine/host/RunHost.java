@@ -50,6 +50,10 @@ import org.jspecify.annotations.Nullable;
 public final class RunHost implements AutoCloseable {
     private static final System.Logger LOG = System.getLogger(RunHost.class.getName());
 
+    static {
+        Breakdowns.rehearse();
+    }
+
     private final int node;
     private final BlobRef plan;
     private final Network network;

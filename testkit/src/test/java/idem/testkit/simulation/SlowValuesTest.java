@@ -9,7 +9,8 @@ import idem.api.Wiring;
 import idem.engine.wire.PacketKind;
 import java.util.Arrays;
 import java.util.Optional;
-import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Each large value holds the future of the next, and takes several idle epochs to reach its reader. */
 class SlowValuesTest {
@@ -59,8 +60,9 @@ class SlowValuesTest {
         }
     }
 
-    @Test
-    void eachIsSentOnlyAFewTimes() {
+    @ParameterizedTest
+    @ValueSource(ints = {150, 200, 250, 335, 450, 700})
+    void eachIsSentOnlyAFewTimes(int journeyMs) {
         var script = new Script(Workload.sized(Chain.class), 3, 3);
         int[] copies = {0};
         script.cluster.lost = packet -> {
@@ -68,7 +70,7 @@ class SlowValuesTest {
             copies[0] += value ? 1 : 0;
             if (copies[0] > 0) {
                 script.cluster.wires.slowDown(
-                        script.machineOf("boss"), script.machineOf("reader"), value ? 300 * Timeline.MS : 0);
+                        script.machineOf("boss"), script.machineOf("reader"), value ? journeyMs * Timeline.MS : 0);
             }
             return false;
         };
