@@ -31,6 +31,15 @@ public record Roster(long history, Lineage lineage, int lives, List<NodeRecord> 
                 .findAny();
     }
 
+    /** Counts the machines of some of the nodes. */
+    public long machines(Predicate<NodeRecord> which) {
+        return disks.stream()
+                .filter(which)
+                .map(disk -> disk.who().machine())
+                .distinct()
+                .count();
+    }
+
     public List<NodeRecord> changedSince(long version) {
         return disks.stream().filter(disk -> disk.changedAt() > version).toList();
     }

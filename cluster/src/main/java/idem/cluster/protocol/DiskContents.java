@@ -10,5 +10,12 @@ import java.util.Set;
  *
  * @param copies the hashes of its lasting blobs, whose bytes have not been checked
  * @param nodes the addresses of the members that it knows of
+ * @param lastRun the highest number that it knows to have been given out or skipped
+ * @param unreadable the files and folders that could not be read whole
  */
-public record DiskContents(List<RunListing> runs, Set<String> copies, List<Address> nodes) {}
+public record DiskContents(
+        List<RunListing> runs, Set<String> copies, List<Address> nodes, long lastRun, List<String> unreadable) {
+    public DiskContents(List<RunListing> runs, Set<String> copies, List<Address> nodes) {
+        this(runs, copies, nodes, 0, List.of());
+    }
+}

@@ -3,6 +3,8 @@ package idem.cluster.store;
 import idem.cluster.transport.Transport;
 import idem.engine.ports.BlobRef;
 import java.io.IOException;
+import java.time.Duration;
+import java.util.Collection;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.LongSupplier;
 
@@ -41,6 +43,16 @@ public final class BlobClient implements AutoCloseable {
                                 why -> put.result.completeExceptionally(new IOException(why))))));
     }
 
+    /** Keeps blobs that are not yet named from being collected for another while, if their holders can be reached. */
+    public void hold(Collection<BlobRef> blobs) {
+        Holders.byDisk(blobs).forEach((id, held) -> {
+            Disk disk = disks.find(id);
+            if (disk != null) {
+                var _ = new Holders(disks).ask(disk, held, Duration.ofMillis(Long.MAX_VALUE));
+            }
+        });
+    }
+
     public CompletableFuture<byte[]> get(BlobRef blob) {
         return fetch(blob).result();
     }
@@ -51,8 +63,8 @@ public final class BlobClient implements AutoCloseable {
     }
 
     /** Puts take turns, so each moves for as long as any does. */
-    public Transfer<BlobRef> store(byte[] bytes) {
-        return new Transfer<>(putLasting(bytes), disks::piecesStored);
+    public Transfer<BlobRef> storing(CompletableFuture<BlobRef> put) {
+        return new Transfer<>(put, disks::piecesStored);
     }
 
     @Override

@@ -7,7 +7,7 @@ import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The first frame in each direction. The dialler speaks first, so a stranger learns nothing.
+ * The first frame in each direction. The dialler speaks first. Without TLS, a {@link Challenge} stands in for the id.
  *
  * <pre>
  * UTF-8 lines: cluster id | JDK version | Idem's build | lane | life | address, or "client" | era
@@ -15,6 +15,9 @@ import org.jspecify.annotations.Nullable;
  */
 record Hello(String cluster, String jdk, String build, Lane lane, Peer peer, Era era) {
     static final int MAX_BYTES = 1024;
+
+    /** Begins the objection of a node of the same cluster. Other builds send it too, so it must not change. */
+    static final String OTHER_BUILD = "it runs ";
 
     private static final String CLIENT = "client";
 
@@ -33,6 +36,10 @@ record Hello(String cluster, String jdk, String build, Lane lane, Peer peer, Era
         } catch (IllegalArgumentException e) {
             throw new ProtocolException("a greeting is malformed");
         }
+    }
+
+    Hello withCluster(String other) {
+        return new Hello(other, jdk, build, lane, peer, era);
     }
 
     Frame toFrame() {
@@ -55,10 +62,10 @@ record Hello(String cluster, String jdk, String build, Lane lane, Peer peer, Era
             return "it belongs to another cluster; check the cluster's folder";
         }
         if (!jdk.equals(other.jdk)) {
-            return "it runs JDK " + jdk + ", not " + other.jdk + "; use the same JDK everywhere";
+            return OTHER_BUILD + "JDK " + jdk + ", not " + other.jdk + "; use the same JDK everywhere";
         }
         if (!build.equals(other.build)) {
-            return "it runs Idem " + build + ", not " + other.build
+            return OTHER_BUILD + "Idem " + build + ", not " + other.build
                     + "; use the same build everywhere (see `idem --version`)";
         }
         if (peer.address() != null && other.peer.address() == null && other.era.isAfter(era)) {
