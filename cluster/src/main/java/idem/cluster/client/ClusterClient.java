@@ -359,7 +359,8 @@ public final class ClusterClient implements AutoCloseable {
         long bytes = uploads.bytes();
         try {
             return contents.stream()
-                    .map(content -> transfer(blobs.storing(uploads.of(content)), bytes, "store the program", uploads::holdIfDue))
+                    .map(content -> transfer(
+                            blobs.storing(uploads.of(content)), bytes, "store the program", uploads::holdIfDue))
                     .toList();
         } catch (ClusterException e) {
             throw giveUp(uploads, e);
