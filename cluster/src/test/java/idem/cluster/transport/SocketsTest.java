@@ -73,7 +73,8 @@ class SocketsTest {
             EventLoop loop = sockets.nextLoop();
             var connection = new Connection(links, loop, null, new SendQueue(new AtomicLong(), 1 << 20));
             sockets.close();
-            assertThatNoException().isThrownBy(() -> sockets.dial(new Address("192.0.2.1", 7700), loop, connection), false);
+            assertThatNoException()
+                    .isThrownBy(() -> sockets.dial(new Address("192.0.2.1", 7700), loop, connection, false));
         }
     }
 
