@@ -21,11 +21,13 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.time.Duration;
+import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
@@ -45,6 +47,10 @@ import java.util.stream.Collectors;
  */
 public final class LocalCluster implements AutoCloseable {
     private static final Duration START_TIMEOUT = Duration.ofSeconds(90);
+
+    /** A start is allowed so many times an injected delay on top. */
+    private static final int TRIPS_TO_START = 100;
+
     private static final Duration POLL = Duration.ofMillis(10);
     private static final String FOUNDED = "founded";
 
@@ -338,7 +344,7 @@ public final class LocalCluster implements AutoCloseable {
     }
 
     private void awaitListening(LocalNode node) throws IOException, InterruptedException {
-        AwakeDeadline deadline = new AwakeDeadline(START_TIMEOUT);
+        AwakeDeadline deadline = new AwakeDeadline(startTimeout());
         while (!node.isListening()) {
             pauseUnlessLate(deadline, "the node at " + node.address() + " did not open its port");
         }
@@ -352,7 +358,7 @@ public final class LocalCluster implements AutoCloseable {
 
     private void awaitJoined(List<LocalNode> awaited, Predicate<ClusterStatus> ready)
             throws IOException, InterruptedException {
-        AwakeDeadline deadline = new AwakeDeadline(START_TIMEOUT);
+        AwakeDeadline deadline = new AwakeDeadline(startTimeout());
         // Data folders from before a recovery must come up too, so that they can be recovered again.
         try (ClusterClient client = ClusterClient.connect(config.in(Era.FIRST), Duration.ofSeconds(1))) {
             while (!haveJoined(awaited, ready, client)) {
@@ -377,9 +383,14 @@ public final class LocalCluster implements AutoCloseable {
         }
     }
 
+    private Duration startTimeout() {
+        Faults faults = Objects.requireNonNullElse(options.faults(), Faults.NONE);
+        return START_TIMEOUT.plus(TRIPS_TO_START * (faults.delayMicros() + faults.jitterMicros()), ChronoUnit.MICROS);
+    }
+
     private void pauseUnlessLate(AwakeDeadline deadline, String what) throws IOException, InterruptedException {
         if (deadline.hasPassed()) {
-            throw new IOException(what + " within " + START_TIMEOUT.toSeconds()
+            throw new IOException(what + " within " + startTimeout().toSeconds()
                     + " s; see the nodes' logs in a cluster folder that you keep, or try fewer nodes;"
                     + " if data folders were lost, see `idem cluster recover`");
         }

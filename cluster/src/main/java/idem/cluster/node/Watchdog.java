@@ -3,6 +3,7 @@ package idem.cluster.node;
 import idem.cluster.transport.Transport;
 import java.time.Duration;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -35,12 +36,16 @@ final class Watchdog implements AutoCloseable {
     private volatile boolean vanished;
     private boolean isolated;
 
-    /** @param breakdown says what is wrong, once only a restart can mend it */
+    /**
+     * @param breakdown says what is wrong, once only a restart can mend it
+     * @param caughtUp completes when the control group's work on this node has got past where it is now
+     */
     Watchdog(
             NodeSettings settings,
             DataFolder data,
             Transport transport,
             Supplier<Optional<String>> breakdown,
+            Supplier<CompletableFuture<?>> caughtUp,
             Suspects suspects,
             LongSupplier nanoClock) {
         this.suspects = suspects;
@@ -49,13 +54,13 @@ final class Watchdog implements AutoCloseable {
         this.breakdown = breakdown;
         this.thrashing = new Thrashing(nanoClock);
         this.restart = settings.ownsProcess() ? new Restart() : null;
-        this.disk = new DiskProbe(
-                data.probe(),
-                TICKS_BETWEEN_PROBES,
-                write -> aside(() -> {
-                    vanished = data.hasVanished();
-                    write.run();
-                }));
+        this.disk = new DiskProbe(data.probe(), TICKS_BETWEEN_PROBES, write -> {
+            var _ = caughtUp.get()
+                    .whenComplete((_, _) -> aside(() -> {
+                        vanished = data.hasVanished();
+                        write.run();
+                    }));
+        });
     }
 
     void start() {
@@ -102,8 +107,9 @@ final class Watchdog implements AutoCloseable {
         if (hung != isolated) {
             transport.isolate(hung);
             isolated = hung;
-            String news =
-                    hung ? "does not answer, so the node keeps out of the cluster until it does" : "answers again";
+            String news = hung
+                    ? "or the control thread does not answer, so the node keeps out of the cluster until it does"
+                    : "answers again";
             aside(() -> LOG.warn("{}: the disk of {} {}", settings.address(), settings.data(), news));
         }
     }
