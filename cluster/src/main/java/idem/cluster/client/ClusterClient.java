@@ -9,6 +9,7 @@ import idem.cluster.protocol.Reply;
 import idem.cluster.protocol.Request;
 import idem.cluster.protocol.RunStatus;
 import idem.cluster.store.BlobClient;
+import idem.cluster.store.BlobClient.Transfer;
 import idem.cluster.store.Sha256;
 import idem.cluster.time.Timeouts;
 import idem.cluster.transport.Address;
@@ -34,7 +35,6 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.UUID;
-import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
@@ -56,7 +56,7 @@ public final class ClusterClient implements AutoCloseable {
     private static final Duration POLL = Duration.ofMillis(20);
     /** How often a slow transfer looks for nodes that have come or gone. */
     private static final Duration REFRESH = Duration.ofSeconds(1);
-    /** A transfer is allowed its patience, and this on top. */
+    /** A transfer may stand still for the client's patience, and this on top, since a disk syncs a blob only at its end. */
     private static final long SLOWEST_BYTES_PER_SECOND = 1 << 20;
 
     /** How often a submission is stored, if the leader keeps finding some of it gone. */
@@ -255,7 +255,7 @@ public final class ClusterClient implements AutoCloseable {
         if (line.directory().known().isEmpty()) {
             status();
         }
-        return transfer(blobs.get(blob), blob.size(), "fetch blob " + blob.sha256(), () -> {});
+        return transfer(blobs.fetch(blob), blob.size(), "fetch blob " + blob.sha256(), () -> {});
     }
 
     /** Does the same, but returns nothing if no disk holds the blob any more. */
@@ -359,7 +359,8 @@ public final class ClusterClient implements AutoCloseable {
         long bytes = uploads.bytes();
         try {
             return contents.stream()
-                    .map(content -> transfer(uploads.of(content), bytes, "store the program", uploads::holdIfDue))
+                    .map(content -> transfer(
+                            blobs.storing(uploads.of(content)), bytes, "store the program", uploads::holdIfDue))
                     .toList();
         } catch (ClusterException e) {
             throw giveUp(uploads, e);
@@ -372,18 +373,23 @@ public final class ClusterClient implements AutoCloseable {
         return why;
     }
 
-    private <T> T transfer(CompletableFuture<T> transfer, long bytes, String purpose, Runnable meanwhile) {
+    <T> T transfer(Transfer<T> transfer, long bytes, String purpose, Runnable meanwhile) {
         Duration limit = patience.plusSeconds(bytes / SLOWEST_BYTES_PER_SECOND);
         AwakeDeadline deadline = new AwakeDeadline(limit);
+        long progress = transfer.progress().getAsLong();
         try {
             while (true) {
                 meanwhile.run();
                 try {
-                    return transfer.get(REFRESH.toMillis(), TimeUnit.MILLISECONDS);
+                    return transfer.result().get(REFRESH.toMillis(), TimeUnit.MILLISECONDS);
                 } catch (TimeoutException slow) {
                     status();
                 }
-                if (deadline.hasPassed() && !transfer.isDone()) {
+                long before = progress;
+                progress = transfer.progress().getAsLong();
+                if (progress != before) {
+                    deadline.restart();
+                } else if (deadline.hasPassed() && !transfer.result().isDone()) {
                     line.overdue("could not " + purpose + " in " + limit.toSeconds()
                             + " s; `idem status` shows which nodes are down");
                     deadline.restart();
@@ -396,7 +402,7 @@ public final class ClusterClient implements AutoCloseable {
             Thread.currentThread().interrupt();
             throw new ClusterException("interrupted while trying to " + purpose, e);
         } finally {
-            transfer.cancel(true);
+            transfer.result().cancel(true);
         }
     }
 }

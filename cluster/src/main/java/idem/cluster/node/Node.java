@@ -40,6 +40,7 @@ import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** A running node: a {@link ClusterMember} on real sockets, files and threads. Closing it is like killing its process: it tells nobody, and the cluster notices. */
 public final class Node implements AutoCloseable {
@@ -52,6 +53,7 @@ public final class Node implements AutoCloseable {
     private final Watchdog watchdog;
     private final WarmUp warmUp;
     private final CompletableFuture<Era> laterEra = new CompletableFuture<>();
+    private volatile @Nullable String disabledClass;
 
     /**
      * Prepares the data folder of one of a new cluster's founders. The cluster begins once its first voters have all been
@@ -106,7 +108,14 @@ public final class Node implements AutoCloseable {
         var machine = new RealMachine(
                 new SeatFolders(data.control(), data.mark(), settings.config(), new Calls(transport), partner, growth));
         member = new ClusterMember(settings.config(), who, transport, machine);
-        watchdog = new Watchdog(settings, data, transport, this::breakdown, workers.suspects(), System::nanoTime);
+        watchdog = new Watchdog(
+                settings,
+                data,
+                transport,
+                this::breakdown,
+                member::controlCaughtUp,
+                workers.suspects(),
+                System::nanoTime);
         warmUp = new WarmUp(settings.config(), member, this::newHost);
 
         transport.addListener(machine);
@@ -148,6 +157,9 @@ public final class Node implements AutoCloseable {
         HostSettings limits =
                 HostSettings.of(workers.cores(), Runtime.getRuntime().maxMemory());
         RunHost host = new RunHost(node, plan, network, blobs, share, System::nanoTime, limits);
+        if (settings.ownsProcess()) {
+            host.whenRestartIsNeeded(why -> disabledClass = why);
+        }
         workers.watch(run, share, host::tick, host::outOfMemory);
         return new Machine.Hosted(host, () -> workers.forget(run, share));
     }
@@ -185,7 +197,7 @@ public final class Node implements AutoCloseable {
     }
 
     private Optional<String> breakdown() {
-        return workers.lostCore().or(member.seats()::lostLock);
+        return workers.lostCore().or(member.seats()::lostLock).or(() -> Optional.ofNullable(disabledClass));
     }
 
     private final class RealMachine implements Machine, LinkListener {

@@ -2,13 +2,13 @@ package idem.cluster.overlay;
 
 import idem.cluster.time.Loop;
 import idem.cluster.transport.Address;
+import idem.cluster.transport.Call;
 import idem.cluster.transport.Envelope;
 import idem.cluster.transport.Frame;
 import idem.cluster.transport.Lane;
 import idem.cluster.transport.Links;
 import idem.cluster.transport.Peer;
 import idem.cluster.transport.Route;
-import idem.cluster.transport.Service;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.HashMap;
@@ -17,7 +17,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
-import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.Stream;
@@ -88,10 +87,12 @@ public final class Router {
         send(pairWith(to), message);
     }
 
-    public void call(Address to, Service service, byte[] body, CompletableFuture<byte[]> answer) {
+    public void call(Address to, Call call) {
         Pair pair = pairWith(to);
-        if (!send(pair, pair.calls().open(service, body, answer))) {
-            answer.completeExceptionally(new IOException(to + ": the connection is broken, or too much waits for it"));
+        if (!send(pair, pair.calls().open(call))) {
+            call.answer()
+                    .completeExceptionally(
+                            new IOException(to + ": the connection is broken, or too much waits for it"));
         }
     }
 

@@ -6,6 +6,7 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.Collection;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.LongSupplier;
 
 /** Stores and fetches lasting blobs from a process that has no disk in the cluster. It keeps trying, as {@link Blobs} does. */
 public final class BlobClient implements AutoCloseable {
@@ -14,6 +15,9 @@ public final class BlobClient implements AutoCloseable {
 
     /** A small blob's time goes on connecting and syncing, so more of those go at once, but not so many as to swamp a disk. */
     private static final int LEAST_BYTES_PER_PUT = BlobRequest.PIECE_BYTES / 4;
+
+    /** A put or a fetch, whose {@code progress} grows for as long as it is getting anywhere. */
+    public record Transfer<T>(CompletableFuture<T> result, LongSupplier progress) {}
 
     private final Disks disks;
     private final Operations operations;
@@ -50,7 +54,17 @@ public final class BlobClient implements AutoCloseable {
     }
 
     public CompletableFuture<byte[]> get(BlobRef blob) {
-        return operations.start(get -> Get.start(get, disks, blob));
+        return fetch(blob).result();
+    }
+
+    public Transfer<byte[]> fetch(BlobRef blob) {
+        var headway = new Headway(disks.window());
+        return new Transfer<>(operations.start(get -> Get.start(get, disks, blob, headway)), headway::bytes);
+    }
+
+    /** Puts take turns, so each moves for as long as any does. */
+    public Transfer<BlobRef> storing(CompletableFuture<BlobRef> put) {
+        return new Transfer<>(put, disks::piecesStored);
     }
 
     @Override

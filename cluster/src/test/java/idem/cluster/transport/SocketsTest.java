@@ -33,8 +33,8 @@ class SocketsTest {
                 EventLoop loop = sockets.nextLoop();
                 var connection = new Connection(links, loop, null, new SendQueue(new AtomicLong(), HEAP_BYTES));
                 var answer = new CompletableFuture<byte[]>();
-                connection.call(Service.RAFT, new byte[0], answer);
-                sockets.dial(down, loop, connection);
+                connection.call(new Call(Service.RAFT, new byte[0], answer, () -> {}));
+                sockets.dial(down, loop, connection, false);
 
                 String failure =
                         answer.handle((_, thrown) -> String.valueOf(thrown)).join();
@@ -73,7 +73,8 @@ class SocketsTest {
             EventLoop loop = sockets.nextLoop();
             var connection = new Connection(links, loop, null, new SendQueue(new AtomicLong(), 1 << 20));
             sockets.close();
-            assertThatNoException().isThrownBy(() -> sockets.dial(new Address("192.0.2.1", 7700), loop, connection));
+            assertThatNoException()
+                    .isThrownBy(() -> sockets.dial(new Address("192.0.2.1", 7700), loop, connection, false));
         }
     }
 

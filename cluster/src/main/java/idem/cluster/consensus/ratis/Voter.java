@@ -51,6 +51,7 @@ import org.apache.ratis.server.DivisionInfo;
 import org.apache.ratis.server.RaftConfiguration;
 import org.apache.ratis.server.RaftServer;
 import org.apache.ratis.server.protocol.TermIndex;
+import org.apache.ratis.server.raftlog.RaftLog;
 import org.apache.ratis.server.storage.RaftStorage;
 import org.apache.ratis.statemachine.SnapshotInfo;
 import org.apache.ratis.thirdparty.com.google.protobuf.ByteString;
@@ -99,17 +100,19 @@ final class Voter implements Replica {
                 new Strangers(files.vote(), this::report, System::nanoTime),
                 this::addressOf);
         this.machine = new LedgerMachine(files, () -> fence.admitsLog(report().log()), onChange);
+        var timeouts = new ElectionTimeouts(RatisSettings.forSeatIn(folder, nodes), calls::allowance);
         this.server = RaftServer.newBuilder()
                 .setServerId(RaftPeerId.valueOf(seat.id()))
                 .setGroup(RaftGroup.valueOf(GROUP, peers(founders)))
                 .setOption(RaftStorage.StartupOption.RECOVER)
-                .setProperties(RatisSettings.forSeatIn(folder, nodes))
+                .setProperties(timeouts)
                 .setParameters(rpc.asParameters())
                 .setStateMachine(machine)
                 .setThreadGroup(threads)
                 .build();
         try {
             this.division = server.getDivision(GROUP);
+            timeouts.installIn(division);
             server.start();
             requireWholeHistory();
         } catch (IOException | RuntimeException | OutOfMemoryError e) {
@@ -224,6 +227,14 @@ final class Voter implements Replica {
                 && !threads.lostOne()
                 && !rpc.isLogInDoubt()
                 && diskFailure().isEmpty();
+    }
+
+    @Override
+    public boolean hasDealtWith(long index) {
+        RaftLog log = division.getRaftLog();
+        TermIndex last = log.getLastEntryTermIndex();
+        return (last == null || log.getFlushIndex() >= Math.min(index, last.getIndex()))
+                && division.getInfo().getLastAppliedIndex() >= Math.min(index, log.getLastCommittedIndex());
     }
 
     @Override
