@@ -138,7 +138,7 @@ final class LeaderLine {
     }
 
     private synchronized void learn(ClusterStatus status) {
-        if (!status.era().equals(era)) {
+        if (!status.era().equals(era) || directory.isAtOddsWith(status.nodes())) {
             era = status.era();
             directory.clear();
         }

@@ -105,7 +105,8 @@ public final class Leadership implements Catalogue {
         }
         return switch (request) {
             case Request.Join join -> registrar.join(join);
-            case Request.Seated report when !report.mark().isIn(term.ledger()) -> registrar.halt(report.node());
+            case Request.Seated report
+            when !report.mark().isIn(term.ledger()) -> registrar.meetOtherHistory(report.node(), report.mark());
             case Request.Seated report -> CompletableFuture.completedFuture(seats.hear(report));
             case Request.Submit submit -> runs.submit(submit);
             case Request.GiveUp failed -> {

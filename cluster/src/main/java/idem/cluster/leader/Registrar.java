@@ -8,6 +8,7 @@ import idem.cluster.ledger.NodeRecord;
 import idem.cluster.ledger.Roster;
 import idem.cluster.ledger.Standing;
 import idem.cluster.protocol.Calls;
+import idem.cluster.protocol.Mark;
 import idem.cluster.protocol.Reply;
 import idem.cluster.protocol.Request;
 import idem.cluster.protocol.View;
@@ -88,8 +89,11 @@ final class Registrar {
                                     "its data folder is from before this cluster was founded again;"
                                             + " to keep its runs, stop the new voters and use `idem cluster recover`, or else empty it"));
         }
-        if (!join.mark().isIn(term.ledger())) {
-            return halt(join.who().address());
+        boolean removed = roster.withFolder(join.who().folder())
+                .filter(node -> node.standing() == Standing.REMOVED)
+                .isPresent();
+        if (!removed && !join.mark().isIn(term.ledger())) {
+            return meetOtherHistory(join.who().address(), join.mark());
         }
         Optional<NodeRecord> twin = roster.withFolder(join.who().folder())
                 .filter(node ->
@@ -111,7 +115,10 @@ final class Registrar {
     }
 
     /** Answers a node whose mark the ledger lacks. That may be only because this leader was deposed, but then it can't commit. */
-    CompletableFuture<Reply> halt(Address node) {
+    CompletableFuture<Reply> meetOtherHistory(Address node, Mark mark) {
+        if (mark.isSupersededBy(term.ledger())) {
+            return term.read().thenApply(_ -> new Reply.Superseded());
+        }
         CompletableFuture<Ledger> halted = term.ledger().roster().lineage().forkedAt() != null
                 ? term.read()
                 : term.commit(new Entry.TwoHistories(node));

@@ -54,7 +54,9 @@ public record Ledger(
             case Entry.SkipRuns skip ->
                 new Ledger(next, era, Math.max(lastRun, skip.lastRun()), roster, runs, moved, pieces);
             case Entry.Restore restore -> restore(restore.run());
-            case Entry.EndRecovery end -> new Ledger(next, end.era(), lastRun, roster, runs, moved, pieces);
+            case Entry.EndRecovery end ->
+                new Ledger(
+                        next, end.era(), lastRun, roster.with(roster.lineage().recover(next)), runs, moved, pieces);
             case Entry.Piece piece -> add(piece);
         };
     }

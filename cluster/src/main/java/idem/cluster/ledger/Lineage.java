@@ -8,10 +8,12 @@ import org.jspecify.annotations.Nullable;
 /**
  * The leaders that wrote a ledger. Two histories count through the same terms and versions, but not the same draws.
  *
+ * @param recovered where the latest recovery ended
  * @param forkedAt a node whose disk was told of entries that this history lacks, once one has been met
  */
-public record Lineage(List<Reign> reigns, @Nullable Address forkedAt) {
-    static final Lineage EMPTY = new Lineage(List.of(), null);
+public record Lineage(
+        List<Reign> reigns, Point recovered, @Nullable Address forkedAt) {
+    static final Lineage EMPTY = new Lineage(List.of(), Point.START, null);
 
     /**
      * One leader's entries.
@@ -20,6 +22,11 @@ public record Lineage(List<Reign> reigns, @Nullable Address forkedAt) {
      * @param firstVersion of the ledger that it wrote
      */
     public record Reign(long draw, long firstVersion) {}
+
+    /** A version of the ledger, and the draw of the leader that wrote it. */
+    public record Point(long draw, long version) {
+        public static final Point START = new Point(0, 0);
+    }
 
     /** Returns the draw of the latest leader, or 0 if there has been none. */
     public long latestDraw() {
@@ -40,7 +47,8 @@ public record Lineage(List<Reign> reigns, @Nullable Address forkedAt) {
 
     /** Returns a lineage that knows only the latest few leaders. */
     public Lineage latest(int count) {
-        return new Lineage(List.copyOf(reigns.subList(Math.max(0, reigns.size() - count), reigns.size())), forkedAt);
+        return new Lineage(
+                List.copyOf(reigns.subList(Math.max(0, reigns.size() - count), reigns.size())), recovered, forkedAt);
     }
 
     Lineage begin(long draw, long version) {
@@ -49,10 +57,15 @@ public record Lineage(List<Reign> reigns, @Nullable Address forkedAt) {
                 : new Lineage(
                         Stream.concat(reigns.stream(), Stream.of(new Reign(draw, version)))
                                 .toList(),
+                        recovered,
                         forkedAt);
     }
 
+    Lineage recover(long version) {
+        return new Lineage(reigns, new Point(latestDraw(), version), forkedAt);
+    }
+
     Lineage fork(Address node) {
-        return new Lineage(reigns, node);
+        return new Lineage(reigns, recovered, node);
     }
 }

@@ -1,5 +1,6 @@
 package idem.cluster.membership;
 
+import idem.cluster.ledger.Applicant;
 import idem.cluster.ledger.NodeRecord;
 import idem.cluster.overlay.Grid;
 import idem.cluster.protocol.Reply;
@@ -12,6 +13,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.Collection;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -57,6 +59,14 @@ public final class Directory implements DiskDirectory {
                                 NodeRecord::address, Collectors.mapping(NodeRecord::node, Collectors.toList()))),
                 disksOf(known.stream().filter(NodeRecord::isLive)),
                 disksOf(known.stream()));
+    }
+
+    /** Says whether a node's number has gone to another process, as it may once the voters have been restored. */
+    public boolean isAtOddsWith(List<NodeRecord> records) {
+        Map<Integer, Applicant> known = new HashMap<>();
+        records().forEach(node -> known.put(node.node(), node.who()));
+        return records.stream()
+                .anyMatch(node -> !known.getOrDefault(node.node(), node.who()).equals(node.who()));
     }
 
     /** Forgets every disk, since a recovery has numbered them anew. */

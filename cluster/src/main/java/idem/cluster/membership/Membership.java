@@ -38,6 +38,9 @@ public final class Membership {
         /** The cluster will not have this node. No call follows. */
         void refused(String why);
 
+        /** The disk's seats and mark are of a history that a recovery has ended. It may be called on any thread. */
+        void superseded();
+
         /** Most voters miss the leader. This one call is made on the network's thread. */
         void leaderFailed(Address leader);
     }
@@ -207,6 +210,8 @@ public final class Membership {
                 .whenComplete((reply, _) -> {
                     if (reply instanceof Reply.Retired(List<String> retired, Mark committed)) {
                         seats.heardFromLeader(retired, committed);
+                    } else if (reply instanceof Reply.Superseded) {
+                        listener.superseded();
                     }
                     if (leader.equals(lastLeader())) {
                         leaderDoubted = !(reply instanceof Reply.Retired);
@@ -233,6 +238,8 @@ public final class Membership {
             if (reply instanceof Reply.Refused(String why) && !refused) {
                 refused = true;
                 listener.refused(why);
+            } else if (reply instanceof Reply.Superseded) {
+                listener.superseded();
             } else if (reply instanceof Reply.Joined(NodeRecord self, View whole, Mark mark) && !refused) {
                 try {
                     join(self, whole, mark);

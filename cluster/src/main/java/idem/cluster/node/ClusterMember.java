@@ -216,6 +216,11 @@ public final class ClusterMember implements AutoCloseable {
         }
 
         @Override
+        public void superseded() {
+            machine.leaveHistory();
+        }
+
+        @Override
         public void leaderFailed(Address leader) {
             seats().died(leader);
         }

@@ -41,6 +41,9 @@ public interface Machine {
     /** Notes, durably, the history that the disk has joined. */
     void joined(long history) throws IOException;
 
+    /** Has the node stop, set its seats and its mark aside as it would for a later era, and start again. It does not block. */
+    void leaveHistory();
+
     Volume openVolume() throws IOException;
 
     Hosted host(long run, int node, BlobRef plan, Network network, Blobs blobs);

@@ -245,6 +245,11 @@ public final class Node implements AutoCloseable {
         }
 
         @Override
+        public void leaveHistory() {
+            var _ = transport.loop().offload(() -> laterEra.complete(transport.era()));
+        }
+
+        @Override
         public Volume openVolume() throws IOException {
             return new BlobFolder(data.blobs(), System::nanoTime);
         }

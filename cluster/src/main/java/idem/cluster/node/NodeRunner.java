@@ -1,5 +1,6 @@
 package idem.cluster.node;
 
+import idem.cluster.consensus.ratis.GrowthFile;
 import idem.cluster.transport.Era;
 import java.io.IOException;
 import java.time.Duration;
@@ -78,6 +79,9 @@ public final class NodeRunner implements AutoCloseable {
         try {
             close();
             try (DataFolder data = new DataFolder(settings.data(), settings.config())) {
+                // The era may be the one that it was in, if the recovery kept a group that had been restored.
+                new GrowthFile(NodeSettings.clusterFolder(settings.config(), settings.data()), settings.address(), era)
+                        .delete();
                 data.enter(era);
             }
             startNode();

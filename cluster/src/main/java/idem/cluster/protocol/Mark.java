@@ -1,26 +1,36 @@
 package idem.cluster.protocol;
 
 import idem.cluster.ledger.Ledger;
+import idem.cluster.ledger.Lineage;
 
 /**
  * How far a disk has been told that the control group has committed. It outlives the disk's seats, and never goes back.
  *
  * @param draw names the leader that wrote {@code version} of the ledger; see {@link Lineage}
+ * @param recovered where the latest recovery before that version ended
  */
-public record Mark(LogPosition log, long draw, long version) {
-    public static final Mark NONE = new Mark(LogPosition.EMPTY, 0, 0);
+public record Mark(LogPosition log, long draw, long version, Lineage.Point recovered) {
+    public static final Mark NONE = new Mark(LogPosition.EMPTY, 0, 0, Lineage.Point.START);
 
     public static Mark of(LogPosition applied, Ledger ledger) {
-        return new Mark(applied, ledger.roster().lineage().latestDraw(), ledger.version());
+        Lineage lineage = ledger.roster().lineage();
+        return new Mark(applied, lineage.latestDraw(), ledger.version(), lineage.recovered());
     }
 
     public boolean isIn(Ledger ledger) {
         return ledger.roster().lineage().includes(draw, version, ledger.version());
     }
 
+    /** Says, of a mark that a ledger lacks, whether that ledger has been recovered since their histories parted. */
+    public boolean isSupersededBy(Ledger ledger) {
+        Lineage lineage = ledger.roster().lineage();
+        return !recovered.equals(lineage.recovered())
+                && lineage.includes(recovered.draw(), recovered.version(), ledger.version());
+    }
+
     /** Both must be of one history. */
     public Mark max(Mark other) {
         Mark later = other.version > version ? other : this;
-        return new Mark(LogPosition.max(log, other.log), later.draw, later.version);
+        return new Mark(LogPosition.max(log, other.log), later.draw, later.version, later.recovered);
     }
 }

@@ -49,6 +49,9 @@ public sealed interface Reply {
     /** What comes of a {@link Request.Submit}. */
     sealed interface Admission extends Reply {}
 
+    /** The node's mark is of a history that a recovery has ended. It must set its seats aside, and join again. */
+    record Superseded() implements Reply {}
+
     record Submitted(long run) implements Admission {}
 
     /** Too few machines hold these blobs of the submission, which may be made again once more do. */

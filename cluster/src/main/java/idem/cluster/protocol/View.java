@@ -51,7 +51,7 @@ public record View(
     }
 
     public Mark mark() {
-        return new Mark(applied, lineage.latestDraw(), stamp.version());
+        return new Mark(applied, lineage.latestDraw(), stamp.version(), lineage.recovered());
     }
 
     /** Says whether this view's history is sure to have passed through a mark. */

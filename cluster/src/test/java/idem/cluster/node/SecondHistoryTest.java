@@ -114,10 +114,7 @@ class SecondHistoryTest {
             cluster.record("first");
             cluster.kill(cluster.addresses());
             cluster.restore(founder, backup);
-            try (Stream<Path> files = Files.list(root)) {
-                files.filter(file -> file.getFileName().toString().matches("(partner|growth)-.*"))
-                        .forEach(file -> file.toFile().delete());
-            }
+            restoreTheClustersFolder();
             cluster.start(List.of(founder));
             cluster.record("second");
 
@@ -126,9 +123,31 @@ class SecondHistoryTest {
                     cluster.ask(new Request.Status()) instanceof Reply.NotYet(String why) && why.contains("halted"));
             InProcessCluster.await(() -> cluster.ask(new Request.Watch(1, 0, 0)) instanceof Reply.Refused);
             cluster.start(later.subList(1, 2));
-            try (Recovery recovery = Recovery.survey(cluster.config, later)) {
-                var _ = recovery.carryOut(0);
-            }
+            recover(cluster, later);
+            assertThat(cluster.recorded()).containsExactlyInAnyOrder("first", "second");
+        }
+    }
+
+    @Test
+    void aDiskThatMissedTheRecoveryAfterARestoreJoinsAndInterruptsNothing() throws Exception {
+        try (var cluster = new InProcessCluster(root, 1)) {
+            List<Address> restored = cluster.addresses();
+            Path backup = cluster.backUp(restored.getFirst());
+            List<Address> later = List.of(cluster.newAddress());
+            cluster.start(later);
+            cluster.awaitSettled(2);
+            cluster.record("first");
+            cluster.kill(cluster.addresses());
+            cluster.restore(restored.getFirst(), backup);
+            restoreTheClustersFolder();
+            cluster.start(restored);
+            cluster.record("second");
+            recover(cluster, List.of());
+
+            cluster.start(later);
+
+            assertThat(cluster.awaitSettled(2).era()).isEqualTo(Era.FIRST);
+            recover(cluster, List.of());
             assertThat(cluster.recorded()).containsExactlyInAnyOrder("first", "second");
         }
     }
@@ -142,9 +161,7 @@ class SecondHistoryTest {
             cluster.kill(List.of(old));
             Folders.copy(cluster.data(old), cluster.data(other));
             cluster.start(List.of(other));
-            try (Recovery recovery = Recovery.survey(cluster.config, List.of(other))) {
-                var _ = recovery.carryOut(0);
-            }
+            recover(cluster, List.of(other));
 
             cluster.start(List.of(old));
 
@@ -159,6 +176,19 @@ class SecondHistoryTest {
         try (var cluster = new InProcessCluster(root, 1);
                 var client = ClusterClient.connect(cluster.config.in(Era.FIRST.next()), Duration.ofSeconds(1))) {
             assertThatThrownBy(client::status).hasMessageContaining("has not followed the recovery");
+        }
+    }
+
+    private void restoreTheClustersFolder() throws IOException {
+        try (Stream<Path> files = Files.list(root)) {
+            files.filter(file -> file.getFileName().toString().matches("(partner|growth)-.*"))
+                    .forEach(file -> file.toFile().delete());
+        }
+    }
+
+    private static void recover(InProcessCluster cluster, List<Address> others) throws Exception {
+        try (Recovery recovery = Recovery.survey(cluster.config, others)) {
+            var _ = recovery.carryOut(0);
         }
     }
 }

@@ -84,6 +84,11 @@ final class SimulatedNode implements Machine {
     }
 
     @Override
+    public void leaveHistory() {
+        throw new IllegalStateException("no simulated cluster is ever recovered");
+    }
+
+    @Override
     public Volume openVolume() {
         return new ModelVolume(disk, this::afterSync, core, sha256 -> world.synced(sha256, disk));
     }

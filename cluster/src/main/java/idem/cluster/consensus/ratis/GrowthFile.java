@@ -17,7 +17,7 @@ public final class GrowthFile {
         file = folder.resolve("growth-" + PartnerFile.suffix(node, era));
     }
 
-    /** A cluster that is founded again has not grown yet. */
+    /** Is for a node that begins or joins another history. */
     public void delete() throws IOException {
         if (MirroredFile.exists(file)) {
             MirroredFile.delete(file);
