@@ -14,3 +14,9 @@ The test also showed that a client which lived through the restore threw once a 
 **Test.** `SecondHistoryTest.aDiskThatMissedTheRecoveryAfterARestoreJoinsAndInterruptsNothing`.
 
 **Cost.** Two more numbers in the ledger, in views and in the mark, and a new reply.
+
+The tester's script now exits with 2, since its fourth node votes, and [the mark of that growth](bug-two-old-founders-of-a-grown-cluster.md) keeps the restored three closed.
+It exits with 0 when that node shares a machine, and so has no seat:
+
+    -c = Cluster(3)
+    +c = Cluster(3, hosts=[0, 1, 2, 0])
