@@ -118,6 +118,9 @@ public final class Coordinator {
             return;
         }
 
+        if (known != null && absent.size() != suspected.size()) {
+            known.rebalancer.hearOfFault(nanoClock.getAsLong());
+        }
         suspected = absent;
         if (!members.equals(live)) {
             live = List.copyOf(members);

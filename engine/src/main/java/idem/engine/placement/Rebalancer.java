@@ -34,6 +34,9 @@ public final class Rebalancer {
     /** What no batch accounts for is not the network's doing. */
     private static final double MOST_WAIT_SECONDS = 0.05;
 
+    /** For this long after a node has gone or come back, a run may be idle because paths are still being found. */
+    private static final long UNSETTLED_NS = 10_000_000_000L;
+
     /** A run on one node can't show what crossing would cost it. So that fades, until it tries again. */
     private static final double WAIT_KEPT_PER_ROUND = 0.98;
 
@@ -64,6 +67,7 @@ public final class Rebalancer {
     private int[] lastOwners = {};
     private long measuredNs;
     private long searchDueNs;
+    private long settledNs;
     private double waitSeconds;
     private boolean sized;
     private boolean outgrewNode;
@@ -77,6 +81,7 @@ public final class Rebalancer {
         stateBytes = new long[shards];
         stallSeconds = new double[shards];
         measuredNs = nowNs;
+        settledNs = nowNs;
         waitSeconds = line.colocated().length == shards ? FIRST_WAIT_SECONDS : 0;
     }
 
@@ -98,6 +103,11 @@ public final class Rebalancer {
     public void hearSizes(long[] bytesByShard) {
         System.arraycopy(bytesByShard, 0, stateBytes, 0, stateBytes.length);
         sized = true;
+    }
+
+    /** Hears that a node has been suspected, or has returned. The stall that goes with that is no reason to gather. */
+    public void hearOfFault(long nowNs) {
+        settledNs = nowNs + UNSETTLED_NS;
     }
 
     /** Places every shard by the shape of the graph alone. The same members always get the same shards. */
@@ -185,7 +195,7 @@ public final class Rebalancer {
         waitSeconds = (sized || isGathered(owners))
                         && !outgrewNode
                         && couldGather(new Assignment(forecast.withoutPackets()), willing)
-                ? nextWait(now)
+                ? nextWait(now, nowNs)
                 : 0;
         // Parting shards would only add to what they spend on taking in batches.
         Forecast relievable = isGathered(owners) ? forecast.withoutPackets() : forecast;
@@ -261,13 +271,13 @@ public final class Rebalancer {
     }
 
     /** For as long as even the busiest node is idle, the run is taken to be waiting for the batches that cross. */
-    private double nextWait(Assignment now) {
+    private double nextWait(Assignment now, long nowNs) {
         double wait = WAIT_KEPT_PER_ROUND * waitSeconds;
         if (now.crossing() > 0) {
             double idle = Math.max(0, 1 - now.peak());
             wait = Math.clamp(wait, (idle - WAITING_DOUBT) / now.crossing(), (idle + WAITING_DOUBT) / now.crossing());
         }
-        return Math.min(wait, MOST_WAIT_SECONDS);
+        return Math.min(wait, nowNs - settledNs < 0 ? waitSeconds : MOST_WAIT_SECONDS);
     }
 
     private Forecast forecast(int[] owners, List<Member> members) {
