@@ -9,8 +9,10 @@ import idem.cluster.node.Node;
 import idem.cluster.protocol.ClusterStatus;
 import idem.cluster.transport.Address;
 import idem.cluster.transport.ClusterConfig;
+import idem.cluster.transport.Era;
 import idem.cluster.transport.FaultInjection;
 import idem.cluster.transport.Faults;
+import idem.cluster.transport.FoundingRight;
 import idem.cluster.transport.FreePorts;
 import idem.cluster.transport.Transport;
 import java.io.IOException;
@@ -19,13 +21,16 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.time.Duration;
+import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 
@@ -42,6 +47,10 @@ import java.util.stream.Collectors;
  */
 public final class LocalCluster implements AutoCloseable {
     private static final Duration START_TIMEOUT = Duration.ofSeconds(90);
+
+    /** A start is allowed so many times an injected delay on top. */
+    private static final int TRIPS_TO_START = 100;
+
     private static final Duration POLL = Duration.ofMillis(10);
     private static final String FOUNDED = "founded";
 
@@ -90,7 +99,23 @@ public final class LocalCluster implements AutoCloseable {
     /** Starts those nodes of an existing cluster folder that are not running, and waits until all have joined. */
     public static LocalCluster start(Path folder, NodeOptions options, Lifetime lifetime)
             throws IOException, InterruptedException {
-        return new LocalCluster(folder, false, options, lifetime).startAll();
+        try (var _ = lockToStart(folder)) {
+            return new LocalCluster(folder, false, options, lifetime).startAll();
+        }
+    }
+
+    /**
+     * Does the same, but if the cluster has been up before, the nodes that can start are kept although others can't.
+     *
+     * @param onFailure is told why for each of those others, or why the nodes did not all join
+     * @throws IOException if not one node is running
+     */
+    public static LocalCluster resume(Path folder, NodeOptions options, Lifetime lifetime, Consumer<String> onFailure)
+            throws IOException, InterruptedException {
+        try (var _ = lockToStart(folder)) {
+            var cluster = new LocalCluster(folder, false, options, lifetime);
+            return hasBeenUp(folder) ? cluster.startAsMany(onFailure) : cluster.startAll();
+        }
     }
 
     /**
@@ -99,10 +124,17 @@ public final class LocalCluster implements AutoCloseable {
      */
     public static List<LocalNode> grow(Path folder, int count, NodeOptions options)
             throws IOException, InterruptedException {
-        List<Address> addresses = new ArrayList<>();
-        while (addresses.size() < count) {
-            addresses.add(LocalRoll.add(folder));
+        try (var _ = FolderLock.take(folder)) {
+            List<Address> addresses = new ArrayList<>();
+            while (addresses.size() < count) {
+                addresses.add(LocalRoll.add(folder));
+            }
+            return startAdded(folder, addresses, options);
         }
+    }
+
+    private static List<LocalNode> startAdded(Path folder, List<Address> addresses, NodeOptions options)
+            throws IOException, InterruptedException {
         try (var cluster = new LocalCluster(folder, false, options, Lifetime.DETACHED)) {
             List<LocalNode> added = addresses.stream().map(cluster::nodeAt).toList();
             cluster.launchAll(added);
@@ -117,33 +149,12 @@ public final class LocalCluster implements AutoCloseable {
      */
     public static List<String> startSurvivors(Path folder, NodeOptions options)
             throws IOException, InterruptedException {
-        List<String> failures = new ArrayList<>();
-        try (var cluster = new LocalCluster(folder, false, options, Lifetime.DETACHED)) {
-            cluster.requireThisFormat();
-            List<LocalNode> down = cluster.nodes.stream()
-                    .filter(node -> node.process().isEmpty())
-                    .toList();
-            for (int first = 0; first < down.size(); first += STARTS_AT_ONCE) {
-                List<LocalNode> launched = new ArrayList<>();
-                for (LocalNode node : down.subList(first, Math.min(first + STARTS_AT_ONCE, down.size()))) {
-                    try {
-                        cluster.launch(node);
-                        launched.add(node);
-                    } catch (IOException e) {
-                        failures.add("the node at " + node.address() + " can't be started: " + e);
-                    }
-                }
-                for (LocalNode node : launched) {
-                    try {
-                        cluster.awaitListening(node);
-                    } catch (IOException e) {
-                        failures.add(String.valueOf(e.getMessage()));
-                    }
-                }
-            }
+        try (var _ = lockToStart(folder);
+                var cluster = new LocalCluster(folder, false, options, Lifetime.DETACHED)) {
+            List<String> failures = cluster.launchEach();
             cluster.leaveRunning();
+            return failures;
         }
-        return failures;
     }
 
     /** Says whether a folder has started nodes of its own, rather than only describing some that were started by hand. */
@@ -153,10 +164,14 @@ public final class LocalCluster implements AutoCloseable {
 
     /** Kills the nodes that were started from a folder, by any process, and returns how many there were. */
     public static long stopAll(Path folder) throws IOException, InterruptedException {
-        List<LocalNode> nodes = LocalRoll.nodesIn(folder, ClusterConfig.load(folder));
-        long running = nodes.stream().filter(node -> node.process().isPresent()).count();
-        kill(nodes);
-        return running;
+        ClusterConfig config = ClusterConfig.load(folder);
+        try (var _ = FolderLock.take(folder)) {
+            List<LocalNode> nodes = LocalRoll.nodesIn(folder, config);
+            long running =
+                    nodes.stream().filter(node -> node.process().isPresent()).count();
+            kill(nodes);
+            return running;
+        }
     }
 
     public ClusterConfig config() {
@@ -222,7 +237,6 @@ public final class LocalCluster implements AutoCloseable {
 
     private LocalCluster startAll() throws IOException, InterruptedException {
         try {
-            requireThisFormat();
             foundOnce();
             launchAll(nodes.stream().filter(node -> node.process().isEmpty()).toList());
             awaitJoined(nodes, ClusterStatus::settled);
@@ -233,24 +247,80 @@ public final class LocalCluster implements AutoCloseable {
         }
     }
 
-    /** Looks at every folder before any node starts, so that none of them changes. */
-    private void requireThisFormat() throws IOException {
-        for (LocalNode node : nodes) {
+    private LocalCluster startAsMany(Consumer<String> onFailure) throws IOException, InterruptedException {
+        try {
+            List<String> failures = launchEach();
+            if (failures.isEmpty()) {
+                try {
+                    awaitJoined(nodes, ClusterStatus::settled);
+                } catch (IOException e) {
+                    failures.add(String.valueOf(e.getMessage()));
+                }
+            }
+            if (!failures.isEmpty()
+                    && nodes.stream().allMatch(node -> node.process().isEmpty())) {
+                throw new IOException(failures.getFirst());
+            }
+            failures.forEach(onFailure);
+            return this;
+        } catch (IOException | InterruptedException | RuntimeException e) {
+            close();
+            throw e;
+        }
+    }
+
+    /** Starts the nodes that are down, and returns why each that did not start failed to. */
+    private List<String> launchEach() throws IOException, InterruptedException {
+        List<String> failures = new ArrayList<>();
+        List<LocalNode> down =
+                nodes.stream().filter(node -> node.process().isEmpty()).toList();
+        for (int first = 0; first < down.size(); first += STARTS_AT_ONCE) {
+            List<LocalNode> launched = new ArrayList<>();
+            for (LocalNode node : down.subList(first, Math.min(first + STARTS_AT_ONCE, down.size()))) {
+                try {
+                    launch(node);
+                    launched.add(node);
+                } catch (IOException e) {
+                    failures.add("the node at " + node.address() + " can't be started: " + e);
+                }
+            }
+            for (LocalNode node : launched) {
+                try {
+                    awaitListening(node);
+                } catch (IOException e) {
+                    failures.add(String.valueOf(e.getMessage()));
+                }
+            }
+        }
+        return failures;
+    }
+
+    /** Looks at every data folder first, so that nothing changes in a cluster of another format. */
+    private static FolderLock lockToStart(Path folder) throws IOException, InterruptedException {
+        for (LocalNode node : LocalRoll.nodesIn(folder, ClusterConfig.load(folder))) {
             if (Files.isReadable(node.data())) {
                 FolderFormat.require(node.data());
             }
         }
+        return FolderLock.take(folder);
     }
 
     /** The mark is outside the data folders, so that a node that has been wiped never founds the cluster again. */
     private synchronized void foundOnce() throws IOException {
         Path mark = folder.resolve(FOUNDED);
-        if (!Files.exists(mark)) {
+        if (Files.exists(mark)) {
+            return;
+        }
+        if (FoundingRight.isHeldBy(folder)) {
             for (LocalNode node : nodes.subList(0, config.founders().size())) {
                 Node.format(config, node.address(), node.data());
             }
-            Files.writeString(mark, "", StandardOpenOption.CREATE, StandardOpenOption.SYNC);
+        } else if (nodes.stream().noneMatch(node -> Files.exists(node.data()))) {
+            throw new IOException(folder + " has none of its nodes' data, and is not a new cluster's own folder; start"
+                    + " the nodes where their data is, or make another cluster in a new folder");
         }
+        Files.writeString(mark, "", StandardOpenOption.CREATE, StandardOpenOption.SYNC);
+        FoundingRight.useUp(folder);
     }
 
     private void launchAll(List<LocalNode> down) throws IOException, InterruptedException {
@@ -274,7 +344,7 @@ public final class LocalCluster implements AutoCloseable {
     }
 
     private void awaitListening(LocalNode node) throws IOException, InterruptedException {
-        AwakeDeadline deadline = new AwakeDeadline(START_TIMEOUT);
+        AwakeDeadline deadline = new AwakeDeadline(startTimeout());
         while (!node.isListening()) {
             pauseUnlessLate(deadline, "the node at " + node.address() + " did not open its port");
         }
@@ -288,8 +358,9 @@ public final class LocalCluster implements AutoCloseable {
 
     private void awaitJoined(List<LocalNode> awaited, Predicate<ClusterStatus> ready)
             throws IOException, InterruptedException {
-        AwakeDeadline deadline = new AwakeDeadline(START_TIMEOUT);
-        try (ClusterClient client = ClusterClient.connect(config, Duration.ofSeconds(1))) {
+        AwakeDeadline deadline = new AwakeDeadline(startTimeout());
+        // Data folders from before a recovery must come up too, so that they can be recovered again.
+        try (ClusterClient client = ClusterClient.connect(config.in(Era.FIRST), Duration.ofSeconds(1))) {
             while (!haveJoined(awaited, ready, client)) {
                 pauseUnlessLate(deadline, "the " + awaited.size() + " nodes did not all join");
                 // Each answer lists every node.
@@ -312,9 +383,14 @@ public final class LocalCluster implements AutoCloseable {
         }
     }
 
+    private Duration startTimeout() {
+        Faults faults = Objects.requireNonNullElse(options.faults(), Faults.NONE);
+        return START_TIMEOUT.plus(TRIPS_TO_START * (faults.delayMicros() + faults.jitterMicros()), ChronoUnit.MICROS);
+    }
+
     private void pauseUnlessLate(AwakeDeadline deadline, String what) throws IOException, InterruptedException {
         if (deadline.hasPassed()) {
-            throw new IOException(what + " within " + START_TIMEOUT.toSeconds()
+            throw new IOException(what + " within " + startTimeout().toSeconds()
                     + " s; see the nodes' logs in a cluster folder that you keep, or try fewer nodes;"
                     + " if data folders were lost, see `idem cluster recover`");
         }

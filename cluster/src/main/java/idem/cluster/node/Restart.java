@@ -4,8 +4,6 @@ import static java.lang.foreign.ValueLayout.ADDRESS;
 import static java.lang.foreign.ValueLayout.JAVA_BYTE;
 import static java.lang.foreign.ValueLayout.JAVA_INT;
 
-import java.io.FileDescriptor;
-import java.io.FileOutputStream;
 import java.io.IOException;
 import java.lang.foreign.Arena;
 import java.lang.foreign.FunctionDescriptor;
@@ -46,7 +44,7 @@ final class Restart {
     /** An option for the next JVM, with room for a sign and the digits. It is made before the command that points to it. */
     private final MemorySegment noteOption = Arena.global().allocateFrom(NOTE_OPTION + "+" + "0".repeat(NOTE_DIGITS));
 
-    private final FileOutputStream log = new FileOutputStream(FileDescriptor.err);
+    private final LogBuffer log = LogBuffer.OF_PROCESS;
     private final @Nullable Exec exec = prepare();
 
     private record Exec(MethodHandle closeRange, MethodHandle execv, MemorySegment program, MemorySegment arguments) {
@@ -69,11 +67,8 @@ final class Restart {
     /** Does not return. */
     void now(byte[] lastWords, long note) {
         leave(note);
-        try {
-            log.write(lastWords);
-        } catch (IOException _) {
-            // The log's disk may be full.
-        }
+        log.write(lastWords, 0, lastWords.length);
+        LogBuffer.drain();
         try {
             if (exec != null) {
                 exec.run(FIRST_OWN_DESCRIPTOR, CLOSE_RANGE_UNSHARE, exec.program());

@@ -9,7 +9,6 @@ import java.time.Duration;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
-import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.TimeUnit;
@@ -39,6 +38,7 @@ final class TcpLinks implements Links {
     private final Map<Route, Connection> routes = new ConcurrentHashMap<>();
     private final Map<Route, Long> failedDialsNs = new ConcurrentHashMap<>();
     private final Set<Connection> open = ConcurrentHashMap.newKeySet();
+    private final Strangers strangers = new Strangers();
     private final Map<Address, Tally> tallies = new ConcurrentHashMap<>();
 
     private volatile @Nullable Receiver receiver;
@@ -60,6 +60,7 @@ final class TcpLinks implements Links {
 
     /** Opens a node's port. */
     void listen(Address address) throws IOException {
+        strangers.fitToProcess();
         sockets.listen(address, this::accept);
         loop.every(() -> IDLE_SWEEP, this::closeIdle);
     }
@@ -95,8 +96,8 @@ final class TcpLinks implements Links {
     }
 
     @Override
-    public void call(Route route, Service service, byte[] body, CompletableFuture<byte[]> answer) {
-        to(route).call(service, body, answer);
+    public void call(Route route, Call call) {
+        to(route).call(call);
     }
 
     @Override
@@ -157,6 +158,12 @@ final class TcpLinks implements Links {
         return Hello.of(config, lane, self);
     }
 
+    /** Returns null if TLS keeps the id from strangers. */
+    @Nullable
+    Challenge newChallenge(boolean dialled) {
+        return config.credentials() == null ? new Challenge(config.id(), dialled) : null;
+    }
+
     private Connection to(Route route) {
         Connection known = routes.get(route);
         return known != null ? known : routes.computeIfAbsent(route, this::dial);
@@ -164,6 +171,7 @@ final class TcpLinks implements Links {
 
     /** Adopts a connection whose caller has greeted us. */
     void accepted(Connection connection, Peer caller) {
+        strangers.remove(connection);
         Route route = connection.route();
         if (route == null) {
             return;
@@ -178,6 +186,7 @@ final class TcpLinks implements Links {
     }
 
     void lost(Connection connection, IOException cause, IOException located) {
+        strangers.remove(connection);
         open.remove(connection);
         Route route = connection.route();
         boolean wasEstablished = connection.peer() != null;
@@ -250,6 +259,7 @@ final class TcpLinks implements Links {
 
     private Connection accept(EventLoop thread) {
         Connection connection = create(thread, null);
+        strangers.add(connection);
         if (isolated) {
             connection.reset(ISOLATED);
         }
@@ -262,21 +272,22 @@ final class TcpLinks implements Links {
         Long failedNs = failedDialsNs.remove(route);
         long waitNs = failedNs == null ? 0 : failedNs + Timeouts.RETRY.toNanos() - loop.nanoTime();
         try {
-            thread.schedule(() -> connect(route.address(), thread, connection), waitNs, TimeUnit.NANOSECONDS);
+            thread.schedule(
+                    () -> connect(route.address(), thread, connection, failedNs != null), waitNs, TimeUnit.NANOSECONDS);
         } catch (RejectedExecutionException shutDown) {
             open.remove(connection);
         }
         return connection;
     }
 
-    private void connect(Address address, EventLoop thread, Connection connection) {
+    private void connect(Address address, EventLoop thread, Connection connection, boolean again) {
         if (isolated) {
             connection.reset(ISOLATED);
             return;
         }
         try {
             config.checkAllowed(address);
-            sockets.dial(address, thread, connection);
+            sockets.dial(address, thread, connection, again);
         } catch (TurnedAwayException e) {
             connection.fail(e);
         }

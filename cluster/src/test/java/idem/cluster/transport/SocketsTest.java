@@ -1,6 +1,7 @@
 package idem.cluster.transport;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatNoException;
 import static org.junit.jupiter.api.Assumptions.abort;
 
 import io.netty.channel.EventLoop;
@@ -32,8 +33,8 @@ class SocketsTest {
                 EventLoop loop = sockets.nextLoop();
                 var connection = new Connection(links, loop, null, new SendQueue(new AtomicLong(), HEAP_BYTES));
                 var answer = new CompletableFuture<byte[]>();
-                connection.call(Service.RAFT, new byte[0], answer);
-                sockets.dial(down, loop, connection);
+                connection.call(new Call(Service.RAFT, new byte[0], answer, () -> {}));
+                sockets.dial(down, loop, connection, false);
 
                 String failure =
                         answer.handle((_, thrown) -> String.valueOf(thrown)).join();
@@ -63,6 +64,18 @@ class SocketsTest {
             }
         }
         return found;
+    }
+
+    @Test
+    void aDialThatComesJustAfterClosingThrowsNothingForNettyToPrint() throws IOException {
+        try (var links = new TcpLinks(ClusterConfig.onLoopback(FreePorts.onLoopback(1)), null, 1, 1 << 20)) {
+            Sockets sockets = new Sockets(null, 1);
+            EventLoop loop = sockets.nextLoop();
+            var connection = new Connection(links, loop, null, new SendQueue(new AtomicLong(), 1 << 20));
+            sockets.close();
+            assertThatNoException()
+                    .isThrownBy(() -> sockets.dial(new Address("192.0.2.1", 7700), loop, connection, false));
+        }
     }
 
     private static int portOfAnOutgoingConnection() throws IOException {

@@ -35,6 +35,7 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
@@ -48,6 +49,10 @@ import org.jspecify.annotations.Nullable;
 /** One node's part in one run. It is thread-safe and never blocks. */
 public final class RunHost implements AutoCloseable {
     private static final System.Logger LOG = System.getLogger(RunHost.class.getName());
+
+    static {
+        Breakdowns.rehearse();
+    }
 
     private final int node;
     private final BlobRef plan;
@@ -89,6 +94,7 @@ public final class RunHost implements AutoCloseable {
     /** Why a view was only half adopted, if one was. */
     private @Nullable OutOfMemoryError cutShort;
 
+    private volatile @Nullable Consumer<String> restart;
     private int firstEpoch;
     private boolean closed;
     private long shardsStarted;
@@ -157,6 +163,11 @@ public final class RunHost implements AutoCloseable {
         launcher = new Launcher(world, blobs, nanoClock, settings.standbyBytes());
     }
 
+    /** Has {@code action} told why, instead of the run being failed, when only a new process could go on with it. */
+    public void whenRestartIsNeeded(Consumer<String> action) {
+        restart = action;
+    }
+
     public BlobRef plan() {
         return plan;
     }
@@ -183,7 +194,7 @@ public final class RunHost implements AutoCloseable {
             return;
         }
         if (failure == null && !runners.isEmpty() && world.isCompletedExceptionally()) {
-            fail(Launcher.lost("the program", world.exceptionNow()));
+            failUnlessDisabled(Launcher.lost("the program", world.exceptionNow()), world.exceptionNow());
         }
         if (cutShort != null) {
             outOfMemory(Breakdowns.describe(cutShort, ""));
@@ -269,6 +280,16 @@ public final class RunHost implements AutoCloseable {
                 backlog.heldBytes(),
                 "future_values_received",
                 relay.valuesReceived()));
+    }
+
+    private void failUnlessDisabled(String why, Throwable cause) {
+        Consumer<String> action = restart;
+        Optional<String> disabled = Breakdowns.disabledClass(cause);
+        if (action != null && disabled.isPresent()) {
+            action.accept("the stack or the heap once ran out while " + disabled.get() + " was being initialized");
+        } else {
+            fail(why);
+        }
     }
 
     private synchronized void fail(String why) {
@@ -589,7 +610,7 @@ public final class RunHost implements AutoCloseable {
             if (Breakdowns.isLackOfMemory(cause)) {
                 outOfMemory(why);
             } else {
-                RunHost.this.fail(why);
+                failUnlessDisabled(why, cause);
             }
         }
     }

@@ -39,6 +39,29 @@ class OldDisksTest {
     }
 
     @Test
+    void twoOldDisksOfAGroupThatHasGrownToFiveDoNotReviveTheFirstThree() {
+        var scene = new Scene(Periods.on(2, 400), 3, 1);
+        World world = scene.world;
+        List<Server> founders = List.copyOf(world.servers);
+        List<Server> old = List.of(world.leader(), scene.followers().getFirst());
+        List<ModelDisk> backups = old.stream().map(server -> server.disk.copy()).toList();
+        world.kill(scene.followers().getLast(), false);
+        List<Server> later = List.of(world.addServer(), world.addServer(), world.addServer());
+        later.forEach(world::boot);
+        scene.await("the later voters", 30, () -> scene.voters().containsAll(later));
+        scene.pass(1);
+
+        scene.cutPower();
+        old.getFirst().disk = backups.getFirst();
+        old.getLast().disk = backups.getLast();
+        founders.forEach(world::boot);
+        scene.pass(15);
+        later.forEach(world::boot);
+
+        scene.finish();
+    }
+
+    @Test
     void twoOldDisksOfFiveWaitForTheOnlySoundHolder() {
         var scene = new Scene(Periods.on(2, 400), 5, 1);
         World world = scene.world;
@@ -72,6 +95,8 @@ class OldDisksTest {
         scene.cutPower();
         old.getFirst().disk = backups.getFirst();
         old.getLast().disk = backups.getLast();
+        // It answers, but is too slow to be elected first.
+        sound.logDelayNs = seconds(1.2);
         world.servers.forEach(world::boot);
         scene.pass(30);
 
