@@ -3,7 +3,8 @@
 **Found by.** A tester of the operator's tools and the clients.
 
 **How it showed.** A node's backup was started on a new machine. When the original returned, with the only copies of a later run,
-it was turned away and told to take an empty folder. **It is still turned away;** only the advice has changed.
+it was turned away and told to take an empty folder. **It is still turned away;** only the advice has changed. If the recovery kept the control group, the original now
+halts that first, and by reading one of the two is turned away in the next recovery.
 
 **Cause.** Of two nodes on one folder's identity, the second to start is taken for the copy, whatever they hold.
 

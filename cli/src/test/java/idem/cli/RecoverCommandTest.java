@@ -165,6 +165,9 @@ class RecoverCommandTest {
     @Test
     void aDiskThatItsBackupTurnsAwayBringsItsResultsAsANewOne() throws Exception {
         Path original = runTheBackupInPlaceOfTheOriginal();
+        try (NodeRunner twin = startOn(original)) {
+            assertThat(twin.refusal().get(60, TimeUnit.SECONDS)).contains("delete only").doesNotContain("empty");
+        }
         Files.delete(original.resolve("identity"));
         Files.delete(original.resolve("identity.mirror"));
         Folders.delete(original.resolve("control"));
@@ -187,7 +190,11 @@ class RecoverCommandTest {
         succeed("submit", "hello", "--out", folder.resolve("later"));
         succeed("cluster", "down");
         Folders.copy(data(0), folder.resolve("original"));
-        restoreTheBackup();
+        Folders.delete(data(0));
+        Folders.copy(folder.resolve("backup"), data(0));
+        // In the same era, the original would halt the group before it could be turned away.
+        Folders.delete(data(0).resolve("control"));
+        succeed("cluster", "recover");
         return folder.resolve("original");
     }
 
