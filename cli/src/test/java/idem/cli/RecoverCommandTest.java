@@ -166,7 +166,9 @@ class RecoverCommandTest {
     void aDiskThatItsBackupTurnsAwayBringsItsResultsAsANewOne() throws Exception {
         Path original = runTheBackupInPlaceOfTheOriginal();
         try (NodeRunner twin = startOn(original)) {
-            assertThat(twin.refusal().get(60, TimeUnit.SECONDS)).contains("delete only").doesNotContain("empty");
+            assertThat(twin.refusal().get(60, TimeUnit.SECONDS))
+                    .contains("delete only")
+                    .doesNotContain("empty");
         }
         Files.delete(original.resolve("identity"));
         Files.delete(original.resolve("identity.mirror"));
