@@ -12,3 +12,6 @@
 **Test.** `FutureTableTest.theHolderOfABlankArrayRunsThoughAnImageNoLongerNamesIt`.
 
 **Cost.** A dead value may be kept for one more epoch, and fetched once.
+
+**Not confirmed on real nodes.** The review's script could not tell (exit code 2) in four tries on eight shared cores: the time ran out before
+its first drain. It asks for twelve idle cores. Whether the earlier build is as slow on those shared cores was not tried.
