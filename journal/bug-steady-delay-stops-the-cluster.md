@@ -9,8 +9,9 @@ Ratis for votes and heartbeats.
 
 **Fix.** The transport times every answer, also one whose caller has given up. `RoundTrips` believes in a delay once two round trips in
 a row have taken over 250 ms, so that a pause does not count, and forgets it at the first quick answer. It adds four times the excess
-to each call's timeout. Ratis's election timeouts follow it (`ElectionTimeouts`, which must replace a private field to do so), as do the
-simulator's model of them, the waits of `SeatKeeper`, and the time that a silent node is given before it is accused and suspected. Neighbours:
+to each call's timeout. Ratis reads its election timeouts once, so a seat that has no leader is started again when they no longer suit
+the delay (`HeldSeat.restartIfMistimed`). The delay also lengthens the
+simulator's model of those, the waits of `SeatKeeper`, and the time that a silent node is given before it is accused and suspected. Neighbours:
 
 - A client waits up to 10 s for a leader, whose answer needs the other voters. It goes on looking for a successor meanwhile.
 - A fetch gives the control group longer after each question that it did not answer in time.

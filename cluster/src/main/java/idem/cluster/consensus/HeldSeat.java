@@ -176,6 +176,14 @@ final class HeldSeat {
         }
     }
 
+    /** Ratis reads its timeouts once. The new server takes over the old one's fence, as after any stop in this process. */
+    synchronized void restartIfMistimed() {
+        if (voter().filter(Replica::isMistimed).isPresent()) {
+            stop();
+            load();
+        }
+    }
+
     synchronized void close() {
         closed = true;
         stop();

@@ -62,6 +62,9 @@ public interface Replica extends AutoCloseable {
     /** Says whether it has synced its log up to an index, and has applied as much of that as is committed. */
     boolean hasDealtWith(long index);
 
+    /** Says whether it has no leader, and must be started again to get timeouts that suit the network's present delay. */
+    boolean isMistimed();
+
     boolean isAlive();
 
     Optional<Throwable> diskFailure();

@@ -223,6 +223,7 @@ public final class Seats implements AutoCloseable {
 
     private CompletableFuture<?> review(HeldSeat seat, Mandate mandate) {
         seat.closeIfStopped();
+        seat.restartIfMistimed();
         return seat.voter()
                 .<CompletableFuture<?>>map(mandate::renewOrResign)
                 .orElse(CompletableFuture.completedFuture(null));

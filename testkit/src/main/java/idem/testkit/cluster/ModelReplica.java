@@ -166,6 +166,12 @@ final class ModelReplica implements Replica {
         return true;
     }
 
+    /** The model's timeouts follow the delay without a restart. */
+    @Override
+    public boolean isMistimed() {
+        return false;
+    }
+
     @Override
     public boolean isAlive() {
         return !closed;

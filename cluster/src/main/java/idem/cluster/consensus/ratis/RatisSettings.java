@@ -23,6 +23,9 @@ public final class RatisSettings {
     /** A leader's calls to other seats can queue behind a packet for every node, and those packets grow with the nodes. */
     private static final int MOST_EXTRA_MS = 2000;
 
+    private static final Duration LEAST_SHORTFALL = Duration.ofMillis(500);
+    private static final Duration LEAST_EXCESS = Duration.ofSeconds(4);
+
     private RatisSettings() {}
 
     /** Returns how long a seat waits, at least, for a silent leader of a cluster that was founded with so many nodes. */
@@ -30,12 +33,21 @@ public final class RatisSettings {
         return Duration.ofMillis(LEAST_TIMEOUT_MS + extraMs(nodes));
     }
 
-    /** Ratis reads its settings once, so they suit the {@code nodes} that the cluster was founded with. */
-    static RaftProperties forSeatIn(Path folder, int nodes) {
+    /** Says whether timeouts that were set for one allowance will do for another. Too long a one only costs time. */
+    static boolean suit(Duration set, Duration needed) {
+        return needed.compareTo(set.multipliedBy(3).dividedBy(2).plus(LEAST_SHORTFALL)) <= 0
+                && set.compareTo(needed.multipliedBy(2).plus(LEAST_EXCESS)) <= 0;
+    }
+
+    /**
+     * Ratis reads its settings once, so they suit the {@code nodes} that the cluster was founded with, and the present
+     * {@code allowance} for the network's delay.
+     */
+    static RaftProperties forSeatIn(Path folder, int nodes, Duration allowance) {
         RaftProperties properties = new RaftProperties();
         RaftConfigKeys.Rpc.setType(properties, new CarriedRpc.Type());
         RaftServerConfigKeys.setStorageDir(properties, List.of(folder.toFile()));
-        elections(properties, extraMs(nodes));
+        elections(properties, extraMs(nodes), allowance.toMillis());
         RaftServerConfigKeys.RetryCache.setExpiryTime(properties, millis(5000));
         log(properties);
         return properties;
@@ -46,15 +58,15 @@ public final class RatisSettings {
     }
 
     /** The timeouts are patient, since they only matter for a leader that is silent. A dead one is replaced at once. */
-    private static void elections(RaftProperties properties, int extraMs) {
-        RaftServerConfigKeys.Rpc.setTimeoutMin(properties, millis(LEAST_TIMEOUT_MS + extraMs));
-        RaftServerConfigKeys.Rpc.setTimeoutMax(properties, millis(MOST_TIMEOUT_MS + extraMs));
-        RaftServerConfigKeys.Rpc.setFirstElectionTimeoutMin(properties, millis(100));
-        RaftServerConfigKeys.Rpc.setFirstElectionTimeoutMax(properties, millis(400));
+    private static void elections(RaftProperties properties, int extraMs, long allowanceMs) {
+        RaftServerConfigKeys.Rpc.setTimeoutMin(properties, millis(LEAST_TIMEOUT_MS + extraMs + allowanceMs / 2));
+        RaftServerConfigKeys.Rpc.setTimeoutMax(properties, millis(MOST_TIMEOUT_MS + extraMs + allowanceMs));
+        RaftServerConfigKeys.Rpc.setFirstElectionTimeoutMin(properties, millis(100 + allowanceMs / 2));
+        RaftServerConfigKeys.Rpc.setFirstElectionTimeoutMax(properties, millis(400 + allowanceMs));
         RaftServerConfigKeys.Rpc.setSleepTime(properties, millis(100));
         RaftServerConfigKeys.LeaderElection.setLeaderStepDownWaitTime(properties, millis(2000 + extraMs));
         RaftServerConfigKeys.LeaderElection.setMemberMajorityAdd(properties, true);
-        RaftServerConfigKeys.setStagingTimeout(properties, millis(3000 + 10L * extraMs));
+        RaftServerConfigKeys.setStagingTimeout(properties, millis(3000 + 10L * extraMs + 2 * allowanceMs));
         // By default a server shuts itself down after a pause of a minute.
         properties.setTimeDuration(RaftServerConfigKeys.CLOSE_THRESHOLD_KEY, TimeDuration.valueOf(365, TimeUnit.DAYS));
     }

@@ -18,6 +18,7 @@ import idem.cluster.time.Timeouts;
 import idem.cluster.transport.Address;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
@@ -65,6 +66,11 @@ final class Voter implements Replica {
 
     private final Seat seat;
     private final Fence fence;
+    private final Calls calls;
+
+    /** The allowance for the network's delay that the server was started with. */
+    private final Duration allowance;
+
     private final WatchedThreads threads = new WatchedThreads();
     private final CarriedRpc rpc;
     private final SeatStorage files;
@@ -100,19 +106,19 @@ final class Voter implements Replica {
                 new Strangers(files.vote(), this::report, System::nanoTime),
                 this::addressOf);
         this.machine = new LedgerMachine(files, () -> fence.admitsLog(report().log()), onChange);
-        var timeouts = new ElectionTimeouts(RatisSettings.forSeatIn(folder, nodes), calls::allowance);
+        this.calls = calls;
+        this.allowance = calls.allowance();
         this.server = RaftServer.newBuilder()
                 .setServerId(RaftPeerId.valueOf(seat.id()))
                 .setGroup(RaftGroup.valueOf(GROUP, peers(founders)))
                 .setOption(RaftStorage.StartupOption.RECOVER)
-                .setProperties(timeouts)
+                .setProperties(RatisSettings.forSeatIn(folder, nodes, allowance))
                 .setParameters(rpc.asParameters())
                 .setStateMachine(machine)
                 .setThreadGroup(threads)
                 .build();
         try {
             this.division = server.getDivision(GROUP);
-            timeouts.installIn(division);
             server.start();
             requireWholeHistory();
         } catch (IOException | RuntimeException | OutOfMemoryError e) {
@@ -227,6 +233,12 @@ final class Voter implements Replica {
                 && !threads.lostOne()
                 && !rpc.isLogInDoubt()
                 && diskFailure().isEmpty();
+    }
+
+    @Override
+    public boolean isMistimed() {
+        DivisionInfo info = division.getInfo();
+        return !info.isLeader() && info.getLeaderId() == null && !RatisSettings.suit(allowance, calls.allowance());
     }
 
     @Override
