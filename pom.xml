@@ -16,6 +16,7 @@
     <module>examples</module>
     <module>corpus</module>
     <module>workloads</module>
+    <module>bugs</module>
     <module>verifier</module>
     <module>reference</module>
     <module>engine</module>
@@ -39,6 +40,7 @@
       <dependency><groupId>dev.idem</groupId><artifactId>idem-examples</artifactId><version>${project.version}</version></dependency>
       <dependency><groupId>dev.idem</groupId><artifactId>idem-corpus</artifactId><version>${project.version}</version></dependency>
       <dependency><groupId>dev.idem</groupId><artifactId>idem-workloads</artifactId><version>${project.version}</version></dependency>
+      <dependency><groupId>dev.idem</groupId><artifactId>idem-bugs</artifactId><version>${project.version}</version></dependency>
       <dependency><groupId>dev.idem</groupId><artifactId>idem-verifier</artifactId><version>${project.version}</version></dependency>
       <dependency><groupId>dev.idem</groupId><artifactId>idem-reference</artifactId><version>${project.version}</version></dependency>
       <dependency><groupId>dev.idem</groupId><artifactId>idem-engine</artifactId><version>${project.version}</version></dependency>

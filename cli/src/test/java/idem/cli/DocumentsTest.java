@@ -85,6 +85,17 @@ class DocumentsTest {
                 .isSubsetOf(matches("]\\(([^)]+)\\)", read(index)));
     }
 
+    @Test
+    void theKnownIssuesAreTheBugsThatTestsMarkAsOpen() {
+        String section = matches("(?s)\n## Known issues\n(.*?)\n## ", read(ROOT.resolve("README.md")))
+                .getFirst();
+        assertThat(SOURCES.stream()
+                        .filter(source -> !source.startsWith(ROOT.resolve("bugs")))
+                        .flatMap(source -> matches("@OpenBug\\(\\s*name = \"([^\"]+)", read(source)).stream())
+                        .distinct())
+                .containsExactlyInAnyOrderElementsOf(matches("(?m)^\\| `([^`]+)` \\|", section));
+    }
+
     /** Spells each heading as a link to it must. */
     private static List<String> anchorsOf(Path page) {
         return matches("(?m)^#+ (.+)", prose(page)).stream()

@@ -1,5 +1,5 @@
 /** Keeps Idem's own open bugs in sight, as tests that run and are expected to fail. */
 @NullMarked
-package idem.testkit.bugs;
+package idem.bugs;
 
 import org.jspecify.annotations.NullMarked;

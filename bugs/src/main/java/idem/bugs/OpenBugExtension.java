@@ -1,4 +1,4 @@
-package idem.testkit.bugs;
+package idem.bugs;
 
 import java.lang.reflect.Method;
 import org.junit.jupiter.api.Assertions;

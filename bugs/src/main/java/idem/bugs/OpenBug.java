@@ -1,4 +1,4 @@
-package idem.testkit.bugs;
+package idem.bugs;
 
 import java.lang.annotation.ElementType;
 import java.lang.annotation.Retention;

@@ -1,4 +1,4 @@
-package idem.testkit.bugs;
+package idem.bugs;
 
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 

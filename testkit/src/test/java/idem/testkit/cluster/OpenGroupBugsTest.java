@@ -1,0 +1,155 @@
+package idem.testkit.cluster;
+
+import static idem.testkit.cluster.Scene.seconds;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import idem.cluster.protocol.LogPosition;
+import idem.cluster.protocol.Reply;
+import idem.cluster.protocol.Request;
+import idem.cluster.protocol.Seating;
+import idem.bugs.OpenBug;
+import java.util.List;
+import java.util.function.BooleanSupplier;
+import java.util.function.Predicate;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.parallel.Execution;
+import org.junit.jupiter.api.parallel.ExecutionMode;
+
+/** States in which the control group still forgets, or waits although it need not. */
+@Execution(ExecutionMode.CONCURRENT)
+class OpenGroupBugsTest {
+    private static final String COMMITTED = "an entry was committed within two minutes";
+
+    /** Five voters that were founded as five bear any two stale disks. */
+    @Test
+    @OpenBug(name = "grown-cluster-revives-its-first-group", symptom = "was committed, and the leader of term")
+    void twoStaleDisksOfFiveDoNotReviveTheFirstThreeVoters() {
+        Scene scene = idle(3);
+        World world = scene.world;
+        Server down = scene.followers().getFirst();
+        List<Server> stale = world.others(List.of(down));
+        List<ModelDisk> backups = stale.stream().map(server -> server.disk.copy()).toList();
+        world.kill(down, false);
+        List<Server> later = List.of(world.addServer(), world.addServer(), world.addServer());
+        later.forEach(world::boot);
+        scene.await("five voters", 200, () -> scene.voters().containsAll(later));
+
+        scene.cutPower();
+        stale.getFirst().disk = backups.getFirst();
+        stale.getLast().disk = backups.getLast();
+        world.others(later).forEach(world::boot);
+
+        scene.pass(30);
+    }
+
+    /** The seat that is being removed may not stand, and refuses the shorter log of the one that may. */
+    @Test
+    @OpenBug(name = "outgoing-seat-has-the-longest-log", symptom = COMMITTED)
+    void aLeaderMayFallWhileOnlyAnOutgoingSeatHasItsLastEntry() {
+        Scene scene = idle(3);
+        World world = scene.world;
+        Server leader = world.leader();
+        Server staying = scene.followers().getFirst();
+        Server outgoing = scene.followers().getLast();
+        var _ = scene.simulation.client.ask(new Request.Remove(outgoing.address), Reply.Done.class);
+        stepUntil(world, () -> hasLogged(leader, Seating::isChanging));
+        world.cut(List.of(leader), List.of(staying), seconds(10));
+        stepUntil(world, () -> hasLogged(outgoing, Seating::isChanging));
+
+        world.kill(leader, false);
+        scene.pass(1);
+        assertThat(logOf(staying)).isLessThan(logOf(outgoing));
+
+        assertCommits(scene);
+    }
+
+    /** The fourth seat can't win without the one that has not heard of it, and refuses the shorter logs of the others. */
+    @Test
+    @OpenBug(name = "incoming-seat-has-the-longest-log", symptom = COMMITTED)
+    void aLeaderMayFallWhileOnlyANewSeatHasItsLastEntry() {
+        Scene scene = idle(3);
+        World world = scene.world;
+        List<Server> leader = List.of(world.leader());
+        Server told = scene.followers().getFirst();
+        Server untold = scene.followers().getLast();
+        Server incoming = world.addServer();
+        world.boot(incoming);
+        stepUntil(world, () -> hasLogged(incoming, _ -> true));
+        world.cut(leader, List.of(untold), seconds(10));
+        stepUntil(world, () -> hasLogged(told, Seating::isChanging));
+        world.cut(leader, List.of(told), seconds(10));
+        world.cut(List.of(told), leader, seconds(10));
+        var _ = scene.simulation.client.ask(new Request.SkipRuns(0), Reply.Done.class);
+        stepUntil(world, () -> logOf(incoming).compareTo(logOf(told)) > 0);
+
+        world.kill(leader.getFirst(), false);
+
+        assertCommits(scene);
+    }
+
+    @Test
+    @OpenBug(name = "one-of-two-voters-cannot-move", symptom = COMMITTED)
+    void oneOfTwoVotersMayMove() {
+        Scene scene = idle(2);
+        World world = scene.world;
+        Server left = scene.followers().getFirst();
+        Server taken = world.addServer();
+        world.kill(left, false);
+        taken.disk = left.disk;
+        left.disk = world.newDisk();
+        world.boot(taken);
+
+        assertCommits(scene);
+    }
+
+    @Test
+    @OpenBug(name = "node-cut-from-the-leader-cannot-join", symptom = "it joined within two minutes")
+    void aNodeJoinsThoughOnlyOthersReachTheLeader() {
+        Scene scene = idle(5);
+        World world = scene.world;
+        Server joiner = world.addServer();
+        world.cut(List.of(joiner), List.of(world.leader()), seconds(1000));
+        world.boot(joiner);
+
+        assertThat(holdsSoon(scene, () -> world.history.ledger().roster().lives() > 5))
+                .as("it joined within two minutes")
+                .isTrue();
+    }
+
+    private static boolean hasLogged(Server server, Predicate<Seating> seating) {
+        return server.disk.seats.values().stream()
+                .anyMatch(seat -> seat.last() != null && seating.test(seat.last().seating));
+    }
+
+    private static LogPosition logOf(Server server) {
+        return server.disk.seats.values().stream()
+                .map(SeatState::log)
+                .max(LogPosition::compareTo)
+                .orElseThrow();
+    }
+
+    /** Stops at the very event that makes the condition hold. */
+    private static void stepUntil(World world, BooleanSupplier condition) {
+        for (long deadlineNs = world.timeline.nowNs() + seconds(120); !condition.getAsBoolean(); ) {
+            assertThat(world.timeline.nowNs()).as("the time of the moment").isLessThan(deadlineNs);
+            world.timeline.step();
+        }
+    }
+
+    private static void assertCommits(Scene scene) {
+        var committed = scene.simulation.client.ask(new Request.SkipRuns(0), Reply.Done.class);
+        assertThat(holdsSoon(scene, committed::isDone)).as(COMMITTED).isTrue();
+    }
+
+    private static boolean holdsSoon(Scene scene, BooleanSupplier condition) {
+        boolean held = scene.simulation.holdsWithin(seconds(120), condition);
+        assertThat(scene.world.violations).isEmpty();
+        return held;
+    }
+
+    private static Scene idle(int nodes) {
+        var scene = new Scene(Periods.on(2, 2), nodes, 1);
+        scene.finish();
+        return scene;
+    }
+}

@@ -1,0 +1,150 @@
+package idem.testkit.simulation;
+
+import static idem.testkit.simulation.Timeline.MS;
+import static idem.testkit.simulation.Timeline.SECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import idem.engine.host.HostSettings;
+import idem.engine.run.Phase;
+import idem.examples.transpose.Transpose;
+import idem.bugs.OpenBug;
+import org.junit.jupiter.api.Test;
+
+/** Runs that take many times the memory that the documents say. They are scaled down, and weighed by {@link Footprint}. */
+class OpenMemoryBugsTest {
+    private static final long MIB = 1 << 20;
+    private static final String FULLEST = "bytes on the fullest node";
+
+    @Test
+    @OpenBug(name = "restore-copies-shared-value", symptom = FULLEST)
+    void aSharedArrayIsStillSharedAfterARestore() {
+        var script = new Script(Workload.sized(Catalogues.class, "rates=" + MIB / Long.BYTES), 1, 3);
+        script.runUntil(() -> script.state().committedEpoch() > 2);
+
+        script.restart(script.machineOf("policy-30"));
+        script.runUntil(() -> script.state().recoveries() > 0);
+        script.runUntilSaved(script.state().results().size() + 3);
+
+        assertThat(Footprint.bytesOnFullestNode(script.cluster)).as(FULLEST).isLessThan(10 * MIB);
+    }
+
+    /** The list takes a third of a MiB. */
+    @Test
+    @OpenBug(name = "checkpoint-copies-shared-records", symptom = FULLEST)
+    void aCheckpointDoesNotCopyASharedListForEachHolder() {
+        var script = new Script(Workload.sized(Catalogues.class, "events=10000"), 1, 3);
+        script.runUntil(() -> script.state().committedEpoch() > 2);
+
+        assertThat(Footprint.bytesOnFullestNode(script.cluster)).as(FULLEST).isLessThan(5 * MIB);
+    }
+
+    @Test
+    @OpenBug(name = "dead-arrays-fill-the-heap", symptom = FULLEST)
+    void aPagedStateLetsGoOfTheArraysThatItHasDropped() {
+        var script = stepping(3000, 1);
+
+        assertThat(peakBytes(script, SECOND))
+                .as(FULLEST)
+                .isLessThan(6L * Stepper.GRID_BYTES);
+    }
+
+    /** Each node has 8 MiB of the matrix. A real one fails the run once three quarters of its heap are live. */
+    @Test
+    @OpenBug(name = "queued-arrays-fill-the-heap", symptom = FULLEST)
+    void aStateOfAFifthOfTheHeapCanBeTransposed() {
+        long heapBytes = 40 * MIB;
+        var script = new Script(
+                Workload.sized(Transpose.class, "bands=16", "rows=128", "rounds=6", "sweeps=0"),
+                new Conditions(4, 8, HostSettings.of(1, heapBytes), MS / 10, MS, MS, MS, SECOND, 0, 0));
+
+        assertThat(peakBytes(script, 10 * MS)).as(FULLEST).isLessThan(3 * heapBytes / 4);
+    }
+
+    /** The deep queue takes 2 MiB. */
+    @Test
+    @OpenBug(name = "stall-unbounds-every-queue", symptom = FULLEST)
+    void oneDeepQueueLeavesTheOthersBounded() {
+        var script = onSmallNode(Workload.sized(Floods.AfterADeepQueue.class, "waiting=512"));
+
+        assertThat(peakBytes(script, 100 * MS)).as(FULLEST).isLessThan(20 * MIB);
+    }
+
+    @Test
+    @OpenBug(name = "stream-ignores-credit", symptom = FULLEST)
+    void requestsFromAStreamAreHeldBack() {
+        var script = onSmallNode(Workload.sized(Floods.Streamed.class));
+
+        assertThat(peakBytes(script, 100 * MS))
+                .as(FULLEST)
+                .isLessThan(Floods.Streamed.BLOCKS * Floods.BLOCK_BYTES / 2);
+    }
+
+    @Test
+    @OpenBug(name = "replay-loses-childs-credit", symptom = "stalls of the whole run")
+    void aParentThatIsReplayedHasCreditForItsChild() {
+        var script = new Script(Workload.sized(Floods.IntoChildren.class), 4, 4);
+        script.runUntilSaved(2);
+
+        script.cluster.crash(script.machineOf("parent"));
+
+        Verdict verdict = script.finish();
+        assertThat(verdict.violations()).isEmpty();
+        assertThat(verdict.coverage().of("epochs committed, widening a stall"))
+                .as("stalls of the whole run")
+                .isZero();
+    }
+
+    /** A node whose heap is full collects garbage for so long that it is suspected before it can report. */
+    @Test
+    @OpenBug(name = "one-large-object-takes-node-after-node", symptom = "nodes that were filled")
+    void aRunThatFillsNodeAfterNodeFailsThoughEachReportIsLate() {
+        var script = stepping(1, 7);
+        script.runUntilSaved(1);
+        int filled = 0;
+        for (; filled < 6 && script.state().phase() == Phase.RUNNING; filled++) {
+            script.runUntil(() -> script.cluster.nodes.get(script.state().ownerOf(0)).host.counters().get("shards") > 0);
+            Node full = script.cluster.nodes.get(script.state().ownerOf(0));
+            full.pause();
+            script.runUntil(() -> script.state().ownerOf(0) != full.number);
+            GatheringTest.fill(script, full.number);
+            full.resume();
+            pass(script, 2 * SECOND);
+        }
+
+        assertThat(script.state().phase()).isNotEqualTo(Phase.FINISHED);
+        assertThat(filled).as("nodes that were filled").isLessThanOrEqualTo(3);
+    }
+
+    /** The clock takes long steps, so that many epochs pass in little work. */
+    private static Script stepping(int rates, int machines) {
+        var settings = new HostSettings(1, 1 << 30, Script.TUNING);
+        return new Script(
+                Workload.sized(Stepper.class, "rates=" + rates),
+                new Conditions(machines, 1, settings, 10 * MS, MS, MS, MS, SECOND, 0, 0));
+    }
+
+    private static Script onSmallNode(Workload workload) {
+        return new Script(
+                workload,
+                new Conditions(1, 2, new HostSettings(1, 2 * MIB, Script.TUNING), MS / 10, MS, MS, MS, SECOND, 0, 0));
+    }
+
+    /** Weighs the nodes at intervals, until the run has stopped. */
+    private static long peakBytes(Script script, long intervalNs) {
+        long peakBytes = 0;
+        while (script.state().phase() == Phase.RUNNING) {
+            assertThat(script.cluster.timeline.nowNs()).as("simulated time").isLessThan(600 * SECOND);
+            pass(script, intervalNs);
+            peakBytes = Math.max(peakBytes, Footprint.bytesOnFullestNode(script.cluster));
+        }
+        assertThat(script.state().phase()).isNotEqualTo(Phase.FAILED);
+        return peakBytes;
+    }
+
+    private static void pass(Script script, long durationNs) {
+        Timeline timeline = script.cluster.timeline;
+        for (long untilNs = timeline.nowNs() + durationNs; timeline.nowNs() < untilNs; ) {
+            timeline.step();
+        }
+    }
+}
