@@ -23,8 +23,8 @@ class OpenBugExtensionTest {
 
     @Test
     void anyOtherFailureIsAFailure() {
-        for (Throwable other : new Throwable[] {new AssertionError("no cluster"), new IllegalStateException("the sum")
-        }) {
+        for (Throwable other :
+                new Throwable[] {new AssertionError("no cluster"), new IllegalStateException("the sum")}) {
             assertThatThrownBy(() -> failWith("always", other)).isSameAs(other);
             assertThatThrownBy(() -> failWith("sometimes", other)).isSameAs(other);
         }

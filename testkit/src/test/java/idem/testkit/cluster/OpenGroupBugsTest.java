@@ -3,11 +3,11 @@ package idem.testkit.cluster;
 import static idem.testkit.cluster.Scene.seconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import idem.bugs.OpenBug;
 import idem.cluster.protocol.LogPosition;
 import idem.cluster.protocol.Reply;
 import idem.cluster.protocol.Request;
 import idem.cluster.protocol.Seating;
-import idem.bugs.OpenBug;
 import java.util.List;
 import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
@@ -28,7 +28,8 @@ class OpenGroupBugsTest {
         World world = scene.world;
         Server down = scene.followers().getFirst();
         List<Server> stale = world.others(List.of(down));
-        List<ModelDisk> backups = stale.stream().map(server -> server.disk.copy()).toList();
+        List<ModelDisk> backups =
+                stale.stream().map(server -> server.disk.copy()).toList();
         world.kill(down, false);
         List<Server> later = List.of(world.addServer(), world.addServer(), world.addServer());
         later.forEach(world::boot);

@@ -6,8 +6,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import idem.api.Program;
 import idem.api.Publisher;
 import idem.api.Wiring;
-import idem.cluster.transport.ClusterConfig;
 import idem.bugs.OpenBug;
+import idem.cluster.transport.ClusterConfig;
 import idem.testkit.simulation.Conditions;
 import idem.testkit.simulation.Subject;
 import idem.verifier.MemoryInput;
@@ -19,10 +19,10 @@ import java.util.TreeMap;
 import org.junit.jupiter.api.Test;
 import org.objectweb.asm.ClassReader;
 import org.objectweb.asm.ClassWriter;
+import org.objectweb.asm.Opcodes;
 import org.objectweb.asm.Type;
 import org.objectweb.asm.commons.ClassRemapper;
 import org.objectweb.asm.commons.SimpleRemapper;
-import org.objectweb.asm.Opcodes;
 
 /** A client that alters a program after the check. */
 class UncheckedProgramTest {

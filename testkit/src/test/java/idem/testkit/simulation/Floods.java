@@ -107,7 +107,9 @@ final class Floods {
                             for (int i = 0; i < 500; i++) {
                                 child.put(block);
                             }
-                            results.publish("level-" + round, Long.toString(child.level().get()));
+                            results.publish(
+                                    "level-" + round,
+                                    Long.toString(child.level().get()));
                         }
                     })
                     .start();

@@ -7,8 +7,8 @@ import idem.api.Idem;
 import idem.api.Program;
 import idem.api.Publisher;
 import idem.api.Wiring;
-import idem.examples.common.Sizes;
 import idem.bugs.OpenBug;
+import idem.examples.common.Sizes;
 import java.lang.management.ManagementFactory;
 import org.junit.jupiter.api.Test;
 
@@ -88,7 +88,10 @@ class OpenFutureBugsTest {
             boolean forwarded = new Sizes(wiring.input(), "forwarded").get("forwarded", 0, 1) == 1;
             Publisher results = wiring.publisher("left");
             Loop loop = wiring.create("loop", Loop.class, new Steps(forwarded));
-            wiring.create("client", Client.class, () -> results.publish("left", loop.step(STEPS).get() + "\n"))
+            wiring.create(
+                            "client",
+                            Client.class,
+                            () -> results.publish("left", loop.step(STEPS).get() + "\n"))
                     .ask();
         }
 

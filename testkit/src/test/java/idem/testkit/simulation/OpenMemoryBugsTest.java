@@ -4,10 +4,10 @@ import static idem.testkit.simulation.Timeline.MS;
 import static idem.testkit.simulation.Timeline.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import idem.bugs.OpenBug;
 import idem.engine.host.HostSettings;
 import idem.engine.run.Phase;
 import idem.examples.transpose.Transpose;
-import idem.bugs.OpenBug;
 import org.junit.jupiter.api.Test;
 
 /** Runs that take many times the memory that the documents say. They are scaled down, and weighed by {@link Footprint}. */
@@ -43,9 +43,7 @@ class OpenMemoryBugsTest {
     void aPagedStateLetsGoOfTheArraysThatItHasDropped() {
         var script = stepping(3000, 1);
 
-        assertThat(peakBytes(script, SECOND))
-                .as(FULLEST)
-                .isLessThan(6L * Stepper.GRID_BYTES);
+        assertThat(peakBytes(script, SECOND)).as(FULLEST).isLessThan(6L * Stepper.GRID_BYTES);
     }
 
     /** Each node has 8 MiB of the matrix. A real one fails the run once three quarters of its heap are live. */
@@ -74,9 +72,7 @@ class OpenMemoryBugsTest {
     void requestsFromAStreamAreHeldBack() {
         var script = onSmallNode(Workload.sized(Floods.Streamed.class));
 
-        assertThat(peakBytes(script, 100 * MS))
-                .as(FULLEST)
-                .isLessThan(Floods.Streamed.BLOCKS * Floods.BLOCK_BYTES / 2);
+        assertThat(peakBytes(script, 100 * MS)).as(FULLEST).isLessThan(Floods.Streamed.BLOCKS * Floods.BLOCK_BYTES / 2);
     }
 
     @Test
@@ -102,7 +98,13 @@ class OpenMemoryBugsTest {
         script.runUntilSaved(1);
         int filled = 0;
         for (; filled < 6 && script.state().phase() == Phase.RUNNING; filled++) {
-            script.runUntil(() -> script.cluster.nodes.get(script.state().ownerOf(0)).host.counters().get("shards") > 0);
+            script.runUntil(() -> script.cluster
+                            .nodes
+                            .get(script.state().ownerOf(0))
+                            .host
+                            .counters()
+                            .get("shards")
+                    > 0);
             Node full = script.cluster.nodes.get(script.state().ownerOf(0));
             full.pause();
             script.runUntil(() -> script.state().ownerOf(0) != full.number);

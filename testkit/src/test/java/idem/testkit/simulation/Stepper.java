@@ -11,7 +11,7 @@ import java.util.Map;
 /** One object with a map of rates, and a grid that each step replaces with the next. */
 public final class Stepper implements Program {
     static final int GRID_BYTES = 1 << 20;
-    private static final int GRIDS = 200;
+    private static final int GRIDS = 30;
     private static final int TURNS = 10_000;
 
     public interface Model {
