@@ -1,6 +1,7 @@
 package idem.cli;
 
 import idem.cli.report.RecoveryReport;
+import idem.cluster.ledger.RunListing;
 import idem.cluster.local.LocalCluster;
 import idem.cluster.local.LocalRoll;
 import idem.cluster.protocol.ClusterStatus;
@@ -10,6 +11,9 @@ import idem.cluster.recovery.Recovery;
 import idem.cluster.transport.Address;
 import idem.cluster.transport.ClusterConfig;
 import idem.cluster.transport.Era;
+import idem.cluster.transport.Reach;
+import idem.cluster.transport.Transport;
+import idem.cluster.transport.TurnedAwayException;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -53,6 +57,8 @@ final class ClusterRecoverCommand extends Subcommand {
             try (Recovery recovery = Recovery.survey(config, nodes)) {
                 return dryRun ? foretell(recovery) : carryOut(recovery, config, submitted);
             }
+        } catch (TurnedAwayException e) {
+            throw CommandException.badUsage(String.valueOf(e.getMessage()));
         } catch (IOException e) {
             throw CommandException.runFailed(String.valueOf(e.getMessage()));
         }
@@ -61,9 +67,13 @@ final class ClusterRecoverCommand extends Subcommand {
     private List<Address> nodesToAsk(ClusterConfig config) throws IOException, InterruptedException {
         List<Address> nodes =
                 new ArrayList<>(others.stream().map(Address::parse).toList());
+        nodes.addAll(new UnfinishedRecovery(cluster.folder()).nodes());
         if (LocalCluster.hasBeenUp(cluster.folder())) {
             nodes.addAll(LocalRoll.members(cluster.folder()));
             if (!dryRun) {
+                try (Transport transport = Transport.client(config.in(Era.FIRST))) {
+                    Reach.requireThisBuild(transport, nodes);
+                }
                 var options = new LocalOptions();
                 options.recallSizeFrom(cluster.folder());
                 LocalCluster.startSurvivors(
@@ -87,13 +97,18 @@ final class ClusterRecoverCommand extends Subcommand {
 
     private int carryOut(Recovery recovery, ClusterConfig config, SubmissionLog submitted)
             throws IOException, InterruptedException {
+        var unfinished = new UnfinishedRecovery(cluster.folder());
+        unfinished.begin(recovery.survivors().nodes(), stderr());
         Recovery.Report done = recovery.carryOut(submitted.lastNumber());
+        unfinished.end();
         ClusterStatus status = done.status();
         List<String> deeds = new ArrayList<>();
         for (RunStatus run : status.runs()) {
             if (done.found().runs().stream()
                     .map(FoundRun::listing)
-                    .anyMatch(old -> old.identity().equals(run.identity()) && old.number() != run.id())) {
+                    .anyMatch(old -> old.identity().equals(run.identity())
+                            && old.number() != run.id()
+                            && old.number() != RunListing.NO_NUMBER)) {
                 deeds.add("run " + run.identity() + " is now run " + run.id() + ", since another has its number");
             }
         }
@@ -113,7 +128,7 @@ final class ClusterRecoverCommand extends Subcommand {
         submitted.strikeOut(lost);
         return print(
                 new RecoveryReport(
-                        done.found(),
+                        done.kept(),
                         lost.stream()
                                 .map(run -> run.number() + " (" + run.identity() + ")")
                                 .toList()),

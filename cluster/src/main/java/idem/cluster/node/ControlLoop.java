@@ -10,6 +10,8 @@ import idem.cluster.protocol.Calls;
 import idem.cluster.protocol.Leader;
 import idem.cluster.protocol.Reply;
 import idem.cluster.protocol.Request;
+import idem.cluster.protocol.Seat;
+import idem.cluster.store.Holders;
 import idem.cluster.store.Repairer;
 import idem.cluster.time.Loop;
 import idem.cluster.transport.Address;
@@ -36,6 +38,7 @@ final class ControlLoop implements AutoCloseable {
     private final Loop coordinating;
     private final Loop repairing;
     private final AtomicBoolean woken = new AtomicBoolean();
+    private final int firstVoters;
     private final Address address;
     private final Calls calls;
     private final SeatDisk disk;
@@ -58,6 +61,7 @@ final class ControlLoop implements AutoCloseable {
         this.ports = ports;
         this.membership = membership;
         address = Objects.requireNonNull(transport.self().address());
+        firstVoters = Seat.founding(config).size();
         calls = new Calls(transport);
         loop = machine.newLoop("control");
         coordinating = machine.newLoop("coordinator");
@@ -140,7 +144,16 @@ final class ControlLoop implements AutoCloseable {
         long term = voter.leadingTerm();
         if (term >= 0 && voter.seating().seats().contains(voter.seat())) {
             Leadership begun = new Leadership(
-                    new Leader(term, address), voter, disk, calls, ports, membership.get(), loop, coordinating);
+                    new Leader(term, address),
+                    voter,
+                    disk,
+                    calls,
+                    ports,
+                    membership.get(),
+                    new Holders(transport, membership.get().directory(), loop),
+                    firstVoters,
+                    loop,
+                    coordinating);
             leadership = begun;
             repairer = new Repairer(transport, membership.get().directory(), begun, repairing);
         }

@@ -6,6 +6,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
@@ -51,6 +52,21 @@ public final class Reach {
             }
         }
         throw explain(nodes, failures);
+    }
+
+    /** Fails if any of some nodes is up, and of this cluster, but runs another build or JDK. It is then far from lost. */
+    public static void requireThisBuild(Transport transport, List<Address> nodes) throws TurnedAwayException {
+        List<CompletableFuture<String>> objections = nodes.stream()
+                .map(node -> transport
+                        .request(node, Service.PING, new byte[0], Timeouts.SLOW_ANSWER)
+                        .handle((_, failure) ->
+                                failure instanceof TurnedAwayException ? String.valueOf(failure.getMessage()) : ""))
+                .toList();
+        for (CompletableFuture<String> objection : objections) {
+            if (objection.join().contains(": " + Hello.OTHER_BUILD)) {
+                throw new TurnedAwayException("turned away by " + objection.join());
+            }
+        }
     }
 
     private static IOException explain(List<Address> nodes, List<Throwable> failures) {
