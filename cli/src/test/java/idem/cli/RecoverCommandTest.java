@@ -1,17 +1,16 @@
 package idem.cli;
 
-import idem.cluster.node.NodeRunner;
-import java.util.concurrent.TimeUnit;
-import idem.cluster.transport.ClusterConfig;
-import idem.cluster.node.NodeSettings;
-import idem.cluster.client.ClusterClient;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import idem.bugs.OpenBug;
+import idem.cluster.client.ClusterClient;
 import idem.cluster.local.Folders;
+import idem.cluster.node.NodeRunner;
+import idem.cluster.node.NodeSettings;
 import idem.cluster.store.Sha256;
 import idem.cluster.transport.Address;
+import idem.cluster.transport.ClusterConfig;
 import idem.cluster.transport.FreePorts;
-import idem.testkit.bugs.OpenBug;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.StringWriter;
@@ -20,6 +19,7 @@ import java.nio.file.Path;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
@@ -148,13 +148,17 @@ class RecoverCommandTest {
         new UnfinishedRecovery(folder.resolve("cluster")).begin(List.of(moved), new PrintWriter(new StringWriter()));
 
         assertThat(succeed("cluster", "recover").out()).contains("nodes that did not: " + moved);
-        assertThat(new UnfinishedRecovery(folder.resolve("cluster")).nodes()).isEmpty(); }
+        assertThat(new UnfinishedRecovery(folder.resolve("cluster")).nodes()).isEmpty();
+    }
 
     @Test
     @OpenBug(name = "original-disk-turned-away-by-its-backup", symptom = "copies of one")
     void aDiskJoinsBesideItsOwnOlderBackup() throws Exception {
         try (NodeRunner original = startOn(runTheBackupInPlaceOfTheOriginal())) {
-            assertThat(original.refusal().completeOnTimeout("", 20, TimeUnit.SECONDS).join()).isEmpty();
+            assertThat(original.refusal()
+                            .completeOnTimeout("", 20, TimeUnit.SECONDS)
+                            .join())
+                    .isEmpty();
         }
     }
 
@@ -189,7 +193,8 @@ class RecoverCommandTest {
 
     private NodeRunner startOn(Path data) throws IOException {
         ClusterConfig config = ClusterConfig.load(folder.resolve("cluster"));
-        return NodeRunner.start(new NodeSettings(config, FreePorts.onLoopback(1).getFirst(), "other", data, 1, false, false));
+        return NodeRunner.start(
+                new NodeSettings(config, FreePorts.onLoopback(1).getFirst(), "other", data, 1, false, false));
     }
 
     private void forgetTheSecondRun() throws IOException {

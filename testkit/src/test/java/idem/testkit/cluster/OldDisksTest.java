@@ -3,7 +3,7 @@ package idem.testkit.cluster;
 import static idem.testkit.cluster.Scene.seconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import idem.testkit.bugs.OpenBug;
+import idem.bugs.OpenBug;
 import java.util.List;
 import java.util.Set;
 import org.junit.jupiter.api.Test;

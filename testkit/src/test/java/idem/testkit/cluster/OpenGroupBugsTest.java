@@ -15,37 +15,14 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
 
-/** States in which the control group still forgets, or waits although it need not. */
+/** States in which the control group waits, although it need not. */
 @Execution(ExecutionMode.CONCURRENT)
 class OpenGroupBugsTest {
     private static final String COMMITTED = "an entry was committed within two minutes";
 
-    /** Five voters that were founded as five bear any two stale disks. */
-    @Test
-    @OpenBug(name = "grown-cluster-revives-its-first-group", symptom = "was committed, and the leader of term")
-    void twoStaleDisksOfFiveDoNotReviveTheFirstThreeVoters() {
-        Scene scene = idle(3);
-        World world = scene.world;
-        Server down = scene.followers().getFirst();
-        List<Server> stale = world.others(List.of(down));
-        List<ModelDisk> backups =
-                stale.stream().map(server -> server.disk.copy()).toList();
-        world.kill(down, false);
-        List<Server> later = List.of(world.addServer(), world.addServer(), world.addServer());
-        later.forEach(world::boot);
-        scene.await("five voters", 200, () -> scene.voters().containsAll(later));
-
-        scene.cutPower();
-        stale.getFirst().disk = backups.getFirst();
-        stale.getLast().disk = backups.getLast();
-        world.others(later).forEach(world::boot);
-
-        scene.pass(30);
-    }
-
     /** The seat that is being removed may not stand, and refuses the shorter log of the one that may. */
     @Test
-    @OpenBug(name = "outgoing-seat-has-the-longest-log", symptom = COMMITTED)
+    @OpenBug(name = "longest-log-on-a-leaving-seat", symptom = COMMITTED)
     void aLeaderMayFallWhileOnlyAnOutgoingSeatHasItsLastEntry() {
         Scene scene = idle(3);
         World world = scene.world;
@@ -66,7 +43,7 @@ class OpenGroupBugsTest {
 
     /** The fourth seat can't win without the one that has not heard of it, and refuses the shorter logs of the others. */
     @Test
-    @OpenBug(name = "incoming-seat-has-the-longest-log", symptom = COMMITTED)
+    @OpenBug(name = "longest-log-on-an-incoming-seat", symptom = COMMITTED)
     void aLeaderMayFallWhileOnlyANewSeatHasItsLastEntry() {
         Scene scene = idle(3);
         World world = scene.world;

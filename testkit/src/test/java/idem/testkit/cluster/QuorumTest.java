@@ -3,10 +3,10 @@ package idem.testkit.cluster;
 import static idem.testkit.cluster.Scene.seconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import idem.bugs.OpenBug;
 import idem.cluster.protocol.Reply;
 import idem.cluster.protocol.Request;
 import idem.cluster.transport.ClusterConfig;
-import idem.testkit.bugs.OpenBug;
 import idem.testkit.simulation.Conditions;
 import java.util.List;
 import org.junit.jupiter.api.Test;
