@@ -11,8 +11,8 @@ import java.util.Map;
 /** One object with a map of rates, and a grid that each step replaces with the next. */
 public final class Stepper implements Program {
     static final int GRID_BYTES = 1 << 20;
-    private static final int GRIDS = 30;
-    private static final int TURNS = 10_000;
+    private static final int GRIDS = 60;
+    private static final int TURNS = 1000;
 
     public interface Model {
         void step(int step);
