@@ -1,5 +1,6 @@
 package idem.cli;
 
+import idem.cluster.node.LogBuffer;
 import idem.cluster.transport.Build;
 import java.io.FileDescriptor;
 import java.io.FileOutputStream;
@@ -62,6 +63,9 @@ public final class IdemCommand {
     }
 
     public static void main(String[] arguments) {
+        if (arguments.length > 0 && arguments[0].equals("node")) {
+            LogBuffer.install();
+        }
         System.exit(execute(
                 // Not System.out, which would hide a failure to write.
                 new PrintWriter(new FileOutputStream(FileDescriptor.out), true, StandardCharsets.UTF_8),

@@ -2,7 +2,6 @@ package idem.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import idem.bugs.OpenBug;
 import idem.cluster.client.ClusterClient;
 import idem.cluster.local.Folders;
 import idem.cluster.node.NodeRunner;
@@ -11,6 +10,7 @@ import idem.cluster.store.Sha256;
 import idem.cluster.transport.Address;
 import idem.cluster.transport.ClusterConfig;
 import idem.cluster.transport.FreePorts;
+import idem.bugs.OpenBug;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.StringWriter;

@@ -1,6 +1,7 @@
 package idem.cluster.node;
 
 import idem.cluster.consensus.SeatDisk;
+import idem.cluster.consensus.ratis.GrowthFile;
 import idem.cluster.consensus.ratis.PartnerFile;
 import idem.cluster.consensus.ratis.SeatFolders;
 import idem.cluster.index.ResultIndex;
@@ -39,6 +40,7 @@ import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** A running node: a {@link ClusterMember} on real sockets, files and threads. Closing it is like killing its process: it tells nobody, and the cluster notices. */
 public final class Node implements AutoCloseable {
@@ -51,6 +53,7 @@ public final class Node implements AutoCloseable {
     private final Watchdog watchdog;
     private final WarmUp warmUp;
     private final CompletableFuture<Era> laterEra = new CompletableFuture<>();
+    private volatile @Nullable String disabledClass;
 
     /**
      * Prepares the data folder of one of a new cluster's founders. The cluster begins once its first voters have all been
@@ -59,6 +62,7 @@ public final class Node implements AutoCloseable {
     public static void format(ClusterConfig config, Address address, Path data) throws IOException {
         try (DataFolder folder = new DataFolder(data, config)) {
             if (folder.identity().history() == 0 && folder.era().equals(Era.FIRST)) {
+                new GrowthFile(NodeSettings.clusterFolder(config, data), address, Era.FIRST).delete();
                 SeatFolders.format(folder.control(), config, address);
             }
         }
@@ -98,11 +102,20 @@ public final class Node implements AutoCloseable {
                 settings.address(),
                 settings.machine(),
                 settings.cores());
-        var partner = new PartnerFile(settings.clusterFolder(), settings.address(), transport.era());
+        Path apart = NodeSettings.clusterFolder(settings.config(), settings.data());
+        var partner = new PartnerFile(apart, settings.address(), transport.era());
+        var growth = new GrowthFile(apart, settings.address(), transport.era());
         var machine = new RealMachine(
-                new SeatFolders(data.control(), data.mark(), settings.config(), new Calls(transport), partner));
+                new SeatFolders(data.control(), data.mark(), settings.config(), new Calls(transport), partner, growth));
         member = new ClusterMember(settings.config(), who, transport, machine);
-        watchdog = new Watchdog(settings, data, transport, this::breakdown, workers.suspects(), System::nanoTime);
+        watchdog = new Watchdog(
+                settings,
+                data,
+                transport,
+                this::breakdown,
+                member::controlCaughtUp,
+                workers.suspects(),
+                System::nanoTime);
         warmUp = new WarmUp(settings.config(), member, this::newHost);
 
         transport.addListener(machine);
@@ -144,6 +157,9 @@ public final class Node implements AutoCloseable {
         HostSettings limits =
                 HostSettings.of(workers.cores(), Runtime.getRuntime().maxMemory());
         RunHost host = new RunHost(node, plan, network, blobs, share, System::nanoTime, limits);
+        if (settings.ownsProcess()) {
+            host.whenRestartIsNeeded(why -> disabledClass = why);
+        }
         workers.watch(run, share, host::tick, host::outOfMemory);
         return new Machine.Hosted(host, () -> workers.forget(run, share));
     }
@@ -181,7 +197,7 @@ public final class Node implements AutoCloseable {
     }
 
     private Optional<String> breakdown() {
-        return workers.lostCore().or(member.seats()::lostLock);
+        return workers.lostCore().or(member.seats()::lostLock).or(() -> Optional.ofNullable(disabledClass));
     }
 
     private final class RealMachine implements Machine, LinkListener {

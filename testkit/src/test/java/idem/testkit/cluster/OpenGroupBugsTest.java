@@ -15,10 +15,37 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
 
-/** States in which the control group waits, although it need not. */
+/** States in which the control group forgets, or waits although it need not. */
 @Execution(ExecutionMode.CONCURRENT)
 class OpenGroupBugsTest {
     private static final String COMMITTED = "an entry was committed within two minutes";
+
+    /** The cluster's folder is marked only when a node votes for the first time. */
+    @Test
+    @OpenBug(name = "two-old-disks-of-a-regrown-cluster", symptom = "was committed, and the leader of term")
+    void twoOldDisksDoNotReviveTheThreeVotersThatAGroupOnceShrankTo() {
+        Scene scene = idle(5);
+        World world = scene.world;
+        List<Server> returning = scene.followers().subList(0, 2);
+        for (Server server : returning) {
+            scene.remove(server);
+            world.kill(server, true);
+            server.disk = world.newDisk();
+        }
+        scene.pass(5);
+        List<Server> stale = List.of(world.leader(), scene.followers().getFirst());
+        List<ModelDisk> backups = stale.stream().map(server -> server.disk.copy()).toList();
+        world.kill(scene.followers().getLast(), false);
+        returning.forEach(world::boot);
+        scene.await("their seats", 200, () -> scene.voters().containsAll(returning));
+
+        scene.cutPower();
+        stale.getFirst().disk = backups.getFirst();
+        stale.getLast().disk = backups.getLast();
+        world.others(returning).forEach(world::boot);
+
+        scene.pass(15);
+    }
 
     /** The seat that is being removed may not stand, and refuses the shorter log of the one that may. */
     @Test
