@@ -34,7 +34,8 @@ class OpenGroupBugsTest {
         }
         scene.pass(5);
         List<Server> stale = List.of(world.leader(), scene.followers().getFirst());
-        List<ModelDisk> backups = stale.stream().map(server -> server.disk.copy()).toList();
+        List<ModelDisk> backups =
+                stale.stream().map(server -> server.disk.copy()).toList();
         world.kill(scene.followers().getLast(), false);
         returning.forEach(world::boot);
         scene.await("their seats", 200, () -> scene.voters().containsAll(returning));
