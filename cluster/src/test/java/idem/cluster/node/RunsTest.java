@@ -254,6 +254,10 @@ class RunsTest {
     void aClientThatFollowsARunThroughARestoreIsGivenEachResultOnce() throws IOException {
         try (var cluster = new InProcessCluster(root, 1)) {
             Address node = cluster.addresses().getFirst();
+            // The ledger names only blobs that are there, so a twin leaves them in the backup.
+            long twin = submit(cluster, Endless.class);
+            InProcessCluster.await(() -> !cluster.client.results(twin).isEmpty());
+            cluster.client.cancel(twin);
             cluster.kill(List.of(node));
             Path backup = cluster.backUp(node);
             cluster.start(List.of(node));
@@ -271,7 +275,7 @@ class RunsTest {
         }
     }
 
-    /** Takes a cluster of one back to before its first run, and gives that run another history. */
+    /** Takes a cluster of one back to before its last run, and gives that run another history. */
     private static void restore(InProcessCluster cluster, Path backup, Request.Submit history) {
         try {
             cluster.kill(cluster.addresses());
