@@ -100,3 +100,138 @@ describes the code as it was then. For how it is now, read [ARCHITECTURE.md](../
 - [faults-on-real-processes](faults-on-real-processes.md): the harness that times a run and breaks its nodes.
 - [auditing-the-promises](auditing-the-promises.md): the independent audit's design, and its review of changed tests.
 - [newcomer-trial](newcomer-trial.md): what someone met who followed only the docs.
+
+## Bugs
+Each entry says how a bug showed, what caused it, how it was fixed and which test shows it. The README lists [those that are still open](../README.md#known-issues).
+- [costs-of-the-fixes](costs-of-the-fixes.md): what they cost in speed and availability, and each change of format or protocol.
+- [a-backup-copy-drives-the-original](bug-a-backup-copy-drives-the-original.md): `cluster up` and `down` on a copy of a running cluster drove the original.
+- [a-fault-gathers-the-run](bug-a-fault-gathers-the-run.md): The stall of a fault made a busy run gather on one node.
+- [broken-link-and-restart-of-three](bug-broken-link-and-restart-of-three.md): One cut link, and a restart of its ends, stopped three nodes.
+- [caught-exception-in-a-constant](bug-caught-exception-in-a-constant.md): A constant that holds a caught exception failed every run on a cluster.
+- [charset-without-a-name](bug-charset-without-a-name.md): A reader for some charsets could be saved, and never restored.
+- [check-calls-a-constant-map](bug-check-calls-a-constant-map.md): The check called a constant map's methods, and blamed an initializer.
+- [child-waits-only-on-cluster](bug-child-waits-only-on-cluster.md): A child was left waiting only on a cluster.
+- [chunks-with-one-hash](bug-chunks-with-one-hash.md): Two arrays with one XXH3 hash became one array.
+- [class-path-unlike-java](bug-class-path-unlike-java.md): A jar's Class-Path was followed otherwise than by Java.
+- [client-misses-the-leader-of-a-large-cluster](bug-client-misses-the-leader-of-a-large-cluster.md): `status` said at random that a large cluster had no leader.
+- [client-prints-a-trace-as-it-closes](bug-client-prints-a-trace-as-it-closes.md): A client could print a stack trace as it closed.
+- [commit-too-large-for-the-log](bug-commit-too-large-for-the-log.md): A commit that was too large for the log.
+- [constructors-escape-static-state](bug-constructors-escape-static-state.md): A hand-made constructor could change a constant that all objects share.
+- [counted-loops-are-never-paused](bug-counted-loops-are-never-paused.md): A nested loop was not paused for minutes.
+- [csv-misreads-silently](bug-csv-misreads-silently.md): `Csv` misread text that is not UTF-8, and dropped the rest of a damaged gzip file.
+- [currency-symbol-race](bug-currency-symbol-race.md): Two objects that formatted money at once could get "null" for the symbol.
+- [dashboard-shows-another-runs-receipt](bug-dashboard-shows-another-runs-receipt.md): A dashboard that stayed open showed one run with another run's receipt.
+- [data-folders-readable-by-all](bug-data-folders-readable-by-all.md): Every user of a machine could read the results, programs and state.
+- [deep-operand-stack-fails-on-a-cluster](bug-deep-operand-stack-fails-on-a-cluster.md): The check accepted code that no node could load.
+- [default-method-opens-the-jdk](bug-default-method-opens-the-jdk.md): A default method gave a program the JDK's forbidden methods.
+- [dismissal-becomes-the-programs-exception](bug-dismissal-becomes-the-programs-exception.md): A dismissal or a lack of memory became the program's own exception.
+- [drain-returns-with-one-copy](bug-drain-returns-with-one-copy.md): A drain ended with one copy on the nodes that stay, if another was down.
+- [empty-seat-never-votes](bug-empty-seat-never-votes.md): A new seat with an empty log refused every candidate.
+- [failed-initializer-disables-the-node](bug-failed-initializer-disables-the-node.md): An overflow in one of the JDK's initializers failed all later runs.
+- [failed-run-leaves-frames-on-the-worker](bug-failed-run-leaves-frames-on-the-worker.md): A run that failed while it was being suspended left its frames on the worker.
+- [failed-run-shown-as-finished](bug-failed-run-shown-as-finished.md): A run that failed was listed as `finished`.
+- [failed-submit-runs-later](bug-failed-submit-runs-later.md): A `submit` that exited with 1, and named no run, was run all the same.
+- [forgotten-run-saves-into-the-next](bug-forgotten-run-saves-into-the-next.md): A forgotten run saved its results into the next run with its number.
+- [full-out-folder-destroys-saved-results](bug-full-out-folder-destroys-saved-results.md): With `--out` full, `idem run` deleted the only copies of the other results.
+- [grown-cluster-unreachable-without-founder](bug-grown-cluster-unreachable-without-founder.md): No command reached a grown cluster whose founder was down.
+- [handler-guard-names-a-hidden-class](bug-handler-guard-names-a-hidden-class.md): A multi-catch crashed only the reference.
+- [hashmap-subclass-gains-callbacks](bug-hashmap-subclass-gains-callbacks.md): A subclass of HashMap had callbacks that the check did not know.
+- [healthy-nodes-quit-at-start](bug-healthy-nodes-quit-at-start.md): Healthy nodes exited because a stranger had a founder's address.
+- [input-names-follow-the-locale](bug-input-names-follow-the-locale.md): The client's locale changed the names of input files.
+- [interrupt-leaves-half-a-result](bug-interrupt-leaves-half-a-result.md): Ctrl-C or a kill left part of a result under its own name.
+- [jdk-singletons-copied](bug-jdk-singletons-copied.md): A copy of a pattern or a date formatter gave other answers.
+- [jit-compresses-the-sign-bit-wrongly](bug-jit-compresses-the-sign-bit-wrongly.md): `Long.compress` of a constant saved wrong bytes.
+- [jit-rotates-by-the-wrong-distance](bug-jit-rotates-by-the-wrong-distance.md): A loop that rotated a long by its counter saved wrong bytes.
+- [lagging-voter-refuses-new-seats](bug-lagging-voter-refuses-new-seats.md): A voter that had missed a change of seats refused the new ones.
+- [lagging-voter-surveys-old-seats](bug-lagging-voter-surveys-old-seats.md): After a power cut, a voter that had missed a change of seats never reopened.
+- [large-value-never-arrives](bug-large-value-never-arrives.md): A large value that held a future was sent again in every epoch.
+- [leader-whose-log-blocks-stays](bug-leader-whose-log-blocks-stays.md): A leader whose log blocked stopped the cluster.
+- [leader-whose-syncs-hang-stays](bug-leader-whose-syncs-hang-stays.md): A leader whose syncs hung kept its office.
+- [lone-founder-rolled-back-simulated](bug-lone-founder-rolled-back-simulated.md): The simulator no longer drew the fault that began a second history.
+- [lone-founder-second-history](bug-lone-founder-second-history.md): A founder's old disk began a second history.
+- [longest-log-on-a-leaving-seat](bug-longest-log-on-a-leaving-seat.md): The longest log may be on a seat that cannot be elected.
+- [loopback-id-told-to-any-listener](bug-loopback-id-told-to-any-listener.md): A local cluster's only secret was sent to whoever listened on one of its ports.
+- [lost-leaders-log-renumbers-runs](bug-lost-leaders-log-renumbers-runs.md): A dead leader's uncommitted entries renumbered saved runs.
+- [manifest-forges-the-verdict](bug-manifest-forges-the-verdict.md): A manifest could make `verify` display "identical".
+- [manifest-hashes-other-input](bug-manifest-hashes-other-input.md): A manifest could name an input that the results did not come from.
+- [manifest-into-a-pipe-hangs](bug-manifest-into-a-pipe-hangs.md): `--manifest /dev/stdout` into a pipe never returned.
+- [many-halts-starve-the-leader](bug-many-halts-starve-the-leader.md): Many halted objects kept each leader out of memory.
+- [members-resolved-unlike-the-jvm](bug-members-resolved-unlike-the-jvm.md): The check linked fields and methods otherwise than the JVM.
+- [method-named-like-a-resume-copy](bug-method-named-like-a-resume-copy.md): A method whose name ends in $resumed gave a wrong result on a cluster.
+- [moved-object-waits-for-a-dropped-array](bug-moved-object-waits-for-a-dropped-array.md): A moved object waited for ever for an array that it had dropped.
+- [moved-voter-leaves-a-ghost-seat](bug-moved-voter-leaves-a-ghost-seat.md): A voter that moved left a seat that nothing removed.
+- [multi-release-library-runs-old-code](bug-multi-release-library-runs-old-code.md): A multi-release library ran its oldest classes.
+- [oasis-accepts-broken-tables](bug-oasis-accepts-broken-tables.md): `oasis` took repeated and missing rows.
+- [oasis-ignores-zipped-settings](bug-oasis-ignores-zipped-settings.md): `oasis` passed over `settings.csv.gz`.
+- [oasis-pays-layers-many-times](bug-oasis-pays-layers-many-times.md): `oasis` overpaid policies with layers below the top level.
+- [oasis-takes-amounts-for-ratios](bug-oasis-takes-amounts-for-ratios.md): `oasis` took damage that is an amount, or in days, for a ratio.
+- [old-disk-revives-an-old-group](bug-old-disk-revives-an-old-group.md): One old disk revived a set of voters that had ended.
+- [old-group-serves-after-a-recovery-elsewhere](bug-old-group-serves-after-a-recovery-elsewhere.md): After a recovery at new addresses, the old machines served a second history.
+- [old-majority-overrules-a-sound-disk](bug-old-majority-overrules-a-sound-disk.md): Two old disks of three won over a sound one that was answering them.
+- [one-bad-folder-stops-results-data](bug-one-bad-folder-stops-results-data.md): One damaged folder kept `results --data` from the others.
+- [one-bad-node-stops-cluster-up](bug-one-bad-node-stops-cluster-up.md): `cluster up` killed every node if one could not start.
+- [one-dead-one-restarted-stops-cluster](bug-one-dead-one-restarted-stops-cluster.md): With one of three dead, restarting another stopped the cluster.
+- [one-machine-holds-a-majority-of-seats](bug-one-machine-holds-a-majority-of-seats.md): One machine of three held a majority of the seats.
+- [original-disk-turned-away-by-its-backup](bug-original-disk-turned-away-by-its-backup.md): A disk is turned away by its own backup (open in part).
+- [out-inside-input-fails-verify](bug-out-inside-input-fails-verify.md): With `--out` inside `--input`, `verify` called a sound run different.
+- [outage-of-other-nodes-fails-the-run](bug-outage-of-other-nodes-fails-the-run.md): A run that fitted its cluster failed while other nodes were away.
+- [oversized-entry-hangs-the-run](bug-oversized-entry-hangs-the-run.md): A long name kept a run from ever saving.
+- [own-code-taken-for-a-library](bug-own-code-taken-for-a-library.md): A program's own call of Math.random was accepted in another root package.
+- [pause-ends-a-healthy-run](bug-pause-ends-a-healthy-run.md): A pause of a minute made `idem run` destroy its own run.
+- [power-cut-while-founding](bug-power-cut-while-founding.md): A power cut just after the first election left no leader for good.
+- [recover-counts-a-corrupt-copy-as-found](bug-recover-counts-a-corrupt-copy-as-found.md): A recovery counted a corrupt copy as found.
+- [recover-deletes-traces](bug-recover-deletes-traces.md): A recovery of a sound cluster deleted the traces of stopped runs.
+- [recover-of-another-build-founds-a-second-group](bug-recover-of-another-build-founds-a-second-group.md): A recovery took the nodes of another build for dead.
+- [recover-on-a-new-build-deletes-results](bug-recover-on-a-new-build-deletes-results.md): Another build's folders counted as damage.
+- [recover-skips-a-run-in-the-backup](bug-recover-skips-a-run-in-the-backup.md): A recovery left out the later results of a run that was running in the backup.
+- [reference-deep-recursion-with-a-wait](bug-reference-deep-recursion-with-a-wait.md): The reference failed on a deep recursion that waits at its bottom.
+- [reference-runs-deleted-default](bug-reference-runs-deleted-default.md): The check deleted a default method that a reference runs.
+- [refused-submission-blocks-a-run](bug-refused-submission-blocks-a-run.md): A refused submission's garbage kept a sound run waiting for ever.
+- [remove-during-submit-loses-accepted-run](bug-remove-during-submit-loses-accepted-run.md): A run was accepted after `remove` had taken its program.
+- [remove-gives-away-the-quorum](bug-remove-gives-away-the-quorum.md): Removing a live voter, while another was dead, stopped the cluster.
+- [remove-outruns-repair-of-a-returned-disk](bug-remove-outruns-repair-of-a-returned-disk.md): `remove` retired a returned disk before its results were copied.
+- [remove-takes-the-last-copy-of-a-forgotten-run](bug-remove-takes-the-last-copy-of-a-forgotten-run.md): `remove` retired the only disk that held a forgotten run.
+- [remove-takes-the-last-live-founder](bug-remove-takes-the-last-live-founder.md): `cluster remove` took the last founder that was up.
+- [remove-trusts-a-rotten-copy](bug-remove-trusts-a-rotten-copy.md): `remove` retired both sound copies, since the node that stayed had a file of that name.
+- [removed-node-keeps-its-seat](bug-removed-node-keeps-its-seat.md): A dead voter that was removed kept its seat.
+- [repair-stops-on-a-large-disk](bug-repair-stops-on-a-large-disk.md): Repair stopped looking at a disk with a few hundred thousand blobs.
+- [repeated-recovery-loses-sight-of-nodes](bug-repeated-recovery-loses-sight-of-nodes.md): A recovery that was run again left running nodes out.
+- [replay-disagrees-unnoticed](bug-replay-disagrees-unnoticed.md): A replay could give a future another value, or a result another name, unnoticed.
+- [report-differs-without-line-numbers](bug-report-differs-without-line-numbers.md): The report differed between the executors for classes without line numbers.
+- [request-over-frame-limit-hangs](bug-request-over-frame-limit-hangs.md): A request of over half its receiver's heap was sent for ever.
+- [restore-changes-decoded-text](bug-restore-changes-decoded-text.md): A restored reader of Shift_JIS decoded the same bytes to other text.
+- [result-name-escapes-out](bug-result-name-escapes-out.md): A result's name could make the client write outside `--out`.
+- [results-lost-through-interim](bug-results-lost-through-interim.md): A fenced-off owner was told that its results were saved.
+- [rewrites-break-generic-signatures](bug-rewrites-break-generic-signatures.md): The check broke the generic signatures that it then read.
+- [saved-after-its-copies-are-gone](bug-saved-after-its-copies-are-gone.md): A result was recorded as saved after its copies had been destroyed.
+- [saved-on-one-disk-while-founding](bug-saved-on-one-disk-while-founding.md): A result counted as saved on one disk while the first nodes were joining.
+- [second-recovery-gives-numbers-again](bug-second-recovery-gives-numbers-again.md): A second recovery skipped no numbers.
+- [shared-range-caches-its-size](bug-shared-range-caches-its-size.md): A constant range of a TreeSet was shared, though reading it changes it.
+- [short-outage-restarts-the-whole-run](bug-short-outage-restarts-the-whole-run.md): An outage of 31 s sent a run back to its beginning.
+- [slow-link-never-gets-results](bug-slow-link-never-gets-results.md): A client on a slow link gave up on results that were arriving.
+- [slow-submission-is-collected](bug-slow-submission-is-collected.md): A slow submission was accepted after its first blobs had been collected.
+- [spawn-rules-skipped](bug-spawn-rules-skipped.md): The rules on a child's interface were skipped when reflection threw.
+- [stack-overflow-pins-the-worker](bug-stack-overflow-pins-the-worker.md): A stack overflow left the worker pinned.
+- [status-drops-queued-requests](bug-status-drops-queued-requests.md): `idem status` could delete queued requests.
+- [status-fails-without-the-receipt](bug-status-fails-without-the-receipt.md): `status RUN` showed nothing if the run's receipt was lost.
+- [steady-delay-stops-the-cluster](bug-steady-delay-stops-the-cluster.md): A steady delay stopped the cluster.
+- [strangers-use-up-the-descriptors](bug-strangers-use-up-the-descriptors.md): Idle connections without the key stopped a cluster from saving.
+- [substitute-skips-an-override](bug-substitute-skips-an-override.md): A rewrite skipped the program's own override of a JDK method.
+- [trap-in-an-initializer-is-silent](bug-trap-in-an-initializer-is-silent.md): A forbidden call in a library's initializer silently changed the answer.
+- [two-nodes-one-empty-disk-never-returns](bug-two-nodes-one-empty-disk-never-returns.md): In a cluster of two, an empty disk never caught up.
+- [two-old-disks-lose-saved-run](bug-two-old-disks-lose-saved-run.md): Two old disks of five, and a slow third node, lost a saved run.
+- [two-old-founders-of-a-grown-cluster](bug-two-old-founders-of-a-grown-cluster.md): Two old disks among the first three voters revived that group.
+- [two-ups-lose-the-nodes](bug-two-ups-lose-the-nodes.md): After two `cluster up`s at once, `down` could not stop the nodes.
+- [unlike-jdk-objects-are-the-same](bug-unlike-jdk-objects-are-the-same.md): == was true for some of the JDK's objects that are not the same.
+- [unread-failure-is-done](bug-unread-failure-is-done.md): A request that threw into a future that nobody read was never reported.
+- [unreadable-copy-counts-as-sound](bug-unreadable-copy-counts-as-sound.md): A copy that gave an I/O error was never replaced.
+- [unreadable-index-lets-results-be-collected](bug-unreadable-index-lets-results-be-collected.md): One read error in an index let the last copies be deleted.
+- [unreadable-input-link-dropped](bug-unreadable-input-link-dropped.md): An input that was a broken link was left out.
+- [unwritten-output-is-done](bug-unwritten-output-is-done.md): A command that could not write its answer exited with 0.
+- [up-in-a-clients-folder-founds-again](bug-up-in-a-clients-folder-founds-again.md): `cluster up` on a client's copy of the folder began a second history.
+- [up-kills-a-drained-node](bug-up-kills-a-drained-node.md): A drained voter that was restarted got no seat.
+- [up-starts-a-removed-node](bug-up-starts-a-removed-node.md): `cluster up` started a removed node again, if its folder had been lost.
+- [valid-jar-called-damaged](bug-valid-jar-called-damaged.md): The check called a valid method of moderate size damaged.
+- [vanished-folder-begins-a-history](bug-vanished-folder-begins-a-history.md): A running founder whose folder was emptied led an empty history.
+- [verify-cant-check-a-stopped-run](bug-verify-cant-check-a-stopped-run.md): `verify` failed, or never ended, on a run that was stopped.
+- [waiting-client-skips-results-after-a-restore](bug-waiting-client-skips-results-after-a-restore.md): After a restore, a waiting `submit --out` left results out.
