@@ -1,0 +1,36 @@
+# What the fixes cost
+
+An independent review of `1aa4a72` reproduced 124 bugs. Their fixes were made for correctness alone, and kept whatever they cost.
+Each bug's entry gives its own cost. This is the sum.
+
+## Speed
+
+Not measured yet.
+
+These do more work than before:
+- A checkpoint hashes its arrays with SHA-256, also those that did not change. Results, and futures' values from other shards, are hashed once more.
+- The JVM no longer vectorizes loops unasked, since it got some of them wrong. More loops poll, and each poll reads one more field.
+- The leader asks a blob's holders before the ledger names it, which is one more round trip for each submission and each batch of results.
+- A client syncs each result that it writes. A drain reads what the leaving disk holds on the other holders, and a recovery reads every result twice.
+
+## Availability
+- After a power cut, a group of four or five voters waits until there is a node at every voter's address, or for `idem cluster recover`.
+- A cluster that meets a disk which knows more than its voters stops serving until it is recovered, and that ends its running runs.
+- A lone voter grows only if it can write to the cluster's folder.
+- A voter whose syncs or control thread hang for 5 s is out of the cluster until they end.
+- A run whose checkpoint is on absent machines waits for them for 210 s, or for as long as it has run, where it waited 30 s.
+- A drain or a removal waits while it would leave too few copies, or while a live disk knows something that the cluster has forgotten.
+- `submit` and `run` wait through an outage, and so wait for good if the cluster is gone.
+- A cluster without TLS can't be reached through a tunnel.
+
+## Formats and protocols
+- Data folders have a format number. No node starts on a folder of `1aa4a72`. No saved result is lost by that: `idem results --data` reads such folders.
+- The ledger, its entries, images (`IMG2`), outcomes, indexes and most messages have changed. Nodes of the two builds could not work together before, either.
+- A connection without TLS begins with a challenge.
+- The cluster's folder holds more files, which record its known nodes and its growth. It and the data folders are for their owner only.
+
+## What users see
+- A run in which an object has halted is `failed`. `results --out` exits with 1 for a failed or cancelled run.
+- The dashboard's address has a secret part, which changes at each start.
+- The check refuses a few more methods of the JDK, and a shaded library must be named in the manifest's `Idem-Libraries`.
+- Only the first 1,000 halts keep their messages. A run has at most 8,192 shards.
