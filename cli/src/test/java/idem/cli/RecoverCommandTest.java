@@ -2,6 +2,7 @@ package idem.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import idem.bugs.OpenBug;
 import idem.cluster.client.ClusterClient;
 import idem.cluster.local.Folders;
 import idem.cluster.node.NodeRunner;
@@ -10,7 +11,6 @@ import idem.cluster.store.Sha256;
 import idem.cluster.transport.Address;
 import idem.cluster.transport.ClusterConfig;
 import idem.cluster.transport.FreePorts;
-import idem.testkit.bugs.OpenBug;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.StringWriter;
@@ -165,6 +165,11 @@ class RecoverCommandTest {
     @Test
     void aDiskThatItsBackupTurnsAwayBringsItsResultsAsANewOne() throws Exception {
         Path original = runTheBackupInPlaceOfTheOriginal();
+        try (NodeRunner twin = startOn(original)) {
+            assertThat(twin.refusal().get(60, TimeUnit.SECONDS))
+                    .contains("delete only")
+                    .doesNotContain("empty");
+        }
         Files.delete(original.resolve("identity"));
         Files.delete(original.resolve("identity.mirror"));
         Folders.delete(original.resolve("control"));
@@ -187,7 +192,11 @@ class RecoverCommandTest {
         succeed("submit", "hello", "--out", folder.resolve("later"));
         succeed("cluster", "down");
         Folders.copy(data(0), folder.resolve("original"));
-        restoreTheBackup();
+        Folders.delete(data(0));
+        Folders.copy(folder.resolve("backup"), data(0));
+        // In the same era, the original would halt the group before it could be turned away.
+        Folders.delete(data(0).resolve("control"));
+        succeed("cluster", "recover");
         return folder.resolve("original");
     }
 

@@ -226,6 +226,7 @@ public final class Seats implements AutoCloseable {
     private CompletableFuture<?> review(HeldSeat seat, Mandate mandate) {
         seat.closeIfStopped();
         seat.voter().ifPresent(this::noteGrowth);
+        seat.restartIfMistimed();
         return seat.voter()
                 .<CompletableFuture<?>>map(mandate::renewOrResign)
                 .orElse(CompletableFuture.completedFuture(null));
