@@ -1,6 +1,7 @@
 package idem.cluster.consensus;
 
 import idem.cluster.protocol.Calls;
+import idem.cluster.protocol.Mark;
 import idem.cluster.protocol.Reply;
 import idem.cluster.protocol.Request;
 import idem.cluster.protocol.Seat;
@@ -12,7 +13,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Predicate;
+import java.util.function.BiPredicate;
 
 /** Asks the other seats what they hold, to find whether a majority agree with this one. */
 public final class Quorum {
@@ -35,10 +36,24 @@ public final class Quorum {
         return backs(leader, term, leader.seating(), calls);
     }
 
+    /**
+     * Does as {@link #confirmsLeader} does, but counts no node that was told of entries which the ledger lacks. Histories that
+     * parted at a restore share their seats and terms, so Raft may elect a leader of one with the votes of the other.
+     */
+    public static CompletableFuture<?> confirmsLedger(Replica leader, long term, Calls calls) {
+        return leader.leadingTerm() == term
+                ? ask(
+                        leader.seat(),
+                        leader.seating(),
+                        calls,
+                        (report, mark) -> report.term() <= term && mark.isIn(leader.ledger()))
+                : CompletableFuture.failedFuture(new IOException("term " + term + " is over"));
+    }
+
     /** Completes if a majority of some seats are up, and would follow the leader of {@code term}. */
     public static CompletableFuture<?> backs(Replica leader, long term, Seating seating, Calls calls) {
         return leader.leadingTerm() == term
-                ? ask(leader.seat(), seating, calls, report -> report.term() <= term)
+                ? ask(leader.seat(), seating, calls, (report, _) -> report.term() <= term)
                 : CompletableFuture.failedFuture(new IOException("term " + term + " is over"));
     }
 
@@ -49,20 +64,21 @@ public final class Quorum {
                 candidate.seat(),
                 own.seating(),
                 calls,
-                report -> report.term() <= own.term() && report.log().compareTo(own.log()) <= 0);
+                (report, _) -> report.term() <= own.term() && report.log().compareTo(own.log()) <= 0);
     }
 
-    private static CompletableFuture<?> ask(Seat own, Seating seating, Calls calls, Predicate<SeatReport> agrees) {
+    private static CompletableFuture<?> ask(
+            Seat own, Seating seating, Calls calls, BiPredicate<SeatReport, Mark> agrees) {
         Quorum quorum = new Quorum(seating);
         quorum.count(own);
         CompletableFuture<?>[] answers = seating.all().stream()
                 .filter(seat -> !seat.equals(own))
                 .map(seat -> calls.send(seat.address(), new Request.Survey(seat.id(), own), Timeouts.ANSWER)
                         .thenAccept(reply -> {
-                            if (reply instanceof Reply.Surveyed(SeatReport report)
+                            if (reply instanceof Reply.Surveyed(SeatReport report, Mark mark)
                                     && report != null
                                     && report.current()
-                                    && agrees.test(report)) {
+                                    && agrees.test(report, mark)) {
                                 quorum.count(seat);
                             }
                         }))

@@ -152,11 +152,13 @@ public final class Seats implements AutoCloseable {
         return later(() -> {
             HeldSeat seat = held.get(id);
             if (seat == null || seat.isUnreadable()) {
-                return new Reply.Surveyed(null);
+                return new Reply.Surveyed(null, mark.get());
             }
-            return new Reply.Surveyed(seat.voter()
-                    .orElseThrow(() -> new IOException("seat " + id + " is not open yet"))
-                    .report());
+            return new Reply.Surveyed(
+                    seat.voter()
+                            .orElseThrow(() -> new IOException("seat " + id + " is not open yet"))
+                            .report(),
+                    mark.get());
         });
     }
 
@@ -284,7 +286,7 @@ public final class Seats implements AutoCloseable {
                 seat.report().ifPresent(seats::add);
             }
         }
-        return new NodeReport(seats, mark.position());
+        return new NodeReport(seats, mark.get(), mark.position());
     }
 
     private void conclude(Survey survey, Map<HeldSeat, Fence> fences) {

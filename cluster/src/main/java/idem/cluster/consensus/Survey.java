@@ -1,6 +1,7 @@
 package idem.cluster.consensus;
 
 import idem.cluster.protocol.LogPosition;
+import idem.cluster.protocol.Mark;
 import idem.cluster.protocol.NodeReport;
 import idem.cluster.protocol.Seat;
 import idem.cluster.protocol.SeatReport;
@@ -27,6 +28,7 @@ final class Survey {
 
     private final Address self;
     private final @Nullable Address partner;
+    private final Map<Address, NodeReport> answers = new LinkedHashMap<>();
     /** A seat that answers from another address than its own may be a copy, and so is not that seat. */
     private final Map<Seat, NodeReport.Held> reports = new LinkedHashMap<>();
 
@@ -39,9 +41,17 @@ final class Survey {
         add(self, own);
     }
 
-    void add(Address node, NodeReport report) {
-        marks.put(node, report.mark());
-        report.seats().forEach(held -> reports.put(new Seat(held.id(), node), held));
+    /** A disk of a history that a recovery has given up counts as an empty one, however advanced its log may look. */
+    void add(Address node, NodeReport answer) {
+        answers.put(node, answer);
+        reports.clear();
+        answers.forEach((at, report) -> {
+            boolean superseded = isSuperseded(at);
+            marks.put(at, superseded ? LogPosition.EMPTY : report.committed());
+            if (!superseded) {
+                report.seats().forEach(held -> reports.put(new Seat(held.id(), at), held));
+            }
+        });
     }
 
     /** Lists the seats that count, which are those named by the most advanced log so far. */
@@ -53,6 +63,7 @@ final class Survey {
     Optional<Fence.Floor> floor() {
         Seating seating = mostAdvanced().seating();
         if (awaitsPartner()
+                || isSuperseded(self)
                 || !covers(seating.seats())
                 || (seating.isChanging() && !covers(seating.outgoing()))
                 || !ahead().isEmpty()) {
@@ -97,6 +108,11 @@ final class Survey {
                 .filter(mark -> floor.isBefore(mark.getValue()))
                 .map(Map.Entry::getKey)
                 .toList();
+    }
+
+    private boolean isSuperseded(Address node) {
+        Mark mark = Objects.requireNonNull(answers.get(node)).mark();
+        return answers.values().stream().anyMatch(other -> mark.isSupersededBy(other.mark()));
     }
 
     /** A disk from when its node voted alone can't tell whether the group has grown since. */

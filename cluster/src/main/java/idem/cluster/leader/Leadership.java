@@ -58,7 +58,7 @@ public final class Leadership implements Catalogue {
             Loop coordinating) {
         LOG.info("{} leads in term {}", self.address(), self.term());
 
-        this.term = new Term(self, voter, new Reads(() -> Quorum.confirmsLeader(voter, self.term(), calls)), loop);
+        this.term = new Term(self, voter, new Reads(() -> Quorum.confirmsLedger(voter, self.term(), calls)), loop);
         var _ = term.commit(new Entry.TermBegun(loop.random().nextLong() | 1)).whenComplete((_, failure) -> {
             if (failure != null && !isOver()) {
                 var _ = voter.handOver(null);
@@ -76,7 +76,7 @@ public final class Leadership implements Catalogue {
         this.recovery = new RecoveryDesk(term, calls.era());
         this.audit = new DrainAudit(term, holders, custody, recovery);
         this.nodes = new NodeDesk(term, seats, audit);
-        this.latecomers = new Latecomers(calls);
+        this.latecomers = new Latecomers(self, calls);
     }
 
     /** May be called from any thread. */
@@ -108,7 +108,7 @@ public final class Leadership implements Catalogue {
             case Request.Seated report
             when !report.mark().isIn(term.ledger()) -> registrar.meetOtherHistory(report.node(), report.mark());
             case Request.Seated report -> CompletableFuture.completedFuture(seats.hear(report));
-            case Request.Submit submit -> runs.submit(submit);
+            case Request.Submit submit -> term.read().thenCompose(_ -> runs.submit(submit));
             case Request.GiveUp failed -> {
                 custody.giveUp(failed.hashes());
                 yield CompletableFuture.completedFuture(new Reply.Done());

@@ -28,6 +28,12 @@ public record Mark(LogPosition log, long draw, long version, Lineage.Point recov
                 && lineage.includes(recovered.draw(), recovered.version(), ledger.version());
     }
 
+    /** Says whether this mark has gone past the end of another's latest recovery, and knows nothing of it. */
+    public boolean isSupersededBy(Mark other) {
+        return recovered.version() < other.recovered.version()
+                && (version >= other.recovered.version() || log.term() > other.log.term());
+    }
+
     /** Both must be of one history. */
     public Mark max(Mark other) {
         Mark later = other.version > version ? other : this;

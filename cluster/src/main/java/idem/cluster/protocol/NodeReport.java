@@ -6,9 +6,10 @@ import java.util.List;
  * All that a node's disk knows of the control group.
  *
  * @param seats those that can be read
- * @param mark the position in the disk's {@link Mark}, which was read after them
+ * @param mark was read after them
+ * @param committed the mark's position, or a later one that the node has kept apart from its data
  */
-public record NodeReport(List<Held> seats, LogPosition mark) {
+public record NodeReport(List<Held> seats, Mark mark, LogPosition committed) {
     /**
      * One of its seats.
      *

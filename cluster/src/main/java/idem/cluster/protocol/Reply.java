@@ -29,7 +29,7 @@ public sealed interface Reply {
     record Raft(byte[] body) implements Reply {}
 
     /** The report is null if the node has no readable copy of the seat. */
-    record Surveyed(@Nullable SeatReport report) implements Reply {}
+    record Surveyed(@Nullable SeatReport report, Mark mark) implements Reply {}
 
     record NodeSurveyed(NodeReport report) implements Reply {}
 

@@ -58,7 +58,7 @@ public final class Recovery implements AutoCloseable {
     /** The latest that a node or the cluster's folder knows of. */
     private final Era latestEra;
 
-    private final @Nullable Leader workingLeader;
+    private @Nullable Leader workingLeader;
 
     /**
      * What came of a recovery.
@@ -111,6 +111,29 @@ public final class Recovery implements AutoCloseable {
 
     /** Recovers, given the highest number that the caller knows a run to have had, or 0. */
     public Report carryOut(long lastKnownRun) throws IOException, InterruptedException {
+        try {
+            return attempt(lastKnownRun);
+        } catch (IOException e) {
+            if (!hasHalted()) {
+                throw e;
+            }
+            workingLeader = null;
+            return attempt(lastKnownRun);
+        }
+    }
+
+    /** Voters that were restored seem to work, until a disk that knows better asks to join them. */
+    private boolean hasHalted() {
+        return workingLeader != null
+                && calls.findLeader(survivors.nodes(), TIMEOUT)
+                        .join()
+                        .map(leader -> calls.send(leader.address(), new Request.Status(), TIMEOUT)
+                                .handle((reply, _) -> reply instanceof Reply.NotYet)
+                                .join())
+                        .orElse(false);
+    }
+
+    private Report attempt(long lastKnownRun) throws IOException, InterruptedException {
         Era era = needsNewGroup() ? latestEra.next() : latestEra;
         List<Address> nodes = survivors.nodes();
         awaitEach(
@@ -176,7 +199,7 @@ public final class Recovery implements AutoCloseable {
                     behind.remove(node);
                 }
             });
-            return Optional.of(nodes).filter(_ -> behind.isEmpty());
+            return Optional.of(nodes).filter(_ -> behind.isEmpty() || hasHalted());
         });
         if (!behind.isEmpty()) {
             throw cutShort(behind + " did not " + step + "; see their logs, and mend or stop them");

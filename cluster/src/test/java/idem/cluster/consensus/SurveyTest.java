@@ -3,6 +3,7 @@ package idem.cluster.consensus;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import idem.cluster.protocol.LogPosition;
+import idem.cluster.protocol.Mark;
 import idem.cluster.protocol.NodeReport;
 import idem.cluster.protocol.Seat;
 import idem.cluster.protocol.SeatReport;
@@ -20,7 +21,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 class SurveyTest {
     private static final LogPosition OLD = new LogPosition(1, 10);
     private static final LogPosition COMMITTED = new LogPosition(2, 11);
-    private static final NodeReport NO_SEAT = new NodeReport(List.of(), LogPosition.EMPTY);
+    private static final NodeReport NO_SEAT = new NodeReport(List.of(), Mark.NONE, LogPosition.EMPTY);
 
     /** What became of one seat. */
     private enum Fate {
@@ -111,7 +112,7 @@ class SurveyTest {
         Seating old = new Seating(seats(0, 3), List.of());
         Survey survey = surveyBy(old.seats().get(0), new SeatReport(1, OLD, old, false));
         add(survey, old.seats().get(1), new SeatReport(1, OLD, old, false));
-        survey.add(old.seats().get(2).address(), new NodeReport(List.of(), COMMITTED));
+        survey.add(old.seats().get(2).address(), new NodeReport(List.of(), Mark.NONE, COMMITTED));
         assertThat(survey.floor()).isEmpty();
         assertThat(survey.ahead()).containsExactly(old.seats().get(2).address());
     }
@@ -155,7 +156,7 @@ class SurveyTest {
     }
 
     private static NodeReport holding(NodeReport.Held seat) {
-        return new NodeReport(List.of(seat), LogPosition.EMPTY);
+        return new NodeReport(List.of(seat), Mark.NONE, LogPosition.EMPTY);
     }
 
     private static Survey surveyBy(Seat seat, SeatReport report) {

@@ -40,7 +40,6 @@ class ReturningDiskTest {
 
     /** The returning disk has no seat, and a mark from after the backup. */
     @Test
-    @OpenBug(name = "returning-disk-halts-a-recovered-cluster", symptom = "a leader answers", sometimes = true)
     void aDiskThatARecoveryDidNotSeeDoesNotHaltTheGroupThatItKept() throws IOException, InterruptedException {
         try (var cluster = new InProcessCluster(root, 1)) {
             Address founder = cluster.addresses().getFirst();

@@ -4,17 +4,26 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import idem.cluster.client.ClusterClient;
+import idem.cluster.consensus.ratis.MirroredFile;
+import idem.cluster.ledger.Lineage;
 import idem.cluster.local.Folders;
+import idem.cluster.protocol.Mark;
 import idem.cluster.protocol.Reply;
 import idem.cluster.protocol.Request;
+import idem.cluster.protocol.RunStatus;
 import idem.cluster.recovery.Recovery;
 import idem.cluster.transport.Address;
 import idem.cluster.transport.Era;
+import idem.cluster.transport.Faults;
+import idem.engine.wire.RecordCodec;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -149,6 +158,107 @@ class SecondHistoryTest {
             assertThat(cluster.awaitSettled(2).era()).isEqualTo(Era.FIRST);
             recover(cluster, List.of());
             assertThat(cluster.recorded()).containsExactlyInAnyOrder("first", "second");
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void aDiskOfAHistoryThatWasLeftAtARestoreNeverAnswersForTheCluster(boolean recovered) throws Exception {
+        try (var cluster = new InProcessCluster(root, 3)) {
+            List<Address> founders = cluster.addresses();
+            List<Path> backups = new ArrayList<>();
+            for (Address node : founders) {
+                backups.add(cluster.backUp(node));
+            }
+            cluster.start(List.of(cluster.newAddress()));
+            // Each restart adds a term, which makes the later disk's log look the most advanced.
+            for (int restarts = 0; restarts < 4; restarts++) {
+                cluster.awaitSettled(4);
+                cluster.record("abandoned " + restarts);
+                cluster.kill(cluster.addresses());
+                if (restarts < 3) {
+                    cluster.start(cluster.addresses());
+                }
+            }
+            for (int i = 0; i < founders.size(); i++) {
+                cluster.restore(founders.get(i), backups.get(i));
+            }
+            restoreTheClustersFolder();
+            cluster.start(founders);
+            cluster.awaitSettled(3);
+            if (recovered) {
+                recover(cluster, List.of());
+                // Marks trail by a second. Until then the group halts, as if there had been no recovery.
+                InProcessCluster.await(() -> founders.stream()
+                        .allMatch(node -> MirroredFile.read(cluster.data(node).resolve("mark"))
+                                .map(RecordCodec.of(Mark.class)::decode)
+                                .filter(mark -> !mark.recovered().equals(Lineage.Point.START))
+                                .isPresent()));
+            }
+            cluster.record("saved");
+            cluster.kill(founders);
+            cluster.start(founders.subList(0, 2));
+            cluster.start(cluster.addresses().subList(3, 4));
+            assertThat(cluster.answersWithin(Duration.ofSeconds(3))).isFalse();
+            cluster.start(founders.subList(2, 3));
+
+            AtomicReference<Reply> first = new AtomicReference<>();
+            InProcessCluster.await(
+                    () -> first.updateAndGet(_ -> cluster.ask(new Request.Status())) instanceof Reply.Status
+                            || first.get() instanceof Reply.NotYet);
+            if (recovered || first.get() instanceof Reply.Status) {
+                assertThat(first.get())
+                        .isInstanceOfSatisfying(
+                                Reply.Status.class,
+                                reply -> assertThat(reply.status().runs())
+                                        .extracting(RunStatus::identity)
+                                        .contains("saved"));
+            }
+            cluster.addresses().forEach(node -> cluster.kill(List.of(node)));
+        }
+    }
+
+    @Test
+    void aRecoveryMakesANewGroupIfTheOneThatItFoundHaltsMeanwhile() throws Exception {
+        try (var cluster = new InProcessCluster(root, 1)) {
+            List<Address> restored = cluster.addresses();
+            Path backup = cluster.backUp(restored.getFirst());
+            Address later = cluster.newAddress();
+            cluster.start(List.of(later));
+            cluster.awaitSettled(2);
+            cluster.record("later");
+            cluster.kill(cluster.addresses());
+            cluster.restore(restored.getFirst(), backup);
+            restoreTheClustersFolder();
+            cluster.start(restored);
+            cluster.awaitSettled(1);
+            cluster.setFaults(restored.getFirst(), Faults.NONE.withCuts(Set.of(later), Set.of(later)));
+            cluster.start(List.of(later));
+
+            try (Recovery recovery = Recovery.survey(cluster.config, List.of(later))) {
+                assertThat(recovery.needsNewGroup()).isFalse();
+                cluster.setFaults(restored.getFirst(), Faults.NONE);
+                var _ = recovery.carryOut(0);
+            }
+            assertThat(cluster.recorded()).containsExactly("later");
+        }
+    }
+
+    @Test
+    void aFounderThatMissedARecoveryJoinsThoughItKnowsNoOtherNode() throws Exception {
+        try (var cluster = new InProcessCluster(root, 1)) {
+            List<Address> founder = cluster.addresses();
+            List<Address> other = List.of(cluster.newAddress());
+            cluster.start(other);
+            cluster.awaitSettled(2);
+            cluster.kill(founder);
+            InProcessCluster.await(() -> !cluster.answersWithin(Duration.ZERO));
+            recover(cluster, other);
+
+            cluster.start(founder);
+
+            InProcessCluster.await(() -> cluster.ask(new Request.Status()) instanceof Reply.Status(var status)
+                    && status.live().size() == 2);
         }
     }
 

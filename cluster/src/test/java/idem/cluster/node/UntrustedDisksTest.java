@@ -192,7 +192,7 @@ class UntrustedDisksTest {
             Calls calls = new Calls(transport);
             Request survey = new Request.Survey("0-" + cluster.addresses().indexOf(victim), null);
             InProcessCluster.await(() -> calls.send(victim, survey, Duration.ofSeconds(1))
-                    .handle((reply, _) -> new Reply.Surveyed(null).equals(reply))
+                    .handle((reply, _) -> reply instanceof Reply.Surveyed(var report, var _) && report == null)
                     .join());
             cluster.start(nodes.subList(1, 3));
             assertThat(cluster.recorded()).containsExactly("saved", padding);

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import idem.cluster.consensus.Seats;
 import idem.cluster.protocol.Calls;
 import idem.cluster.protocol.LogPosition;
+import idem.cluster.protocol.Mark;
 import idem.cluster.protocol.NodeReport;
 import idem.cluster.protocol.Reply;
 import idem.cluster.protocol.Request;
@@ -53,7 +54,7 @@ class CopiedSeatTest {
                 new Calls(peers.getLast()).serve(_ -> {
                     surveys.release();
                     return CompletableFuture.completedFuture(
-                            new Reply.NodeSurveyed(new NodeReport(List.of(held), LogPosition.EMPTY)));
+                            new Reply.NodeSurveyed(new NodeReport(List.of(held), Mark.NONE, LogPosition.EMPTY)));
                 });
             }
             var calls = new Calls(own);

@@ -117,7 +117,8 @@ class NeglectedSeatTest {
     }
 
     private long loggedAt(Seat seat) {
-        return nodes.getLast().survey(new Request.Survey(seat.id(), null)).join() instanceof Reply.Surveyed(var report)
+        return nodes.getLast().survey(new Request.Survey(seat.id(), null)).join()
+                                instanceof Reply.Surveyed(var report, var _)
                         && report != null
                 ? report.log().index()
                 : -1;

@@ -1,0 +1,15 @@
+# A disk of an abandoned history was elected, and denied a saved run
+
+**Found by** a tester of the control group.
+
+**How it showed.** Three voters were restored and recovered, and saved a run. After a power cut they elected a fourth, from after the backup, which told clients that there was no such run.
+
+**Cause.** The two histories shared their seats' names and their terms, and surveys compared marks by position alone. The leader served before it had seen any voter's mark.
+
+**Fix.** A survey gets whole marks. One that has gone past another's latest recovery without knowing of it is of an abandoned history: its disk counts as empty, and gets no floor itself.
+Apart from that, a leader confirms each read and submission only with voters whose marks its ledger includes. So without a recovery, or within a second of one, the wrong history may still be elected, but it halts without answering.
+Left: it has then overwritten the voters' logs, so the next recovery takes their runs from the indexes, and ends those that were running.
+
+**Test.** `SecondHistoryTest.aDiskOfAHistoryThatWasLeftAtARestoreNeverAnswersForTheCluster`.
+
+**Cost.** A submission takes one more round trip among the voters. Answers to surveys carry the mark.
