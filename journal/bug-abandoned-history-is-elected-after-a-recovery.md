@@ -13,3 +13,8 @@ Left: it has then overwritten the voters' logs, so the next recovery takes their
 **Test.** `SecondHistoryTest.aDiskOfAHistoryThatWasLeftAtARestoreNeverAnswersForTheCluster`.
 
 **Cost.** A submission takes one more round trip among the voters. Answers to surveys carry the mark.
+
+The tester's script was run with the cluster's folder restored too, since [the mark of growth](bug-two-old-founders-of-a-grown-cluster.md) otherwise keeps the restored three closed:
+
+     c.restore(0, 1, 2)
+    +[os.remove(f) for f in glob.glob(c.conf + "/growth-*")]
