@@ -5,12 +5,25 @@ Each bug's entry gives its own cost. This is the sum.
 
 ## Speed
 
-Not measured yet.
+No loss showed on the main job. `1aa4a72` and `1b136d4` were run in turn, three times each, on one otherwise idle VM of 32 cores, with
+`bench/run WORK --nodes 8 --heap 2g --seed 1`. Every byte was right.
+
+| work | | `1aa4a72` | `1b136d4` |
+| --- | --- | --- | --- |
+| `flood` | seconds | 36.4, 30.3, 29.9 | 30.6, 29.8, 28.0 |
+| | core-seconds | 793, 708, 707 | 709, 699, 668 |
+| | most MiB on a node | 1,635 | 1,703 |
+| `medium` | seconds | 8.0, 8.1, 7.9 | 8.1, 8.2, 7.5 |
+| | core-seconds | 194, 190, 188 | 193, 190, 176 |
+| | most MiB on a node | 858 | 901 |
+
+The host took less and less time away from the VM as the runs went on, so the differences show nothing. Other programs, faults, separate machines
+and later commits were not timed. A program with large arrays that seldom change, or with loops that the JVM used to vectorize, may well be slower.
 
 These do more work than before:
 - A checkpoint hashes its arrays with SHA-256, also those that did not change. Results, and futures' values from other shards, are hashed once more.
 - The JVM no longer vectorizes loops unasked, since it got some of them wrong. More loops poll, and each poll reads one more field.
-- The leader asks a blob's holders before the ledger names it, which is one more round trip for each submission and each batch of results.
+- The leader asks a blob's holders before the ledger names it, which is one more round trip for each batch of results. A submission takes two more.
 - A client syncs each result that it writes. A drain reads what the leaving disk holds on the other holders, and a recovery reads every result twice.
 
 ## Availability
