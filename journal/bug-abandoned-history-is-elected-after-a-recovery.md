@@ -9,6 +9,8 @@
 **Fix.** A survey gets whole marks. One that has gone past another's latest recovery without knowing of it is of an abandoned history: its disk counts as empty, and gets no floor itself.
 Apart from that, a leader confirms each read and submission only with voters whose marks its ledger includes. So without a recovery, or within a second of one, the wrong history may still be elected, but it halts without answering.
 Left: it has then overwritten the voters' logs, so the next recovery takes their runs from the indexes, and ends those that were running.
+If both histories have been recovered, the one whose recovery ended at the higher version passes for the later. By reasoning, the other's voters then stay closed while that disk runs, and make no seat again.
+It is elected only by a majority of its own disks, and halts when the others ask to join, which keep their seats.
 
 **Test.** `SecondHistoryTest.aDiskOfAHistoryThatWasLeftAtARestoreNeverAnswersForTheCluster`.
 

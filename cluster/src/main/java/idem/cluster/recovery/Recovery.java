@@ -91,10 +91,10 @@ public final class Recovery implements AutoCloseable {
     public static Recovery survey(ClusterConfig config, List<Address> others) throws IOException, InterruptedException {
         Transport transport = Transport.client(config.in(Era.FIRST));
         try {
-            return new Recovery(
-                    transport,
-                    Stream.concat(config.founders().stream(), others.stream()).toList(),
-                    config.era());
+            List<Address> nodes =
+                    Stream.concat(config.founders().stream(), others.stream()).toList();
+            var first = new Recovery(transport, nodes, config.era());
+            return first.missedAny() ? new Recovery(transport, nodes, config.era()) : first;
         } catch (IOException | InterruptedException | RuntimeException e) {
             transport.close();
             throw e;
@@ -120,6 +120,14 @@ public final class Recovery implements AutoCloseable {
             workingLeader = null;
             return attempt(lastKnownRun);
         }
+    }
+
+    /** A node has no port for a moment while it changes eras, as it may just when it is asked. */
+    private boolean missedAny() {
+        List<CompletableFuture<Reply>> replies = survivors.silent().stream()
+                .map(node -> send(node, new Request.Identify()))
+                .toList();
+        return replies.stream().anyMatch(reply -> reply.join() instanceof Reply.Identified);
     }
 
     /** Voters that were restored seem to work, until a disk that knows better asks to join them. */

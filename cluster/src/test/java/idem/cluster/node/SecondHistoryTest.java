@@ -23,6 +23,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.FutureTask;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -241,6 +242,24 @@ class SecondHistoryTest {
                 var _ = recovery.carryOut(0);
             }
             assertThat(cluster.recorded()).containsExactly("later");
+        }
+    }
+
+    @Test
+    void aRecoveryTakesInANodeThatWasSilentOnlyAtFirst() throws Exception {
+        try (var cluster = new InProcessCluster(root, 3)) {
+            List<Address> nodes = cluster.addresses();
+            cluster.kill(nodes);
+            cluster.start(nodes.subList(0, 1));
+            var survey = new FutureTask<>(() -> Recovery.survey(cluster.config, List.of()));
+            Thread.startVirtualThread(survey);
+            // That is well within the time for which the survey waits for an election.
+            assertThat(cluster.answersWithin(Duration.ofSeconds(2))).isFalse();
+            cluster.start(nodes.subList(1, 2));
+
+            try (Recovery recovery = survey.get()) {
+                assertThat(recovery.survivors().silent()).containsExactly(nodes.get(2));
+            }
         }
     }
 
