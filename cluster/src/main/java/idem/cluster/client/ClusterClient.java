@@ -148,11 +148,15 @@ public final class ClusterClient implements AutoCloseable {
         Submission submission =
                 Submission.of(program, cores.length, IntStream.of(cores).sum(), uploads::start);
         uploads.start(submission.plan());
+        List<byte[]> contents = Stream.concat(Stream.of(jar, inputs, submission.plan()), submission.packs().stream())
+                .toList();
+        List<BlobRef> stored;
+        try {
+            stored = await(uploads, contents);
+        } catch (ClusterException e) {
+            throw giveUp(uploads, e);
+        }
         for (int attempt = 1; ; attempt++) {
-            List<BlobRef> stored = await(
-                    uploads,
-                    Stream.concat(Stream.of(jar, inputs, submission.plan()), submission.packs().stream())
-                            .toList());
             Origin origin = new Origin(
                     name,
                     stored.get(0),
@@ -168,15 +172,12 @@ public final class ClusterClient implements AutoCloseable {
                     return submitted.run();
                 }
                 case Reply.StoreAgain(List<BlobRef> lacking) -> {
-                    if (attempt == MOST_UPLOADS) {
-                        throw giveUp(
-                                uploads,
-                                new ClusterException(
-                                        "could not store the program: too few of the machines that stay kept it; `idem status` shows which are down, full or draining"));
+                    try {
+                        startAgain(uploads, lacking, attempt);
+                        stored = await(uploads, contents);
+                    } catch (ClusterException e) {
+                        throw giveUpAfterSending(identity.toString(), uploads, e);
                     }
-                    LeaderLine.pause(Timeouts.RETRY.multipliedBy(attempt));
-                    status();
-                    uploads.startAgain(lacking);
                 }
             }
         }
@@ -357,13 +358,36 @@ public final class ClusterClient implements AutoCloseable {
 
     private List<BlobRef> await(Uploads uploads, List<byte[]> contents) {
         long bytes = uploads.bytes();
+        return contents.stream()
+                .map(content ->
+                        transfer(blobs.storing(uploads.of(content)), bytes, "store the program", uploads::holdIfDue))
+                .toList();
+    }
+
+    private void startAgain(Uploads uploads, List<BlobRef> lacking, int attempt) {
+        if (attempt == MOST_UPLOADS) {
+            throw new ClusterException(
+                    "could not store the program: too few of the machines that stay kept it; `idem status` shows which are down, full or draining");
+        }
+        LeaderLine.pause(Timeouts.RETRY.multipliedBy(attempt));
+        status();
+        uploads.startAgain(lacking);
+    }
+
+    /** The leader also asks for blobs again if they have gone while it recorded the run, which then exists. */
+    private ClusterException giveUpAfterSending(String identity, Uploads uploads, ClusterException why) {
+        if (isSurelyAbsent(identity)) {
+            return giveUp(uploads, why);
+        }
+        uploads.stop();
+        return new UnconfirmedSubmissionException(identity, why);
+    }
+
+    private boolean isSurelyAbsent(String identity) {
         try {
-            return contents.stream()
-                    .map(content -> transfer(
-                            blobs.storing(uploads.of(content)), bytes, "store the program", uploads::holdIfDue))
-                    .toList();
-        } catch (ClusterException e) {
-            throw giveUp(uploads, e);
+            return status().runs().stream().noneMatch(run -> run.identity().equals(identity));
+        } catch (ClusterException silence) {
+            return false;
         }
     }
 

@@ -54,9 +54,13 @@ final class Uploads {
         }
     }
 
+    synchronized void stop() {
+        byContent.values().forEach(upload -> upload.cancel(true));
+    }
+
     /** Stops them all, and returns their hashes. */
     synchronized List<String> giveUp() {
-        byContent.values().forEach(upload -> upload.cancel(true));
+        stop();
         return byContent.keySet().stream().map(Sha256::of).toList();
     }
 }
