@@ -38,6 +38,7 @@ public record StatusReport(Inspection inspection, List<RunStatus> runs, Map<Long
             lines.add("! " + full + " of " + nodes.size()
                     + " disks are full; while too few have room, runs wait and new ones are refused");
         }
+        inspection.shortage().ifPresent(why -> lines.add("! a run is waiting: " + Table.printable(why)));
         lines.addAll(NodeReport.table(nodes).lines(MOST_NODES_LISTED));
         List<RunStatus> stopped =
                 runs.stream().filter(run -> run.phase() != Phase.RUNNING).toList();
@@ -61,6 +62,7 @@ public record StatusReport(Inspection inspection, List<RunStatus> runs, Map<Long
                 .put("settled", inspection.status().settled())
                 .put("forgotten_runs", inspection.status().forgotten())
                 .put("partly_forgotten_runs", inspection.status().behind())
+                .put("shortage", inspection.shortage().orElse(""))
                 .put("nodes", nodes().map(NodeReport::json).toList())
                 .put("runs", runs.stream().map(this::jsonInDetail).toList());
     }

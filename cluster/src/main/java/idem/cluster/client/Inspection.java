@@ -12,6 +12,7 @@ import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.function.LongPredicate;
 
 /**
@@ -40,6 +41,14 @@ public record Inspection(ClusterStatus status, Map<NodeRecord, Reply.Inspected> 
                 status,
                 answers,
                 running.stream().map(run -> partsOf(run, answers)).toList());
+    }
+
+    /** Says why, if a run waits because too many disks refuse what it stores. */
+    public Optional<String> shortage() {
+        return answers.values().stream()
+                .map(Reply.Inspected::shortage)
+                .filter(why -> !why.isEmpty())
+                .findFirst();
     }
 
     private static RunInspection partsOf(RunStatus run, Map<NodeRecord, Reply.Inspected> answers) {

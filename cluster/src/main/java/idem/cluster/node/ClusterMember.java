@@ -45,7 +45,7 @@ public final class ClusterMember implements AutoCloseable {
     private final IndexFollower indexFollower;
     private final CompletableFuture<String> refusal = new CompletableFuture<>();
     private volatile int disk = -1;
-    private @Nullable BlobStore store;
+    private volatile @Nullable BlobStore store;
     private volatile @Nullable Hosts hosts;
 
     public ClusterMember(ClusterConfig config, Applicant who, Transport transport, Machine machine) {
@@ -112,6 +112,11 @@ public final class ClusterMember implements AutoCloseable {
 
     Optional<Hosts> hosts() {
         return Optional.ofNullable(hosts);
+    }
+
+    /** See {@link BlobStore#shortage()}. */
+    Optional<String> shortage() {
+        return Optional.ofNullable(store).flatMap(BlobStore::shortage);
     }
 
     /** The transport must have been closed. */

@@ -167,7 +167,8 @@ public final class Node implements AutoCloseable {
     private Reply inspect(List<Long> runs) {
         return new Reply.Inspected(
                 Vitals.measure(settings.data(), transport),
-                member.hosts().map(hosts -> hosts.inspect(runs)).orElse(Map.of()));
+                member.hosts().map(hosts -> hosts.inspect(runs)).orElse(Map.of()),
+                member.shortage().orElse(""));
     }
 
     private Reply inventory(ResultIndex index) {

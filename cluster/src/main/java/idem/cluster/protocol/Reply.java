@@ -35,8 +35,12 @@ public sealed interface Reply {
 
     record Counters(Map<String, Long> counters) implements Reply {}
 
-    /** A run that the node has not heard of, or that has stopped, is left out. */
-    record Inspected(Vitals vitals, Map<Long, HostView> runs) implements Reply {}
+    /**
+     * A run that the node has not heard of, or that has stopped, is left out.
+     *
+     * @param shortage why the node can't store something for a run, or empty
+     */
+    record Inspected(Vitals vitals, Map<Long, HostView> runs, String shortage) implements Reply {}
 
     record Identified(Applicant who) implements Reply {}
 

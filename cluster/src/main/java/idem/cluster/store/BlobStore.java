@@ -11,6 +11,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
@@ -36,6 +37,7 @@ public final class BlobStore implements AutoCloseable {
     private final DistinctLog log = new DistinctLog();
     private final Turns checkpointTurns = new Turns(CHECKPOINTS_AT_ONCE);
     private final Map<Long, RunBlobs> runs = new ConcurrentHashMap<>();
+    private final Map<Operation<BlobRef>, String> shortages = new ConcurrentHashMap<>();
 
     /** Starts answering for disk {@code id}, whose volume it closes in the end. */
     public BlobStore(
@@ -74,6 +76,11 @@ public final class BlobStore implements AutoCloseable {
         var _ = spread.fetch(blob);
     }
 
+    /** Says why, if something that a run stores from here waits because too many disks refuse it. */
+    public Optional<String> shortage() {
+        return shortages.values().stream().findAny();
+    }
+
     /** Cancels a run's operations and deletes its checkpoints from this disk. The run must have ended for good. */
     public void endRun(long run) {
         RunBlobs blobs = runs.remove(run);
@@ -93,7 +100,11 @@ public final class BlobStore implements AutoCloseable {
 
     /** A run that has begun outlasts full disks. */
     private Put put(Operation<BlobRef> put, Content content) {
-        return new Put(put, disks, content, this::neighbours, why -> log.report("a run is waiting: " + why));
+        return new Put(put, disks, content, this::neighbours, why -> {
+            log.report("a run is waiting: " + why);
+            shortages.put(put, why);
+            put.atEnd(() -> shortages.remove(put));
+        });
     }
 
     /** The same few disks every time, which keeps connections few, and on other machines, which outlive this one. */

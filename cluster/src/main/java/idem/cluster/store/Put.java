@@ -22,7 +22,8 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Gets one blob onto a majority of its machines.
+ * Gets one blob onto a majority of its machines. The leader records a lasting blob only if that majority is of machines that
+ * stay, as far as so many are live, so the put of one waits for the same.
  *
  * <p>It keeps three uploads going. One that fails or stalls is replaced by an upload to the next disk, though it still
  * counts if it succeeds after all. Patience doubles with each replacement for a stall, so that a cluster in which every
@@ -77,7 +78,8 @@ final class Put {
     }
 
     private void review() {
-        if (machinesOf(inState(Upload.State.SYNCED)).size() >= quorum()) {
+        if (machinesOf(inState(Upload.State.SYNCED)).size() >= quorum()
+                && machinesOf(staying(inState(Upload.State.SYNCED))).size() >= stayingQuorum()) {
             stored = new BlobRef(content.sha256(), content.bytes().length, holders(disks.copies()));
             operation.result.complete(stored);
             reviewTrailing();
@@ -114,6 +116,19 @@ final class Put {
         return disks.copies() / 2 + 1;
     }
 
+    private long stayingQuorum() {
+        return machinesUpToQuorum(disks.directory().live().stream().filter(this::stays));
+    }
+
+    private long machinesUpToQuorum(Stream<Disk> some) {
+        return some.map(Disk::machine).distinct().limit(quorum()).count();
+    }
+
+    /** Any disk will do for a checkpoint, which a later one replaces. */
+    private boolean stays(Disk disk) {
+        return content.shelf() instanceof Shelf.Checkpoint || !disks.directory().isDraining(disk.id());
+    }
+
     private void giveUpOnStalls() {
         List<Upload> stalled =
                 hopeful().filter(upload -> upload.isStalled(patienceNs)).toList();
@@ -125,11 +140,19 @@ final class Put {
 
     private void startUploads(int copies) {
         Set<String> machines = machinesOf(hopeful());
-        if (machines.size() >= copies) {
+        Set<String> staying = machinesOf(staying(hopeful()));
+        long stayingQuorum = stayingQuorum();
+        if (machines.size() >= copies && staying.size() >= stayingQuorum) {
             return;
         }
         for (Disk disk : candidates.get()) {
-            if (isWorthTrying(disk) && machines.size() < copies && machines.add(disk.machine())) {
+            boolean addsCopy = machines.size() < copies && !machines.contains(disk.machine());
+            boolean addsStaying = staying.size() < stayingQuorum && stays(disk) && !staying.contains(disk.machine());
+            if ((addsCopy || addsStaying) && isWorthTrying(disk)) {
+                machines.add(disk.machine());
+                if (stays(disk)) {
+                    staying.add(disk.machine());
+                }
                 uploads.put(disk.id(), new Upload(disks, disk, content, this::uploadEnded));
             }
         }
@@ -149,21 +172,26 @@ final class Put {
         if (refusals.isEmpty()) {
             return Optional.empty();
         }
-        long able = disks.directory().known().stream()
+        List<Disk> able = disks.directory().known().stream()
                 .filter(disk -> !refusals.containsKey(disk))
-                .map(Disk::machine)
-                .distinct()
-                .count();
-        return able >= quorum()
-                ? Optional.empty()
-                : Optional.of("fewer than " + quorum() + " machines can store any more ("
-                        + refusals.firstEntry().getValue() + "); free some space, or add nodes");
+                .toList();
+        String noMore = " machines can store any more (" + refusals.firstEntry().getValue() + ")";
+        if (machinesUpToQuorum(able.stream()) < quorum()) {
+            return Optional.of("fewer than " + quorum() + noMore + "; free some space, or add nodes");
+        }
+        return machinesUpToQuorum(able.stream().filter(this::stays)) < stayingQuorum()
+                ? Optional.of("too few undrained" + noMore + "; free some space, add nodes, or undo a drain")
+                : Optional.empty();
     }
 
-    /** Returns the synced disks, and then the likeliest of the others, one for each machine. */
+    /** Returns the synced disks, those that stay first, and then the likeliest of the others, one for each machine. */
     private List<Integer> holders(int copies) {
         Map<String, Integer> byMachine = new LinkedHashMap<>();
-        Stream.of(inState(Upload.State.SYNCED), hopeful(), inState(Upload.State.SENDING))
+        Stream.of(
+                        staying(inState(Upload.State.SYNCED)),
+                        inState(Upload.State.SYNCED),
+                        hopeful(),
+                        inState(Upload.State.SENDING))
                 .flatMap(Function.identity())
                 .forEach(upload -> byMachine.putIfAbsent(
                         upload.disk().machine(), upload.disk().id()));
@@ -182,6 +210,10 @@ final class Put {
         return uploads.values().stream()
                 .filter(upload -> upload.state() == state
                         && !disks.directory().isRetired(upload.disk().id()));
+    }
+
+    private Stream<Upload> staying(Stream<Upload> some) {
+        return some.filter(upload -> stays(upload.disk()));
     }
 
     private static Set<String> machinesOf(Stream<Upload> uploads) {

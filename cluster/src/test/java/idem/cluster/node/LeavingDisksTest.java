@@ -1,6 +1,7 @@
 package idem.cluster.node;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import idem.cluster.index.ResultIndex;
 import idem.cluster.ledger.NodeRecord;
@@ -155,6 +156,18 @@ class LeavingDisksTest {
             assertThat(answer(cluster, submit)).isNotInstanceOf(Reply.Submitted.class);
 
             assertThat(cluster.recorded()).isEmpty();
+        }
+    }
+
+    @Test
+    void aSubmissionIsToldOfTheDiskThatStaysAndTakesNoWrites() throws IOException {
+        try (var cluster = new InProcessCluster(root, 3)) {
+            cluster.client.drain(cluster.addresses().getFirst(), true);
+            Address broken = cluster.addresses().getLast();
+            Path uploads = cluster.data(broken).resolve("blobs/uploads");
+            InProcessCluster.await(() -> uploads.toFile().delete());
+
+            assertThatThrownBy(() -> squares(cluster)).hasMessageContainingAll(broken.toString(), "undo a drain");
         }
     }
 

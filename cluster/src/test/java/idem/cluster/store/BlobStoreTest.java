@@ -278,6 +278,49 @@ class BlobStoreTest {
     }
 
     @Test
+    void aDrainingDiskDoesNotStandInForOneThatStaysAndIsUnwritable() throws Exception {
+        Blobs blobs = start(Shelves.machines(3));
+        shelves.draining.add(1);
+        Files.delete(shelves.folderOf(2).resolve("uploads"));
+        CompletableFuture<BlobRef> ofARun = blobs.putLasting(bytes(5));
+        try (BlobClient client = new BlobClient(shelves.client, shelves)) {
+            assertThatThrownBy(client.putLasting(bytes(6))::get).hasMessageContaining("undo a drain");
+        }
+        assertThat(blobs.putCheckpoint(1, bytes(7)).get().holders()).contains(0, 1);
+        eventually(() -> shelves.store(0).shortage().isPresent());
+        assertThat(ofARun).isNotDone();
+
+        Files.createDirectory(shelves.folderOf(2).resolve("uploads"));
+        assertThat(ofARun.get().holders()).contains(0, 2);
+        eventually(() -> shelves.store(0).shortage().isEmpty());
+    }
+
+    @Test
+    void aLastingBlobWaitsForADiskThatStaysUntilThatIsDown() throws Exception {
+        Blobs blobs = start(Shelves.machines(3));
+        shelves.draining.add(1);
+        shelves.pause(2);
+        CompletableFuture<BlobRef> put = blobs.putLasting(bytes(5));
+        assertStillTrying(put);
+        shelves.suspected.add(2);
+        assertThat(put.get().holders()).contains(0, 1);
+    }
+
+    @Test
+    void drainingDisksDoNotCrowdOutOneThatStaysAndWasShunned() throws Exception {
+        Blobs blobs = start(Shelves.machines(5));
+        Files.delete(shelves.folderOf(1).resolve("uploads"));
+        shelves.suspected.addAll(List.of(2, 3, 4));
+        CompletableFuture<BlobRef> put = blobs.putLasting(bytes(5));
+        assertStillTrying(put);
+        shelves.draining.addAll(List.of(2, 3, 4));
+        shelves.suspected.clear();
+        assertStillTrying(put);
+        Files.createDirectory(shelves.folderOf(1).resolve("uploads"));
+        assertThat(put.get().holders()).contains(0, 1);
+    }
+
+    @Test
     void aPlanSpreadsWithoutItsHoldersServingEveryone() throws Exception {
         int nodes = 24;
         byte[] plan = bytes(300_000);
