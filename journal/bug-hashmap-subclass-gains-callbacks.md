@@ -8,7 +8,7 @@
 
 **Fix.** `Hierarchy.platformMethods` includes the methods that the replacement adds, so waits in them are guarded. Two things
 are refused, since they would not run as their Java says: such a `removeEldestEntry`, and an interface's default method that
-a method of the linked table would clash with.
+a method of the linked table would clash with. [More such methods](bug-hashmap-subclass-sequenced-views.md) were found later.
 
 **Test.** `HashMapThatWouldEvict` and `DefaultThatALinkedSetOverrides` in `Loopholes`, which were accepted before.
 

@@ -9,8 +9,11 @@ import idem.api.Wiring;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.Map;
 import java.util.NavigableSet;
+import java.util.SequencedCollection;
+import java.util.SequencedSet;
 import java.util.TreeSet;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -58,6 +61,60 @@ final class Loopholes {
     }
 
     @Ends("refused: not-allowed")
+    public static final class HashMapThatWouldHideItsKeys extends Scenario {
+        static final class Table extends HashMap<Integer, Integer> {
+            private static final long serialVersionUID = 1;
+
+            public SequencedSet<Integer> sequencedKeySet() {
+                return new LinkedHashSet<>();
+            }
+        }
+
+        @Override
+        public Object compute() {
+            Table table = new Table();
+            table.put(1, 1);
+            return table.keySet() + " " + table.sequencedKeySet();
+        }
+    }
+
+    @Ends("refused: not-allowed")
+    public static final class HashMapThatWouldHideItsValues extends Scenario {
+        static final class Table extends HashMap<Integer, Integer> {
+            private static final long serialVersionUID = 1;
+
+            public SequencedCollection<Integer> sequencedValues() {
+                return new LinkedHashSet<>();
+            }
+        }
+
+        @Override
+        public Object compute() {
+            Table table = new Table();
+            table.put(1, 1);
+            return table.values() + " " + table.sequencedValues();
+        }
+    }
+
+    @Ends("refused: not-allowed")
+    public static final class HashMapThatWouldHideItsEntries extends Scenario {
+        static final class Table extends HashMap<Integer, Integer> {
+            private static final long serialVersionUID = 1;
+
+            public SequencedSet<Map.Entry<Integer, Integer>> sequencedEntrySet() {
+                return new LinkedHashSet<>();
+            }
+        }
+
+        @Override
+        public Object compute() {
+            Table table = new Table();
+            table.put(1, 1);
+            return table.entrySet() + " " + table.sequencedEntrySet();
+        }
+    }
+
+    @Ends("refused: not-allowed")
     public static final class DefaultThatALinkedSetOverrides extends Scenario {
         interface Ranked {
             default Object getFirst() {
@@ -72,6 +129,24 @@ final class Loopholes {
         @Override
         public Object compute() {
             return new Ranks().getFirst();
+        }
+    }
+
+    @Ends("refused: not-allowed")
+    public static final class DefaultThatIdemsOwnTableHides extends Scenario {
+        interface Archive {
+            default void deleteAll() {}
+        }
+
+        static final class Table extends HashMap<Integer, Integer> implements Archive {
+            private static final long serialVersionUID = 1;
+        }
+
+        @Override
+        public Object compute() {
+            Table table = new Table();
+            table.deleteAll();
+            return table;
         }
     }
 

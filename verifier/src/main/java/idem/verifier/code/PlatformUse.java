@@ -32,6 +32,8 @@ final class PlatformUse {
     private static final Set<String> CASE_LABEL_FACTORIES =
             Set.of("java/lang/Enum$EnumDesc.of", "java/lang/constant/ClassDesc.of");
     private static final Set<String> REWRITTEN_ONLY_WHEN_NAMED = Set.of("parallelStream", "getClass");
+    private static final Set<String> CALLED_BY_A_LINKED_TABLE =
+            Set.of("removeEldestEntry", "sequencedKeySet", "sequencedValues", "sequencedEntrySet");
 
     /** Is told of each instruction that may not run. */
     interface Judge {
@@ -108,6 +110,12 @@ final class PlatformUse {
                     creation,
                     member + " clashes with a method of the linked table that Idem puts in the place of a hash table",
                     "give the method another name, or extend LinkedHashMap or LinkedHashSet.");
+        } else if (member.isVirtual() && isHiddenByAReplacement(type, member)) {
+            judge.refuse(
+                    RefusalCode.NOT_ALLOWED,
+                    creation,
+                    member + " clashes with a method of the class that Idem puts in the place of the JDK's",
+                    "give the method another name, or override it in the class.");
         } else if (member.isVirtual() && (member.owner().access & Opcodes.ACC_INTERFACE) != 0) {
             // A program's interface can give a new name to any method that the class inherits from the JDK.
             Method inherited = hierarchy.select(type.name, member);
@@ -121,7 +129,7 @@ final class PlatformUse {
         }
     }
 
-    /** Such a table would call the one method unasked, and its own methods would win over an interface's. */
+    /** Such a table would call some methods unasked, and its own methods would win over an interface's. */
     private boolean isChangedByALinkedTable(ClassNode type, Method member) {
         MethodNode node = member.node();
         if (hierarchy.gainedMethods(type).stream()
@@ -130,8 +138,21 @@ final class PlatformUse {
             return false;
         }
         Method selected = hierarchy.select(type.name, member);
-        return node.name.equals("removeEldestEntry")
+        return CALLED_BY_A_LINKED_TABLE.contains(node.name)
                 || (selected != null && (selected.owner().access & Opcodes.ACC_INTERFACE) != 0);
+    }
+
+    /** A superclass's method is found before an interface's, even if it is private. */
+    private boolean isHiddenByAReplacement(ClassNode type, Method member) {
+        if ((member.owner().access & Opcodes.ACC_INTERFACE) == 0
+                || !member.equals(hierarchy.select(type.name, member))) {
+            return false;
+        }
+        return hierarchy.supertypes(type.name).stream()
+                .flatMap(ancestor -> Substitutes.replacementOf(ancestor.name).stream())
+                .flatMap(replacement ->
+                        hierarchy.declarations(replacement, member.node().name, member.node().desc).stream())
+                .anyMatch(declared -> (declared.owner().access & Opcodes.ACC_INTERFACE) == 0);
     }
 
     private void checkCall(Site site, MethodInsnNode call) {

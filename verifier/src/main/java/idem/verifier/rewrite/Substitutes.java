@@ -8,6 +8,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import org.objectweb.asm.Opcodes;
 import org.objectweb.asm.commons.GeneratorAdapter;
@@ -30,6 +31,11 @@ public final class Substitutes {
     /** {@return whether calls of some overload of the method are redirected} */
     public static boolean covers(Method method) {
         return TARGETS.containsKey(method.owner().name + "." + method.node().name);
+    }
+
+    /** {@return the class that takes the place of one of the JDK's, if any does} */
+    public static Optional<String> replacementOf(String name) {
+        return Optional.ofNullable(Calls.REPLACED_CLASSES.get(name));
     }
 
     /** Redirects the call if the table says so. */
