@@ -3,16 +3,23 @@ package idem.cli;
 import idem.cli.manifest.Manifest;
 import idem.cli.manifest.ManifestText;
 import java.io.IOException;
+import java.io.PrintWriter;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.LinkOption;
 import java.nio.file.Path;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
+import picocli.CommandLine.Spec;
 
 /** {@code --manifest FILE}. The folder of results holds nothing else, so by default the manifest goes beside it. */
 final class ManifestOption {
+    @Spec(Spec.Target.MIXEE)
+    @SuppressWarnings("NullAway.Init") // picocli sets it.
+    private CommandSpec command;
+
     @Option(
             names = "--manifest",
             paramLabel = "FILE",
@@ -84,13 +91,13 @@ final class ManifestOption {
         if (destination == null) {
             return;
         }
-        byte[] text = ManifestText.format(manifest.get()).getBytes(StandardCharsets.UTF_8);
+        String text = ManifestText.format(manifest.get());
         try {
             if (isPlainFile(destination)) {
-                WholeFiles.replace(destination, text);
+                WholeFiles.replace(destination, text.getBytes(StandardCharsets.UTF_8));
                 WholeFiles.syncFolder(destination.resolveSibling("."));
             } else {
-                Files.write(destination, text);
+                writeThrough(destination, text);
             }
         } catch (IOException e) {
             throw CommandException.runFailed("can't write " + destination + " (" + FileTrouble.reason(e) + ")");
@@ -108,6 +115,28 @@ final class ManifestOption {
             throw CommandException.badUsage("can't read the manifest " + file + " ("
                     + FileTrouble.reason(e)
                     + "); name it with --manifest, or fetch a cluster's with `idem results --manifest FILE`");
+        }
+    }
+
+    /** If a stream of the command's were opened anew, it would have two offsets, and what follows would overwrite the text. */
+    private void writeThrough(Path file, String text) throws IOException {
+        if (leadsTo(file, Path.of("/dev/stdout"))) {
+            print(command.commandLine().getOut(), text);
+        } else if (leadsTo(file, Path.of("/dev/stderr"))) {
+            print(command.commandLine().getErr(), text);
+        } else {
+            Files.write(file, text.getBytes(StandardCharsets.UTF_8));
+        }
+    }
+
+    private static boolean leadsTo(Path file, Path stream) throws IOException {
+        return Files.exists(file) && Files.exists(stream) && Files.isSameFile(file, stream);
+    }
+
+    private static void print(PrintWriter stream, String text) throws IOException {
+        stream.print(text);
+        if (stream.checkError()) {
+            throw new IOException("it is full or closed");
         }
     }
 
