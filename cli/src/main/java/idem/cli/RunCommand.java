@@ -80,7 +80,9 @@ final class RunCommand extends Subcommand {
     private static String wayBack(LocalCluster cluster) {
         Path folder = cluster.folder();
         return "the run and all that it has saved are kept in " + folder + ": start it with `idem cluster up --cluster "
-                + folder + "`, fetch them with `idem results --cluster " + folder + " --out DIR`, and then delete it";
+                + folder + "`, wait until `idem status --cluster " + folder
+                + "` shows that the run has ended, fetch its results with `idem results --cluster " + folder
+                + " --out DIR`, and then delete it";
     }
 
     private LocalCluster start(NodeOptions options) throws IOException, InterruptedException {

@@ -99,9 +99,15 @@ final class SubmittedRun {
     private void tryAgain(Downloads downloads, OutOption out) {
         Set<String> failed = downloads.awaitFailures();
         if (!failed.isEmpty()) {
-            client.results(id).stream()
-                    .filter(result -> failed.contains(result.name()))
-                    .forEach(result -> downloads.start(result, out));
+            client.await(
+                    id,
+                    identity,
+                    result -> {
+                        if (failed.contains(result.name())) {
+                            downloads.start(result, out);
+                        }
+                    },
+                    _ -> {});
         }
     }
 }

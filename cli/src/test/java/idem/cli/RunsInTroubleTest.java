@@ -7,6 +7,9 @@ import idem.cluster.client.ClusterClient;
 import idem.cluster.local.Folders;
 import idem.cluster.transport.ClusterConfig;
 import java.io.IOException;
+import java.io.PrintWriter;
+import java.io.StringWriter;
+import java.io.UncheckedIOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -55,6 +58,8 @@ class RunsInTroubleTest {
                 .matcher(run.join().err());
         assertThat(kept.find()).as(run.join().err()).isTrue();
         cluster = Path.of(kept.group(1));
+        assertThat(run.join().err())
+                .containsSubsequence("idem cluster up", "wait until `idem status", "idem results", "delete it");
         succeed("cluster", "up", "--heap", "256m", "--cores", 1);
         succeed("results", "--out", folder.resolve("again"));
         assertThat(folder.resolve("again/hello.txt")).content().startsWith("Hello");
@@ -123,6 +128,60 @@ class RunsInTroubleTest {
             }
             assertThat(routes.apply("/runs/1").body()).asString().contains(second);
         }
+    }
+
+    @Test
+    void aDownloadThatIsTriedAgainAfterARestoreTakesNoOtherRunsResult() throws IOException {
+        Path jar = folder.resolve("echo.jar");
+        Jars.pack(Path.of("target/test-classes"), "idem/samples/Echo", jar);
+        Path input = Files.createDirectory(folder.resolve("input"));
+        Files.writeString(input.resolve("rates.csv"), "40");
+        Path results = folder.resolve("out");
+        Path data = cluster.resolve("node-0/data");
+        succeed("cluster", "up", "--nodes", 1, "--heap", "256m", "--cores", 1);
+        succeed("cluster", "down");
+        Folders.copy(data, folder.resolve("backup"));
+        succeed("cluster", "up");
+
+        StringWriter said = new StringWriter();
+        PrintWriter err = new PrintWriter(said) {
+            @Override
+            public void println(String line) {
+                super.println(line);
+                try {
+                    if (line.endsWith("is run 1")) {
+                        Files.createDirectories(results.resolve("echo.txt/in-the-way"));
+                    } else if (line.contains("it will be tried again")) {
+                        restoreAndGiveTheNumberAgain();
+                    }
+                } catch (IOException e) {
+                    throw new UncheckedIOException(e);
+                }
+            }
+
+            private void restoreAndGiveTheNumberAgain() throws IOException {
+                try (ClusterClient client = ClusterClient.connect(ClusterConfig.load(cluster))) {
+                    client.await(1, _ -> {}, _ -> {});
+                }
+                succeed("cluster", "down");
+                Folders.delete(data);
+                Folders.copy(folder.resolve("backup"), data);
+                Files.delete(cluster.resolve("submitted"));
+                succeed("cluster", "up");
+                Files.writeString(input.resolve("rates.csv"), "41");
+                succeed("submit", jar, "--input", input);
+                Folders.delete(results.resolve("echo.txt"));
+            }
+        };
+        int exitCode = IdemCommand.execute(
+                new PrintWriter(new StringWriter()),
+                err,
+                Stream.of("submit", jar, "--input", input, "--out", results, "--cluster", cluster)
+                        .map(String::valueOf)
+                        .toArray(String[]::new));
+
+        assertThat(results.resolve("echo.txt")).as(said.toString()).doesNotExist();
+        assertThat(exitCode).isOne();
     }
 
     private static String receiptOf(Invocation submit) {
