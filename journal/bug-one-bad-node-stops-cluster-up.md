@@ -16,11 +16,11 @@ with 1. That holds too if the nodes don't all join in time.
 
 **Cost.** None.
 
-The script that showed the bug demands an answer from two nodes of three, so it can't pass. Its copy has these lines before it fetches:
+The script that showed the bug demands an answer from two nodes of three, so it can't pass. In its copy the port stays taken, and the
+result must still come from those two, which it does (exit 0). The copy has these lines before it fetches:
 
 ```diff
 +if any(socket.socket().connect_ex((f"{NET}.{i}", PORT)) for i in (1, 2)):
 +    end(1, "BUG: `cluster up` stops the two sound nodes because the third can't start")
-+other.close()
-+must("cluster", "up", "--cluster", "c")
++idem("cluster", "recover", "--cluster", "c")
 ```
