@@ -29,7 +29,7 @@ public sealed interface Reply {
     record Raft(byte[] body) implements Reply {}
 
     /** The report is null if the node has no readable copy of the seat. */
-    record Surveyed(@Nullable SeatReport report) implements Reply {}
+    record Surveyed(@Nullable SeatReport report, Mark mark) implements Reply {}
 
     record NodeSurveyed(NodeReport report) implements Reply {}
 
@@ -48,6 +48,9 @@ public sealed interface Reply {
 
     /** What comes of a {@link Request.Submit}. */
     sealed interface Admission extends Reply {}
+
+    /** The node's mark is of a history that a recovery has ended. It must set its seats aside, and join again. */
+    record Superseded() implements Reply {}
 
     record Submitted(long run) implements Admission {}
 
