@@ -15,6 +15,7 @@ import idem.engine.wire.RecordCodec;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -24,6 +25,8 @@ import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /**
@@ -39,23 +42,31 @@ public final class ResultIndex implements ResultNames {
     private static final DistinctLog ERRORS = new DistinctLog();
 
     private final RecordLog file;
+    private final Predicate<String> hasCopy;
     private final Map<String, IndexUpdate.Position> positions = new ConcurrentHashMap<>();
     private final Set<String> hashes = ConcurrentHashMap.newKeySet();
     private final Set<RunListing> labelled = ConcurrentHashMap.newKeySet();
 
-    /** What is certain of each run, by its identity. Unlike a position, it does not go back when the ledger has. */
-    private final Map<String, Certain> certain = new ConcurrentHashMap<>();
+    /** What is known of each run, by its identity. Unlike a position, it does not go back when the ledger has. */
+    private final Map<String, Knowledge> knowledge = new ConcurrentHashMap<>();
 
     private final AtomicLong lastRun = new AtomicLong();
     private volatile boolean unreadable;
     private final boolean incomplete;
 
-    private static final class Certain {
+    private static final class Knowledge {
         private final Set<String> results = new HashSet<>();
+        private final Map<String, String> unconfirmedHashes = new HashMap<>();
         private int resultsAtStop = Integer.MAX_VALUE;
 
         synchronized void add(RunListing listing) {
-            listing.confirmed().forEach(result -> results.add(result.name()));
+            for (SavedResult result : listing.confirmed()) {
+                results.add(result.name());
+                unconfirmedHashes.remove(result.name());
+            }
+            listing.unconfirmed().stream()
+                    .filter(result -> !results.contains(result.name()))
+                    .forEach(result -> unconfirmedHashes.put(result.name(), result.blob().sha256()));
             RunListing.Stop stop = listing.stop();
             if (stop != null && stop.isConfirmed()) {
                 resultsAtStop =
@@ -63,8 +74,15 @@ public final class ResultIndex implements ResultNames {
             }
         }
 
-        synchronized Extent extent() {
-            return new Extent(results.size(), results.size() >= resultsAtStop);
+        synchronized Extent extent(Predicate<String> hasCopy) {
+            boolean stopped = results.size() >= resultsAtStop;
+            return new Extent(
+                    results.size(),
+                    stopped,
+                    unconfirmedHashes.entrySet().stream()
+                            .filter(result -> !stopped && hasCopy.test(result.getValue()))
+                            .map(Map.Entry::getKey)
+                            .collect(Collectors.toSet()));
         }
     }
 
@@ -73,7 +91,12 @@ public final class ResultIndex implements ResultNames {
     }
 
     public ResultIndex(RecordLog file) {
+        this(file, _ -> true);
+    }
+
+    private ResultIndex(RecordLog file, Predicate<String> hasCopy) {
         this.file = file;
+        this.hasCopy = hasCopy;
         Reading reading = Reading.of(file);
         reading.updates().forEach(this::absorb);
         unreadable = reading.unreadable();
@@ -85,7 +108,7 @@ public final class ResultIndex implements ResultNames {
      * that it once named, so it goes on naming them all.
      */
     public static ResultIndex open(Path path, LastingFiles blobs) throws IOException {
-        ResultIndex index = new ResultIndex(path);
+        ResultIndex index = new ResultIndex(new RecordFile(path), blobs::mayHave);
         if (index.incomplete) {
             Set<String> found = blobs.hashes();
             if (!found.isEmpty() && index.isEmpty() && !index.unreadable) {
@@ -172,7 +195,7 @@ public final class ResultIndex implements ResultNames {
             unreadable = reading.unreadable();
         }
         Map<String, Extent> known = new TreeMap<>();
-        certain.forEach((identity, run) -> known.put(identity, run.extent()));
+        knowledge.forEach((identity, run) -> known.put(identity, run.extent(hasCopy)));
         return new Request.UpdateIndex(node, positions(), known, !unreadable);
     }
 
@@ -213,7 +236,7 @@ public final class ResultIndex implements ResultNames {
         lastRun.accumulateAndGet(listing.number(), Math::max);
         if (!listing.identity().equals(NO_RUN)) {
             listing.blobs().forEach(blob -> hashes.add(blob.sha256()));
-            certain.computeIfAbsent(listing.identity(), _ -> new Certain()).add(listing);
+            knowledge.computeIfAbsent(listing.identity(), _ -> new Knowledge()).add(listing);
         }
     }
 

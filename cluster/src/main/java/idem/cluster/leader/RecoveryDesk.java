@@ -89,7 +89,7 @@ final class RecoveryDesk {
             Map<String, Extent> ahead = new HashMap<>(request.known());
             ledger.runs()
                     .forEach(run -> ahead.computeIfPresent(
-                            run.identity(), (_, known) -> known.exceeds(run.extent()) ? known : null));
+                            run.identity(), (_, known) -> known.exceeds(run) ? known : null));
             reportsByNode.put(request.node(), new Report(ahead, request.whole()));
             return new Reply.IndexUpdates(IndexUpdate.between(request.held(), ledger));
         });
@@ -103,7 +103,7 @@ final class RecoveryDesk {
                         Stream.ofNullable(reportsByNode.getOrDefault(node.node(), reportsByNode.get(node.former()))))
                 .flatMap(report -> report.ahead().entrySet().stream())
                 .filter(known -> ledger.runWithIdentity(known.getKey())
-                        .map(run -> known.getValue().exceeds(run.extent()))
+                        .map(run -> known.getValue().exceeds(run))
                         .orElse(true))
                 .map(Map.Entry::getKey)
                 .distinct()

@@ -58,10 +58,6 @@ public record RunRecord(
                 doubtful.getOrDefault(true, List.of()));
     }
 
-    public Extent extent() {
-        return new Extent(state.results().size() - unconfirmed.size(), !isRunning() && !cutShort);
-    }
-
     RunRecord with(RunState next) {
         return new RunRecord(id, identity, origin, next, cutShort, unconfirmed);
     }

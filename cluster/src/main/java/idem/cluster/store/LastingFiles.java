@@ -21,6 +21,11 @@ public record LastingFiles(Path folder) {
         }
     }
 
+    /** Says yes even if the copy is corrupt, or if the disk won't tell. */
+    public boolean mayHave(String sha256) {
+        return !Files.notExists(copies().resolve(sha256));
+    }
+
     /** Returns nothing if the copy is missing, unreadable or corrupt. */
     public Optional<byte[]> read(String sha256) {
         try {

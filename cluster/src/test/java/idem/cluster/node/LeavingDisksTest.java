@@ -35,6 +35,9 @@ import org.junit.jupiter.api.parallel.ExecutionMode;
 /** What is on a disk that leaves must have been read back from those that stay. */
 @Execution(ExecutionMode.CONCURRENT)
 class LeavingDisksTest {
+    private static final byte[] CONTENT = {4};
+    private static final SavedResult ONLY = new SavedResult("only", new BlobRef(Sha256.of(CONTENT), 1, List.of()));
+
     @TempDir
     Path root;
 
@@ -133,6 +136,28 @@ class LeavingDisksTest {
     }
 
     @Test
+    void aDiskWithAResultOfTheLastSecondStaysUntilThatHasBeenRecovered() throws Exception {
+        try (var cluster = new InProcessCluster(root, 1)) {
+            var cutShort = new Request.Restore(new RunListing(1, "cut", null, null, List.of(), List.of()));
+            InProcessCluster.await(() -> cluster.ask(cutShort) instanceof Reply.Done);
+            var neverStored = new SavedResult("never", new BlobRef(Sha256.of(new byte[0]), 0, List.of()));
+            Address returned = diskWithTheOnlyCopy(
+                    cluster, new RunListing(1, "cut", null, null, List.of(), List.of(ONLY, neverStored)));
+            cluster.start(List.of(returned));
+            cluster.awaitSettled(2);
+
+            cluster.client.drain(returned, true);
+            awaitObstacle(cluster, returned, "idem cluster recover");
+            try (Recovery recovery = Recovery.survey(cluster.config, List.of())) {
+                recovery.carryOut(0);
+            }
+            cluster.client.awaitDrained(returned);
+
+            assertThat(copyOf(ONLY, cluster, cluster.addresses().getFirst())).hasBinaryContent(CONTENT);
+        }
+    }
+
+    @Test
     void aProgramThatIsOnlyOnNodesThatHaveLeftIsNotAccepted() throws IOException {
         try (var cluster = new InProcessCluster(root, 3)) {
             cluster.start(List.of(cluster.newAddress(), cluster.newAddress()));
@@ -166,6 +191,23 @@ class LeavingDisksTest {
 
     static Path copyOf(SavedResult result, InProcessCluster cluster, Address node) {
         return cluster.data(node).resolve("blobs/copies").resolve(result.blob().sha256());
+    }
+
+    private static Address diskWithTheOnlyCopy(InProcessCluster cluster, RunListing known) throws IOException {
+        Address node = cluster.newAddress();
+        Node.format(cluster.config, node, cluster.data(node));
+        Files.createDirectories(copyOf(ONLY, cluster, node).getParent());
+        Files.write(copyOf(ONLY, cluster, node), CONTENT);
+        new ResultIndex(cluster.data(node).resolve("index")).keep(List.of(known));
+        return node;
+    }
+
+    private static void awaitObstacle(InProcessCluster cluster, Address leaving, String words) {
+        InProcessCluster.await(() -> {
+            Reply reply = cluster.ask(new Request.Drained(leaving));
+            assertThat(reply).isNotEqualTo(new Reply.Done());
+            return reply instanceof Reply.NotYet(String why) && why.contains(words);
+        });
     }
 
     private static Reply answer(InProcessCluster cluster, Request request) {
