@@ -1,10 +1,13 @@
 package idem.cluster.leader;
 
+import idem.cluster.ledger.Account;
+import idem.cluster.ledger.Entry;
 import idem.cluster.ledger.Ledger;
 import idem.cluster.ledger.NodeRecord;
 import idem.cluster.ledger.Roster;
 import idem.cluster.store.Holders;
 import idem.cluster.time.Timeouts;
+import idem.cluster.transport.Era;
 import idem.engine.ports.BlobRef;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -37,6 +40,7 @@ final class DrainAudit {
     private final Custody custody;
     private final RecoveryDesk recovery;
     private final Map<Integer, Survey> surveysByDisk = new HashMap<>();
+    private final Set<Integer> accounting = new HashSet<>();
     private Round round = new Round();
 
     /** What has been found out since the audit began, all by the numbers of processes, since a disk may come back old. */
@@ -63,7 +67,39 @@ final class DrainAudit {
         List<NodeRecord> nodes = term.ledger().roster().disks();
         if (disk < nodes.size()) {
             round.readBack.getOrDefault(nodes.get(disk).node(), new HashSet<>()).retainAll(held);
+            account(nodes.get(disk), held);
         }
+    }
+
+    /** Records what a later leader must know if the disk is to be removed while it is down. */
+    private void account(NodeRecord node, Set<String> held) {
+        Ledger ledger = term.ledger();
+        Account found = recovery.accountOf(node, ledger);
+        boolean news =
+                switch (found) {
+                    case OPEN -> false;
+                    case AHEAD -> node.account() != Account.AHEAD;
+                    case SETTLED -> isInDoubt(node, ledger) && isOnRecord(node, held, ledger);
+                };
+        if (news && accounting.add(node.node())) {
+            var _ = term.commit(new Entry.Accounted(node.node(), found))
+                    .whenCompleteAsync((_, _) -> accounting.remove(node.node()), term.loop());
+        }
+    }
+
+    /** A recovery's roster starts empty, so any disk that joins it may bring results of which it knows nothing. */
+    private static boolean isInDoubt(NodeRecord node, Ledger ledger) {
+        return node.account() == Account.AHEAD
+                || (node.account() == Account.OPEN && !ledger.era().equals(Era.FIRST));
+    }
+
+    /** Repair does not record a further holder of a blob that has enough. */
+    private static boolean isOnRecord(NodeRecord node, Set<String> held, Ledger ledger) {
+        Roster roster = ledger.roster();
+        int needed = copiesNeeded(roster);
+        return ledger.lastingBlobs().stream()
+                .filter(blob -> held.contains(blob.sha256()) && !blob.holders().contains(node.disk()))
+                .allMatch(blob -> roster.machines(other -> other.stays() && blob.holders().contains(other.disk())) >= needed);
     }
 
     /** Hears of a command to drain a node. One that only carries on with an unfinished drain keeps what that has found. */
@@ -89,6 +125,11 @@ final class DrainAudit {
         long sinceNs = round.firstAskedNs.computeIfAbsent(node.node(), _ -> nowNs);
         Optional<String> obstacle = recovery.obstacle(node, ledger).or(() -> shortage(node, ledger, sinceNs));
         round.passed = obstacle.isEmpty();
+        Survey survey = surveysByDisk.get(node.disk());
+        if (round.passed && survey != null) {
+            // The node may be stopped before its next survey.
+            account(node, survey.held());
+        }
         return obstacle;
     }
 
@@ -98,7 +139,10 @@ final class DrainAudit {
             return Optional.of("what it has just stored is still being recorded");
         }
         if (!node.isLive()) {
-            return shortage(ledger, blob -> blob.holders().contains(node.disk()));
+            return isInDoubt(node, ledger)
+                    ? Optional.of("it is down, and its disk may hold results that the cluster has no record of;"
+                            + " start it again, or give those up with `idem cluster remove --lost`")
+                    : shortage(ledger, blob -> blob.holders().contains(node.disk()));
         }
         Survey survey = surveysByDisk.get(node.disk());
         return survey == null || survey.begunNs() - sinceNs < 0

@@ -1,5 +1,6 @@
 package idem.cluster.leader;
 
+import idem.cluster.ledger.Account;
 import idem.cluster.ledger.Entry;
 import idem.cluster.ledger.Extent;
 import idem.cluster.ledger.IndexUpdate;
@@ -111,6 +112,15 @@ final class RecoveryDesk {
                 .toList();
     }
 
+    /** Says how a disk's index compares with the ledger, as far as this leader has heard. */
+    Account accountOf(NodeRecord node, Ledger ledger) {
+        if (!forgottenOn(ledger, node::equals).isEmpty()) {
+            return Account.AHEAD;
+        }
+        Report report = reportsByNode.get(node.node());
+        return report != null && report.whole() ? Account.SETTLED : Account.OPEN;
+    }
+
     /** Says why a node that is leaving may hold results that the ledger does not name, if it may. */
     Optional<String> obstacle(NodeRecord leaving, Ledger ledger) {
         Report report = reportsByNode.get(leaving.node());
@@ -119,7 +129,7 @@ final class RecoveryDesk {
         }
         if (leaving.isLive() && report != null && !report.whole()) {
             return Optional.of(
-                    "its index can't be read, so it may hold results that the cluster has forgotten; if that lasts, stop it, remove it, and keep its folder");
+                    "its index can't be read, so it may hold results that the cluster has forgotten; if that lasts, stop it, remove it with --lost, and keep its folder");
         }
         return forgottenOn(ledger, node -> node.isLive() || node.disk() == leaving.disk()).stream()
                 .findFirst()

@@ -51,4 +51,7 @@ public sealed interface Entry {
      * @param whole the hash of the encoded entry
      */
     record Piece(long term, String whole, int index, int count, byte[] bytes) implements Entry {}
+
+    /** Sets {@link NodeRecord#account}, unless another process has joined with the disk since. */
+    record Accounted(int node, Account account) implements Entry {}
 }

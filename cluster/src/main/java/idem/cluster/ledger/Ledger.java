@@ -45,6 +45,7 @@ public record Ledger(
             case Entry.Drain drain -> with(roster.drain(drain.disk(), drain.draining(), next));
             case Entry.Remove remove -> with(roster.remove(remove.disk(), next));
             case Entry.Forfeit forfeit -> with(roster.forfeit(forfeit.disk(), forfeit.inARow(), next));
+            case Entry.Accounted found -> with(roster.account(found.node(), found.account(), next));
             case Entry.TermBegun term -> with(roster.with(roster.lineage().begin(term.draw(), next)));
             case Entry.TwoHistories met -> with(roster.with(roster.lineage().fork(met.node())));
             case Entry.Unanswered silent -> with(roster.missing(silent.nodes()));

@@ -9,6 +9,7 @@ import idem.cluster.transport.Address;
  * @param node the number of that process, which no other ever has
  * @param former the number of the process before it, or its own if there was none
  * @param forfeits how many new seats in a row it has taken and then lost, each at the cost of a leader's term
+ * @param account is kept here because the node may stop, and the leader change, before the disk is removed
  * @param changedAt the ledger's version when this record was written, by which nodes are sent only what they lack
  */
 public record NodeRecord(
@@ -19,6 +20,7 @@ public record NodeRecord(
         Standing standing,
         boolean draining,
         int forfeits,
+        Account account,
         long changedAt) {
     public Address address() {
         return who.address();
@@ -38,11 +40,15 @@ public record NodeRecord(
     }
 
     NodeRecord with(Standing nextStanding, boolean nextDraining, long version) {
-        return new NodeRecord(disk, node, former, who, nextStanding, nextDraining, forfeits, version);
+        return new NodeRecord(disk, node, former, who, nextStanding, nextDraining, forfeits, account, version);
     }
 
     NodeRecord withForfeits(int inARow, long version) {
-        return new NodeRecord(disk, node, former, who, standing, draining, inARow, version);
+        return new NodeRecord(disk, node, former, who, standing, draining, inARow, account, version);
+    }
+
+    NodeRecord with(Account next, long version) {
+        return new NodeRecord(disk, node, former, who, standing, draining, forfeits, next, version);
     }
 
     @Override

@@ -56,7 +56,7 @@ public record Roster(long history, Lineage lineage, int lives, List<NodeRecord> 
                 disk -> disk.with(Standing.REPLACED, disk.draining(), version));
         List<NodeRecord> next = new ArrayList<>(cleared.disks);
         if (old == null) {
-            next.add(new NodeRecord(disks.size(), lives, lives, who, Standing.LIVE, false, 0, version));
+            next.add(new NodeRecord(disks.size(), lives, lives, who, Standing.LIVE, false, 0, Account.OPEN, version));
         } else {
             next.set(
                     old.disk(),
@@ -68,6 +68,7 @@ public record Roster(long history, Lineage lineage, int lives, List<NodeRecord> 
                             Standing.LIVE,
                             old.draining(),
                             old.forfeits(),
+ old.account() == Account.AHEAD ? Account.AHEAD : Account.OPEN,
                             version));
         }
         return new Roster(lives == 0 ? who.life() : history, lineage, lives + 1, next, missed);
@@ -103,6 +104,10 @@ public record Roster(long history, Lineage lineage, int lives, List<NodeRecord> 
 
     Roster forfeit(int number, int inARow, long version) {
         return change(disk -> disk.disk() == number, disk -> disk.withForfeits(inARow, version));
+    }
+
+    Roster account(int node, Account account, long version) {
+        return change(disk -> disk.node() == node, disk -> disk.with(account, version));
     }
 
     private Roster change(Predicate<NodeRecord> which, UnaryOperator<NodeRecord> how) {

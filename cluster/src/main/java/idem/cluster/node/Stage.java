@@ -1,5 +1,6 @@
 package idem.cluster.node;
 
+import idem.cluster.ledger.Account;
 import idem.cluster.ledger.Applicant;
 import idem.cluster.ledger.NodeRecord;
 import idem.cluster.ledger.Standing;
@@ -39,7 +40,7 @@ final class Stage implements AutoCloseable {
                 transports.add(transport);
                 int node = transports.size();
                 var who = new Applicant(transport.self().life(), "", address, "", 1);
-                records.add(new NodeRecord(node, node, node, who, Standing.LIVE, false, 0, 1));
+                records.add(new NodeRecord(node, node, node, who, Standing.LIVE, false, 0, Account.OPEN, 1));
                 members.add(new Member(node, node, node, 1, false, false));
             }
         } catch (IOException | RuntimeException e) {

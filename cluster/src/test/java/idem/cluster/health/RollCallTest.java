@@ -2,6 +2,7 @@ package idem.cluster.health;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import idem.cluster.ledger.Account;
 import idem.cluster.ledger.Applicant;
 import idem.cluster.ledger.NodeRecord;
 import idem.cluster.ledger.Standing;
@@ -20,7 +21,7 @@ class RollCallTest {
                     new Applicant(node, "", Address.loopback(1000 + node), "", 1),
                     Standing.LIVE,
                     false,
-                    0,
+                    0, Account.OPEN,
                     0))
             .toList();
 

@@ -2,6 +2,7 @@ package idem.cluster.membership;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import idem.cluster.ledger.Account;
 import idem.cluster.ledger.Applicant;
 import idem.cluster.ledger.NodeRecord;
 import idem.cluster.ledger.Standing;
@@ -34,6 +35,6 @@ class PlacesTest {
 
     private static NodeRecord disk(int number, int host, Standing standing) {
         Applicant who = new Applicant(number, "folder" + number, new Address("host" + host, 7000), "host" + host, 1);
-        return new NodeRecord(number, number, number, who, standing, false, 0, number);
+        return new NodeRecord(number, number, number, who, standing, false, 0, Account.OPEN, number);
     }
 }

@@ -3,11 +3,15 @@ package idem.cluster.node;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import idem.cluster.index.ResultIndex;
+import idem.cluster.ledger.Account;
+import idem.cluster.ledger.Applicant;
 import idem.cluster.ledger.NodeRecord;
 import idem.cluster.ledger.Origin;
 import idem.cluster.ledger.RunListing;
+import idem.cluster.local.Folders;
 import idem.cluster.membership.Directory;
 import idem.cluster.protocol.ClusterStatus;
+import idem.cluster.protocol.Mark;
 import idem.cluster.protocol.Reply;
 import idem.cluster.protocol.Request;
 import idem.cluster.recovery.Recovery;
@@ -154,6 +158,52 @@ class LeavingDisksTest {
             cluster.client.awaitDrained(returned);
 
             assertThat(copyOf(ONLY, cluster, cluster.addresses().getFirst())).hasBinaryContent(CONTENT);
+        }
+    }
+
+    @Test
+    void aStoppedDiskWithAForgottenRunStaysThoughTheLeaderHasChanged() throws IOException {
+        try (var cluster = new InProcessCluster(root, 1)) {
+            List<Address> leader = List.copyOf(cluster.addresses());
+            Address returned =
+                    diskWithTheOnlyCopy(cluster, new RunListing(1, "forgotten", null, null, List.of(ONLY), List.of()));
+            cluster.start(List.of(returned));
+            cluster.awaitStatus(status -> status.live().stream().anyMatch(node -> node.account() == Account.AHEAD));
+
+            cluster.kill(List.of(returned));
+            cluster.kill(leader);
+            cluster.start(leader);
+            cluster.awaitStatus(status -> status.live().size() == 1);
+            cluster.client.drain(returned, true);
+
+            awaitObstacle(cluster, returned, "--lost");
+        }
+    }
+
+    @Test
+    void afterARecoveryAStoppedDiskLeavesOnlyIfItsCopiesWereSeen() throws Exception {
+        try (var cluster = new InProcessCluster(root, 1)) {
+            cluster.kill(cluster.addresses());
+            Folders.delete(cluster.data(cluster.addresses().getFirst()).resolve("control"));
+            cluster.start(cluster.addresses());
+            try (Recovery recovery = Recovery.survey(cluster.config, List.of())) {
+                recovery.carryOut(0);
+            }
+            Address seen = cluster.newAddress();
+            cluster.start(List.of(seen));
+            cluster.awaitStatus(status -> status.live().size() == 2
+                    && status.live().stream().allMatch(node -> node.account() == Account.SETTLED));
+            cluster.kill(List.of(seen));
+            Address unseen = cluster.newAddress();
+            var joinAndStop = new Request.Join(new Applicant(1, "unseen", unseen, "unseen", 1), 0, Mark.NONE);
+            InProcessCluster.await(() -> cluster.ask(joinAndStop) instanceof Reply.Joined);
+            cluster.awaitStatus(status -> status.live().size() == 1);
+
+            cluster.client.drain(seen, true);
+            cluster.client.drain(unseen, true);
+
+            cluster.client.awaitDrained(seen);
+            awaitObstacle(cluster, unseen, "--lost");
         }
     }
 
