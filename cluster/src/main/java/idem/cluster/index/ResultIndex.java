@@ -124,11 +124,11 @@ public final class ResultIndex implements ResultNames {
         return read(path, _ -> {});
     }
 
-    /** Does the same, and says so if some of it gave an error. */
-    public static Stream<RunListing> read(Path path, Consumer<String> onUnreadable) {
+    /** Does the same, and says so if some of it is damaged or gave an error. */
+    public static Stream<RunListing> read(Path path, Consumer<String> onLoss) {
         Reading reading = Reading.of(new RecordFile(path));
-        if (reading.unreadable()) {
-            onUnreadable.accept(path.toString());
+        if (!reading.isWhole()) {
+            onLoss.accept(path.toString());
         }
         return reading.updates().stream()
                 .map(IndexUpdate::listing)

@@ -14,6 +14,7 @@ import idem.engine.run.SavedResult;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -56,6 +57,22 @@ class ResultIndexTest {
         assertThat(ResultIndex.read(file).map(part -> part.confirmed().size())).containsExactly(1000, 1000, 500);
         assertThat(IndexUpdate.between(new ResultIndex(file).positions(), ledgerWith(2500)))
                 .isEmpty();
+    }
+
+    @Test
+    void aReaderIsToldOfDamage() throws IOException {
+        Path file = folder.resolve("index");
+        catchUp(new ResultIndex(file), ledgerWith(2500));
+        List<String> told = new ArrayList<>();
+        assertThat(ResultIndex.read(file, told::add)).hasSize(3);
+        assertThat(told).isEmpty();
+
+        byte[] bytes = Files.readAllBytes(file);
+        Arrays.fill(bytes, 0, 100, (byte) 0);
+        Files.write(file, bytes);
+
+        assertThat(ResultIndex.read(file, told::add)).hasSize(2);
+        assertThat(told).containsExactly(file.toString());
     }
 
     private static void catchUp(ResultIndex index, Ledger ledger) throws IOException {
