@@ -20,7 +20,8 @@ is left to run.
 **Cost.** An index keeps its results' names in memory, and its requests are a few bytes a run longer. New messages.
 
 **The script.** The review's script waits for the restored cluster to serve, which it no longer does once it has met a disk that is ahead.
-A copy waits for that halt instead:
+A copy waits for that halt instead. The halt forces a new group, so that copy no longer reaches the fix in `completedBy`, which only
+`TrueRecoveryTest` covers.
 
 ```diff
 28c28

@@ -66,7 +66,8 @@ public final class ResultIndex implements ResultNames {
             }
             listing.unconfirmed().stream()
                     .filter(result -> !results.contains(result.name()))
-                    .forEach(result -> unconfirmedHashes.put(result.name(), result.blob().sha256()));
+                    .forEach(result ->
+                            unconfirmedHashes.put(result.name(), result.blob().sha256()));
             RunListing.Stop stop = listing.stop();
             if (stop != null && stop.isConfirmed()) {
                 resultsAtStop =

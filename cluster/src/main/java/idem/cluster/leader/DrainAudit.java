@@ -75,12 +75,11 @@ final class DrainAudit {
     private void account(NodeRecord node, Set<String> held) {
         Ledger ledger = term.ledger();
         Account found = recovery.accountOf(node, ledger);
-        boolean news =
-                switch (found) {
-                    case OPEN -> false;
-                    case AHEAD -> node.account() != Account.AHEAD;
-                    case SETTLED -> isInDoubt(node, ledger) && isOnRecord(node, held, ledger);
-                };
+        boolean news = switch (found) {
+            case OPEN -> false;
+            case AHEAD -> node.account() != Account.AHEAD;
+            case SETTLED -> isInDoubt(node, ledger) && isOnRecord(node, held, ledger);
+        };
         if (news && accounting.add(node.node())) {
             var _ = term.commit(new Entry.Accounted(node.node(), found))
                     .whenCompleteAsync((_, _) -> accounting.remove(node.node()), term.loop());
@@ -99,7 +98,8 @@ final class DrainAudit {
         int needed = copiesNeeded(roster);
         return ledger.lastingBlobs().stream()
                 .filter(blob -> held.contains(blob.sha256()) && !blob.holders().contains(node.disk()))
-                .allMatch(blob -> roster.machines(other -> other.stays() && blob.holders().contains(other.disk())) >= needed);
+                .allMatch(blob ->
+                        roster.machines(other -> other.stays() && blob.holders().contains(other.disk())) >= needed);
     }
 
     /** Hears of a command to drain a node. One that only carries on with an unfinished drain keeps what that has found. */

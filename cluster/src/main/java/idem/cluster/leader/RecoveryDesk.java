@@ -89,8 +89,8 @@ final class RecoveryDesk {
         return term.loop().offload(() -> {
             Map<String, Extent> ahead = new HashMap<>(request.known());
             ledger.runs()
-                    .forEach(run -> ahead.computeIfPresent(
-                            run.identity(), (_, known) -> known.exceeds(run) ? known : null));
+                    .forEach(run ->
+                            ahead.computeIfPresent(run.identity(), (_, known) -> known.exceeds(run) ? known : null));
             reportsByNode.put(request.node(), new Report(ahead, request.whole()));
             return new Reply.IndexUpdates(IndexUpdate.between(request.held(), ledger));
         });

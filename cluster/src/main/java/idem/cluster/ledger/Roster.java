@@ -68,7 +68,7 @@ public record Roster(long history, Lineage lineage, int lives, List<NodeRecord> 
                             Standing.LIVE,
                             old.draining(),
                             old.forfeits(),
- old.account() == Account.AHEAD ? Account.AHEAD : Account.OPEN,
+                            old.account() == Account.AHEAD ? Account.AHEAD : Account.OPEN,
                             version));
         }
         return new Roster(lives == 0 ? who.life() : history, lineage, lives + 1, next, missed);

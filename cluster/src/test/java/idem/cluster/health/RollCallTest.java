@@ -21,7 +21,8 @@ class RollCallTest {
                     new Applicant(node, "", Address.loopback(1000 + node), "", 1),
                     Standing.LIVE,
                     false,
-                    0, Account.OPEN,
+                    0,
+                    Account.OPEN,
                     0))
             .toList();
 

@@ -163,17 +163,17 @@ class LeavingDisksTest {
 
     @Test
     void aStoppedDiskWithAForgottenRunStaysThoughTheLeaderHasChanged() throws IOException {
-        try (var cluster = new InProcessCluster(root, 1)) {
-            List<Address> leader = List.copyOf(cluster.addresses());
+        try (var cluster = new InProcessCluster(root, 5)) {
+            List<Address> voters = cluster.addresses();
             Address returned =
                     diskWithTheOnlyCopy(cluster, new RunListing(1, "forgotten", null, null, List.of(ONLY), List.of()));
             cluster.start(List.of(returned));
             cluster.awaitStatus(status -> status.live().stream().anyMatch(node -> node.account() == Account.AHEAD));
 
             cluster.kill(List.of(returned));
-            cluster.kill(leader);
-            cluster.start(leader);
-            cluster.awaitStatus(status -> status.live().size() == 1);
+            cluster.kill(voters);
+            cluster.start(voters);
+            cluster.awaitSettled(5);
             cluster.client.drain(returned, true);
 
             awaitObstacle(cluster, returned, "--lost");
@@ -182,22 +182,25 @@ class LeavingDisksTest {
 
     @Test
     void afterARecoveryAStoppedDiskLeavesOnlyIfItsCopiesWereSeen() throws Exception {
-        try (var cluster = new InProcessCluster(root, 1)) {
+        try (var cluster = new InProcessCluster(root, 5)) {
             cluster.kill(cluster.addresses());
-            Folders.delete(cluster.data(cluster.addresses().getFirst()).resolve("control"));
+            for (Address node : cluster.addresses()) {
+                Folders.delete(cluster.data(node).resolve("control"));
+            }
             cluster.start(cluster.addresses());
             try (Recovery recovery = Recovery.survey(cluster.config, List.of())) {
                 recovery.carryOut(0);
             }
+            cluster.awaitSettled(5);
             Address seen = cluster.newAddress();
             cluster.start(List.of(seen));
-            cluster.awaitStatus(status -> status.live().size() == 2
+            cluster.awaitStatus(status -> status.live().size() == 6
                     && status.live().stream().allMatch(node -> node.account() == Account.SETTLED));
             cluster.kill(List.of(seen));
             Address unseen = cluster.newAddress();
             var joinAndStop = new Request.Join(new Applicant(1, "unseen", unseen, "unseen", 1), 0, Mark.NONE);
             InProcessCluster.await(() -> cluster.ask(joinAndStop) instanceof Reply.Joined);
-            cluster.awaitStatus(status -> status.live().size() == 1);
+            cluster.awaitSettled(5);
 
             cluster.client.drain(seen, true);
             cluster.client.drain(unseen, true);
