@@ -4,11 +4,15 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import idem.cluster.index.ResultIndex;
+import idem.cluster.ledger.Account;
+import idem.cluster.ledger.Applicant;
 import idem.cluster.ledger.NodeRecord;
 import idem.cluster.ledger.Origin;
 import idem.cluster.ledger.RunListing;
+import idem.cluster.local.Folders;
 import idem.cluster.membership.Directory;
 import idem.cluster.protocol.ClusterStatus;
+import idem.cluster.protocol.Mark;
 import idem.cluster.protocol.Reply;
 import idem.cluster.protocol.Request;
 import idem.cluster.recovery.Recovery;
@@ -36,6 +40,9 @@ import org.junit.jupiter.api.parallel.ExecutionMode;
 /** What is on a disk that leaves must have been read back from those that stay. */
 @Execution(ExecutionMode.CONCURRENT)
 class LeavingDisksTest {
+    private static final byte[] CONTENT = {4};
+    private static final SavedResult ONLY = new SavedResult("only", new BlobRef(Sha256.of(CONTENT), 1, List.of()));
+
     @TempDir
     Path root;
 
@@ -134,6 +141,77 @@ class LeavingDisksTest {
     }
 
     @Test
+    void aDiskWithAResultOfTheLastSecondStaysUntilThatHasBeenRecovered() throws Exception {
+        try (var cluster = new InProcessCluster(root, 1)) {
+            var cutShort = new Request.Restore(new RunListing(1, "cut", null, null, List.of(), List.of()));
+            InProcessCluster.await(() -> cluster.ask(cutShort) instanceof Reply.Done);
+            var neverStored = new SavedResult("never", new BlobRef(Sha256.of(new byte[0]), 0, List.of()));
+            Address returned = diskWithTheOnlyCopy(
+                    cluster, new RunListing(1, "cut", null, null, List.of(), List.of(ONLY, neverStored)));
+            cluster.start(List.of(returned));
+            cluster.awaitSettled(2);
+
+            cluster.client.drain(returned, true);
+            awaitObstacle(cluster, returned, "idem cluster recover");
+            try (Recovery recovery = Recovery.survey(cluster.config, List.of())) {
+                recovery.carryOut(0);
+            }
+            cluster.client.awaitDrained(returned);
+
+            assertThat(copyOf(ONLY, cluster, cluster.addresses().getFirst())).hasBinaryContent(CONTENT);
+        }
+    }
+
+    @Test
+    void aStoppedDiskWithAForgottenRunStaysThoughTheLeaderHasChanged() throws IOException {
+        try (var cluster = new InProcessCluster(root, 5)) {
+            List<Address> voters = cluster.addresses();
+            Address returned =
+                    diskWithTheOnlyCopy(cluster, new RunListing(1, "forgotten", null, null, List.of(ONLY), List.of()));
+            cluster.start(List.of(returned));
+            cluster.awaitStatus(status -> status.live().stream().anyMatch(node -> node.account() == Account.AHEAD));
+
+            cluster.kill(List.of(returned));
+            cluster.kill(voters);
+            cluster.start(voters);
+            cluster.awaitSettled(5);
+            cluster.client.drain(returned, true);
+
+            awaitObstacle(cluster, returned, "--lost");
+        }
+    }
+
+    @Test
+    void afterARecoveryAStoppedDiskLeavesOnlyIfItsCopiesWereSeen() throws Exception {
+        try (var cluster = new InProcessCluster(root, 5)) {
+            cluster.kill(cluster.addresses());
+            for (Address node : cluster.addresses()) {
+                Folders.delete(cluster.data(node).resolve("control"));
+            }
+            cluster.start(cluster.addresses());
+            try (Recovery recovery = Recovery.survey(cluster.config, List.of())) {
+                recovery.carryOut(0);
+            }
+            cluster.awaitSettled(5);
+            Address seen = cluster.newAddress();
+            cluster.start(List.of(seen));
+            cluster.awaitStatus(status -> status.live().size() == 6
+                    && status.live().stream().allMatch(node -> node.account() == Account.SETTLED));
+            cluster.kill(List.of(seen));
+            Address unseen = cluster.newAddress();
+            var joinAndStop = new Request.Join(new Applicant(1, "unseen", unseen, "unseen", 1), 0, Mark.NONE);
+            InProcessCluster.await(() -> cluster.ask(joinAndStop) instanceof Reply.Joined);
+            cluster.awaitSettled(5);
+
+            cluster.client.drain(seen, true);
+            cluster.client.drain(unseen, true);
+
+            cluster.client.awaitDrained(seen);
+            awaitObstacle(cluster, unseen, "--lost");
+        }
+    }
+
+    @Test
     void aProgramThatIsOnlyOnNodesThatHaveLeftIsNotAccepted() throws IOException {
         try (var cluster = new InProcessCluster(root, 3)) {
             cluster.start(List.of(cluster.newAddress(), cluster.newAddress()));
@@ -179,6 +257,23 @@ class LeavingDisksTest {
 
     static Path copyOf(SavedResult result, InProcessCluster cluster, Address node) {
         return cluster.data(node).resolve("blobs/copies").resolve(result.blob().sha256());
+    }
+
+    private static Address diskWithTheOnlyCopy(InProcessCluster cluster, RunListing known) throws IOException {
+        Address node = cluster.newAddress();
+        Node.format(cluster.config, node, cluster.data(node));
+        Files.createDirectories(copyOf(ONLY, cluster, node).getParent());
+        Files.write(copyOf(ONLY, cluster, node), CONTENT);
+        new ResultIndex(cluster.data(node).resolve("index")).keep(List.of(known));
+        return node;
+    }
+
+    private static void awaitObstacle(InProcessCluster cluster, Address leaving, String words) {
+        InProcessCluster.await(() -> {
+            Reply reply = cluster.ask(new Request.Drained(leaving));
+            assertThat(reply).isNotEqualTo(new Reply.Done());
+            return reply instanceof Reply.NotYet(String why) && why.contains(words);
+        });
     }
 
     private static Reply answer(InProcessCluster cluster, Request request) {
