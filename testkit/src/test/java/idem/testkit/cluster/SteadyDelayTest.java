@@ -3,8 +3,10 @@ package idem.testkit.cluster;
 import static idem.testkit.cluster.Scene.seconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import idem.bugs.OpenBug;
 import idem.cluster.transport.ClusterConfig;
 import idem.testkit.simulation.Conditions;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -22,6 +24,19 @@ class SteadyDelayTest {
         }
 
         assertThat(simulation.world.violations).isEmpty();
+    }
+
+    @Test
+    @OpenBug(name = "long-delay-keeps-the-cluster-unsettled", symptom = "it settled")
+    void aClusterFormsWithThreeSecondsEachWay() {
+        var simulation =
+                new ClusterSimulation(Periods.on(5, 3), Conditions.standard(5), ClusterConfig.USUAL_DIRECT_UP_TO, 1);
+        simulation.world.servers.forEach(server -> server.delayNs = seconds(3));
+
+        boolean settled = simulation.holdsWithin(seconds(1000), simulation::isSettled);
+
+        assertThat(simulation.world.violations).isEmpty();
+        assertThat(settled).as("it settled").isTrue();
     }
 
     @ParameterizedTest

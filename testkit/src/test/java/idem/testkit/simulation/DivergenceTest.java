@@ -7,6 +7,7 @@ import idem.api.Idem;
 import idem.api.Program;
 import idem.api.Publisher;
 import idem.api.Wiring;
+import idem.bugs.OpenBug;
 import idem.engine.run.RunState;
 import idem.engine.run.SavedResult;
 import java.util.List;
@@ -40,6 +41,13 @@ public class DivergenceTest {
     void aReplayThatGivesAResultAnotherNameFailsTheRun() throws Exception {
         String ending = PatchedIdem.run(List.of(SKEWED_NAMES), DivergenceTest.class, "replay");
         assertThat(ending).startsWith("FAILED").contains("that were saved");
+    }
+
+    @Test
+    @OpenBug(name = "replay-saves-a-renamed-result", symptom = "the saved results")
+    void aResultThatAReplayGivesAnotherNameIsNotSaved() throws Exception {
+        String ending = PatchedIdem.run(List.of(SKEWED_NAMES), DivergenceTest.class, "replay");
+        assertThat(ending.substring(0, ending.indexOf(']'))).as("the saved results").doesNotContain("own-firstx");
     }
 
     /** Kills the source's node once its number has been read, and from then on has the hooks skew it. */
