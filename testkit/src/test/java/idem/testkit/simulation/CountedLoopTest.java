@@ -19,8 +19,8 @@ class CountedLoopTest {
     @OpenBug(name = "one-counted-loop-is-never-paused", symptom = "between the two results")
     void aResultIsSavedWhileItRuns() {
         var settings = new HostSettings(1, 1 << 30, new Tuning(MS, 1, 1 << 20, false));
-        var script =
-                new Script(Workload.sized(Grinder.class), new Conditions(1, 1, settings, 20 * MS, MS, MS, MS, SECOND, 0, 0));
+        var script = new Script(
+                Workload.sized(Grinder.class), new Conditions(1, 1, settings, 20 * MS, MS, MS, MS, SECOND, 0, 0));
         script.runUntilSaved(1);
         long firstNs = script.cluster.timeline.nowNs();
 

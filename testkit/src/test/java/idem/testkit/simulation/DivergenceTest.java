@@ -47,7 +47,9 @@ public class DivergenceTest {
     @OpenBug(name = "replay-saves-a-renamed-result", symptom = "the saved results")
     void aResultThatAReplayGivesAnotherNameIsNotSaved() throws Exception {
         String ending = PatchedIdem.run(List.of(SKEWED_NAMES), DivergenceTest.class, "replay");
-        assertThat(ending.substring(0, ending.indexOf(']'))).as("the saved results").doesNotContain("own-firstx");
+        assertThat(ending.substring(0, ending.indexOf(']')))
+                .as("the saved results")
+                .doesNotContain("own-firstx");
     }
 
     /** Kills the source's node once its number has been read, and from then on has the hooks skew it. */
