@@ -152,7 +152,7 @@ class RecoverCommandTest {
     }
 
     @Test
-    @OpenBug(name = "original-disk-turned-away-by-its-backup", symptom = "copies of one")
+    @OpenBug(name = "original-disk-turned-away-by-its-backup", symptom = "copies of one", sometimes = true)
     void aDiskJoinsBesideItsOwnOlderBackup() throws Exception {
         try (NodeRunner original = startOn(runTheBackupInPlaceOfTheOriginal())) {
             assertThat(original.refusal()
