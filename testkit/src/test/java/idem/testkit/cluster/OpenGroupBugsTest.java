@@ -93,6 +93,33 @@ class OpenGroupBugsTest {
         assertCommits(scene);
     }
 
+    /** This is the price of bearing two stale disks, so whatever ends the wait must still pass {@link OldDisksTest}. */
+    @Test
+    @OpenBug(name = "a-majority-waits-for-one-dead-voter", symptom = COMMITTED)
+    void fourOfFiveVotersGoOnAfterAPowerCut() {
+        Scene scene = idle(5);
+        List<Server> returning = scene.followers();
+
+        scene.cutPower();
+        returning.forEach(scene.world::boot);
+
+        assertCommits(scene);
+    }
+
+    @Test
+    @OpenBug(name = "a-majority-waits-for-one-dead-voter", symptom = COMMITTED)
+    void oneOfThreeVotersMayRestartJustAfterAnotherHasFallenSilent() {
+        Scene scene = idle(3);
+        Server restarted = scene.followers().getLast();
+        scene.world.kill(scene.followers().getFirst(), false);
+        scene.pass(10);
+
+        scene.world.kill(restarted, true);
+        scene.world.boot(restarted);
+
+        assertCommits(scene);
+    }
+
     @Test
     @OpenBug(name = "one-of-two-voters-cannot-move", symptom = COMMITTED)
     void oneOfTwoVotersMayMove() {

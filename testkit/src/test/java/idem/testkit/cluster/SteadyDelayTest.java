@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import idem.bugs.OpenBug;
 import idem.cluster.transport.ClusterConfig;
 import idem.testkit.simulation.Conditions;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -37,6 +38,25 @@ class SteadyDelayTest {
 
         assertThat(simulation.world.violations).isEmpty();
         assertThat(settled).as("it settled").isTrue();
+    }
+
+    @Test
+    @OpenBug(name = "one-slow-node-blinds-the-detector", symptom = "seconds until the verdict")
+    void aSlowNodeThatHasDiedDoesNotDelayTheVerdictOnAnother() {
+        var scene = new Scene(Periods.on(2, 2), 5, 1);
+        scene.finish();
+        Server slow = scene.followers().getFirst();
+        List<Server> paused = List.of(scene.followers().getLast());
+        slow.delayNs = seconds(4);
+        scene.pass(40);
+        scene.world.kill(slow, true);
+        scene.pass(3);
+        scene.verdicts.clear();
+
+        scene.world.pause(paused.getFirst(), seconds(300));
+
+        double took = scene.await("the verdict", 300, () -> scene.verdicts.cover(paused));
+        assertThat(took).as("seconds until the verdict").isLessThan(10);
     }
 
     @ParameterizedTest
