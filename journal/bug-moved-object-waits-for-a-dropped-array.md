@@ -13,5 +13,5 @@
 
 **Cost.** A dead value may be kept for one more epoch, and fetched once.
 
-**Not confirmed on real nodes.** The review's script could not tell (exit code 2) in four tries on eight shared cores: the time ran out before
-its first drain. It asks for twelve idle cores. Whether the earlier build is as slow on those shared cores was not tried.
+**Not confirmed by the review's script.** It could not tell (exit code 2) in five tries on shared cores and one on an idle machine, since its 260 s ran out
+before its runs ended. None of them had failed by then. Its program [has become slower](costs-of-the-fixes.md).

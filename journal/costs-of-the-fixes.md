@@ -17,8 +17,11 @@ No loss showed on the main job. `1aa4a72` and `1b136d4` were run in turn, three 
 | | core-seconds | 194, 190, 188 | 193, 190, 176 |
 | | most MiB on a node | 858 | 901 |
 
-The host took less and less time away from the VM as the runs went on, so the differences show nothing. Other programs, faults, separate machines
-and later commits were not timed. A program with large arrays that seldom change, or with loops that the JVM used to vectorize, may well be slower.
+The host took less and less time away from the VM as the runs went on, so the differences show nothing.
+
+One program did get slower, by about 14%. It has 64 objects with large maps, which share tables by futures, and is the one that showed
+[a bug of moves](bug-moved-object-waits-for-a-dropped-array.md). On three nodes, 100 rounds took 37.6, 45.8 and 40.8 s before, and 46.2, 46.6 and 46.9 s at `9eab601`.
+Other programs, faults, separate machines and later commits were not timed.
 
 These do more work than before:
 - A checkpoint hashes its arrays with SHA-256, also those that did not change. Results, and futures' values from other shards, are hashed once more.
@@ -33,6 +36,9 @@ These do more work than before:
 - A voter whose syncs or control thread hang for 5 s is out of the cluster until they end.
 - A run whose checkpoint is on absent machines waits for them for 210 s, or for as long as it has run, where it waited 30 s.
 - A drain or a removal waits while it would leave too few copies, or while a live disk knows something that the cluster has forgotten.
+- While a node drains, results wait for two of the live machines that stay.
+- In a cluster that has been recovered, removing a node that stopped soon after it started needs `--lost`.
+- One slow node [delays the verdicts](bug-one-slow-node-blinds-the-detector.md) on the others.
 - `submit` and `run` wait through an outage, and so wait for good if the cluster is gone.
 - A cluster without TLS can't be reached through a tunnel.
 

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.catchThrowable;
 import idem.api.Program;
 import idem.api.Wiring;
 import idem.cluster.index.ResultIndex;
+import idem.cluster.ledger.Account;
 import idem.cluster.ledger.Applicant;
 import idem.cluster.ledger.NodeRecord;
 import idem.cluster.ledger.Standing;
@@ -69,7 +70,8 @@ class StoringAgainTest {
         CheckedProgram program = Verifier.check(ProgramSource.ofClass(Nothing.class), MemoryInput.EMPTY);
         var config = ClusterConfig.onLoopback(FreePorts.onLoopback(1));
         Address address = config.founders().getFirst();
-        var node = new NodeRecord(0, 0, 0, new Applicant(1, "", address, "only", 1), Standing.LIVE, false, 0, 1);
+        var node = new NodeRecord(
+                0, 0, 0, new Applicant(1, "", address, "only", 1), Standing.LIVE, false, 0, Account.OPEN, 1);
         var directory = new Directory(_ -> new CompletableFuture<>());
         directory.update(List.of(node));
         try (var transport = Transport.listen(config, address, 1, false);

@@ -144,15 +144,17 @@ public final class Cell extends NamedFuture<Object> {
         return words != null || forward != null;
     }
 
-    /** Follows the forwarding as far as it is known, shortening it on the way. */
+    /** Follows the forwarding as far as it is known, and points every cell on the way at its end. */
     @SuppressWarnings("ReferenceEquality") // Two cells may have one name.
     Cell end() {
         Cell end = this;
         while (end.forward != null && end.forward != end) {
             end = end.forward;
         }
-        if (forward != null) {
-            forward = end;
+        for (Cell cell = this; cell != end; ) {
+            Cell next = Objects.requireNonNull(cell.forward);
+            cell.forward = end;
+            cell = next;
         }
         return end;
     }

@@ -12,7 +12,7 @@ import idem.examples.common.Sizes;
 import java.lang.management.ManagementFactory;
 import org.junit.jupiter.api.Test;
 
-/** Chains of futures that cost the square of their length. */
+/** Chains of futures must not cost the square of their length. */
 class OpenFutureBugsTest {
     @Test
     @OpenBug(name = "nested-futures-resend-history", symptom = "bytes logged for four times the days")
@@ -22,7 +22,6 @@ class OpenFutureBugsTest {
 
     /** The work of walking a chain shows only in the thread's time. */
     @Test
-    @OpenBug(name = "forwarded-futures-stall-checkpoint", symptom = "time of the forwarded loop", sometimes = true)
     void aChainOfForwardedFuturesIsWalkedOnce() {
         long unchainedNs = cpuNsOfCountdown(0);
 
