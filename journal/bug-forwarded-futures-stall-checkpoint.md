@@ -8,6 +8,6 @@
 
 **Fix.** It points every cell on the way at the end. Interim checkpoints and messages find their ends by the same method.
 
-**Test.** `OpenFutureBugsTest.aChainOfForwardedFuturesIsWalkedOnce`.
+**Test.** `FutureChainsTest.aChainOfForwardedFuturesIsWalkedOnce`.
 
 **Cost.** None.

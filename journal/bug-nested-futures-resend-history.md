@@ -10,4 +10,4 @@
 
 **A way to fix it.** Limit the sum, and let the rest be fetched.
 
-**Test.** A case of `OpenFutureBugsTest`, which is expected to fail.
+**Test.** A case of `FutureChainsTest`, which is expected to fail.

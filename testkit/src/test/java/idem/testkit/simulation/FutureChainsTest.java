@@ -13,7 +13,7 @@ import java.lang.management.ManagementFactory;
 import org.junit.jupiter.api.Test;
 
 /** Chains of futures must not cost the square of their length. */
-class OpenFutureBugsTest {
+class FutureChainsTest {
     @Test
     @OpenBug(name = "nested-futures-resend-history", symptom = "bytes logged for four times the days")
     void aHistoryOfFuturesIsNotSentWithEachNewOne() {
