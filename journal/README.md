@@ -99,4 +99,5 @@ describes the code as it was then. For how it is now, read [ARCHITECTURE.md](../
 - [vectors-without-a-width](vectors-without-a-width.md): why programs write one lane in plain Java, and never see the Vector API.
 - [faults-on-real-processes](faults-on-real-processes.md): the harness that times a run and breaks its nodes.
 - [auditing-the-promises](auditing-the-promises.md): the independent audit's design, and its review of changed tests.
+- [promises-at-1aa4a72](promises-at-1aa4a72.md): a verdict for each promise, from a record of real clients and failing nodes.
 - [newcomer-trial](newcomer-trial.md): what someone met who followed only the docs.

@@ -1,0 +1,112 @@
+"""The jobs, their answers on the reference, and the clients that submit, watch, read and cancel them, all at once."""
+import concurrent.futures, glob, os, random, re, threading
+from lab import HERE, sh
+
+
+def draw_jobs(rng, scale):
+    """Returns the settings of each job. One that begins with a capital is in programs/, and the rest are bundled."""
+    seed, pick = lambda: rng.randrange(1 << 30), rng.choice
+    counting = lambda **more: dict(seed=seed(), senders=pick([3, 12, 24]), sinks=pick([1, 4, 9]), keys=pick([500, 20000]),
+                                   rounds=int(40 * scale), each=4000, work=pick([20, 300]), **more)
+    passing = lambda: dict(seed=seed(), chains=pick([1, 3, 5]), holders=pick([2, 10]), rounds=int(400 * scale),
+                           large=pick([2000, 40000]), work=pick([1000, 100000]))
+    circling = lambda: dict(seed=seed(), stations=pick([12, 24]), tokens=pick([6, 12]), hops=int(4000 * scale),
+                            work=pick([3000, 30000]), ballast=pick([100, 50000]))
+    serving = lambda: dict(seed=seed(), tills=pick([2, 5]), days=int(24 * scale), work=pick([1000, 4000]), depth=pick([0, 50]))
+    return {"Counting-a": counting(), "Counting-b": counting(), "Counting-halts": counting(halt=1),
+            "Passing-a": passing(), "Passing-b": passing(), "Circling-a": circling(), "Circling-b": circling(),
+            "Circling-wide": dict(seed=seed(), stations=32, tokens=8, hops=int(2000 * scale), work=1000, ballast=750000),
+            "catloss": None, "fanout": dict(holders=50000, forwarders=pick([100, 1000]), filled=pick([0, 1])),
+            "tally": dict(requests=3000000, reports=30), "tangle": dict(seed=seed(), task_odds=20), "Racing": {},
+            "Serving-a": serving(), "Serving-b": serving(), "Serving-memory": serving(), "Serving-stack": serving()}
+
+
+# These run to their end on the reference. A cluster is also given their doom, and must fail them having saved nothing else.
+DOOMS = {"Serving-memory": ["--set=doom=1"], "Serving-stack": ["--set=doom=2"]}
+
+
+class Clients:
+    def __init__(self, lab, seed, scale, only):
+        self.lab, self.seed, self.stop, self.threads, self.jobs = lab, seed, threading.Event(), [], {}
+        self.places, self.cancelling, self.submitting = lambda: [], 0.12, True
+        classes, self.jar = lab.fresh("classes"), f"{lab.dir}/probe.jar"
+        api = glob.glob(f"{lab.app}/cli/target/lib/idem-api-*.jar")[0]
+        sh(f"{lab.jdk}/bin/javac", "-cp", api, "-d", classes, *glob.glob(f"{HERE}/programs/*.java"))
+        sh(f"{lab.jdk}/bin/jar", "cf", self.jar, "-C", classes, ".")
+        for job, settings in draw_jobs(random.Random(seed), scale).items():
+            if not re.search(only, job):
+                continue
+            if settings is None:
+                sh(lab.idem, "generate", "small", seed, f"{lab.dir}/input")
+                self.jobs[job] = ["--input", f"{lab.dir}/input"]
+            else:
+                self.jobs[job] = [f"--set={key}={value}" for key, value in settings.items()]
+        with concurrent.futures.ThreadPoolExecutor(3) as pool:
+            for answer in pool.map(lambda job: lab.ask("reference", *self.program(job), out=True, job=job), self.jobs):
+                if answer["rc"] != 3 if answer["job"] == "Racing" else "receipt" not in answer["json"]:
+                    raise RuntimeError(f"the reference gave no answer for {answer['job']}: {answer['err']}")
+
+    def program(self, job):
+        """Each submission of a jar has a name of its own, so that status shows which runs it made."""
+        if job.islower():
+            return [job, *self.jobs[job]]
+        jar = self.lab.fresh(job + "~") + ".jar"
+        os.link(self.jar, jar)
+        return [jar, "--program", job.split("-")[0], *self.jobs[job]]
+
+    def submit(self, job, *options, **how):
+        return self.lab.ask("submit", *self.program(job), *DOOMS.get(job, ()), *options, job=job, **how)
+
+    def any_job(self):
+        return next(job for job in self.jobs if job != "Racing" and "halts" not in job and job not in DOOMS)
+
+    def begin(self, submitters, think):
+        """Runs one job without faults, which also makes a cache of classes that halves what each later client costs."""
+        lab, plain = self.lab, self.lab.client_jvm
+        lab.client_jvm = f"{plain} -XX:ArchiveClassesAtExit={lab.dir}/client.jsa"
+        self.submit(self.any_job(), out=True)
+        lab.client_jvm = f"{plain} -XX:SharedArchiveFile={lab.dir}/client.jsa"
+        self.most_running, self.think = submitters + 1, think
+        for i, step in enumerate([self.submitter] * submitters + [self.watcher, self.reader, self.reader]):
+            self.threads.append(threading.Thread(target=self.repeat, args=(step, f"{step.__name__}{i}"), daemon=True))
+            self.threads[-1].start()
+
+    def repeat(self, step, name):
+        rng = random.Random(f"{self.seed} {name}")
+        while not self.stop.wait(rng.uniform(0.2, 2 if step == self.submitter else self.think)):
+            # A client on a node's machine is on that node's side of every cut.
+            step(rng, client=name, at=rng.choice([None, rng.choice(self.places() or [None])]))
+
+    def runs(self, phase=None):
+        return [run for run in self.lab.status()["json"]["runs"] if phase in (None, run["phase"])]
+
+    def submitter(self, rng, **how):
+        job, way = rng.choice(list(self.jobs)), rng.random()
+        if len(self.runs("running")) >= self.most_running or not self.submitting:
+            return
+        if rng.random() < self.cancelling:
+            if run := self.submit(job, "--detach", **how)["json"].get("run"):
+                self.stop.wait(rng.uniform(0, rng.choice([0.5, 6])))
+                self.lab.ask("cancel", run, **how)
+        elif way < 0.55:
+            self.submit(job, out=True, limit=900, **how)
+        elif way < 0.6:
+            self.submit(job, out=True, limit=900, nap=(rng.uniform(0.5, 4), rng.uniform(2, 40)), **how)
+        elif way < 0.75:
+            self.submit(job, out=True, limit=rng.uniform(1, 8), dies=True, **how)
+        else:
+            self.submit(job, "--detach", **how)
+            self.stop.wait(rng.uniform(0, 6))
+
+    def watcher(self, rng, client, at):
+        self.lab.ask("status", client=client, limit=12, dies=True)
+
+    def reader(self, rng, **how):
+        runs = (self.runs("running") if rng.random() < 0.6 else []) or self.runs()
+        if rng.random() < 0.25 or not runs:
+            self.lab.ask("status", limit=25, dies=True, **how)
+        elif rng.random() < 0.2:
+            self.lab.ask(rng.choice(["status", "trace"]), rng.choice(runs)["identity"], limit=25, dies=True, **how)
+        else:
+            name = rng.choice(runs)[rng.choice(["run", "identity"])]
+            self.lab.ask("results", name, out=rng.random() < 0.5, limit=25, dies=True, **how)

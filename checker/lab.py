@@ -1,0 +1,300 @@
+"""Real node processes, each in a network namespace of its own, and a record of all that is done to them or asked of them."""
+import fcntl, glob, hashlib, json, os, shutil, signal, struct, subprocess, sys, threading, time
+
+HERE = os.path.dirname(os.path.abspath(__file__))
+DELAYS_MS = 20, 100, 350, 900
+EXT4_SHUTDOWN, WITHOUT_FLUSHING = 0x8004587D, 2
+QUIET, NO_JIT = "-XX:-UsePerfData -Xlog:disable", "-XX:TieredStopAtLevel=1"
+CLIENT_JVM = f"-Xmx700m -XX:+UseSerialGC {QUIET} {NO_JIT}"
+
+
+def isolate():
+    """Starts this script again in new network and process namespaces, so no rule or process can outlive it."""
+    if os.getpid() != 1:
+        user = [] if os.geteuid() == 0 else ["--map-root-user"]
+        flags = [*user, "--net", "--pid", "--fork", "--kill-child", "--mount-proc"]
+        if subprocess.run(["unshare", *flags, "nft", "list", "ruleset"]).returncode:
+            print("could not tell: this needs unshare, nsenter, ip and nft, and the right to make namespaces")
+            sys.exit(2)
+        os.execvp("unshare", ["unshare", *flags, sys.executable, "-B", *sys.argv])
+    for number in signal.SIGINT, signal.SIGTERM:
+        signal.signal(number, lambda *_: os._exit(2))
+
+
+def sh(*command, **options):
+    return subprocess.run([*map(str, command)], check=True, stdout=subprocess.PIPE, text=True, **options).stdout
+
+
+def install(folder):
+    """Copies the build as docs/operations.md says, so that a rebuild meanwhile changes nothing."""
+    sh("./idem", "--version")
+    os.makedirs(folder)
+    sh("cp", "-a", "--parents", "idem", "scripts/find-jdk", "cli/target/lib", folder)
+    return os.path.abspath(folder)
+
+
+def hash_of(path):
+    try:
+        with open(path, "rb") as file:
+            return hashlib.sha256(file.read()).hexdigest()
+    except OSError:
+        return None
+
+
+def hashes(folder):
+    names = os.listdir(folder) if os.path.isdir(folder) else []
+    return {name: hash_of(f"{folder}/{name}") for name in names if not name.startswith(".")}
+
+
+def manifest_digest(path):
+    """Leaves out the two things that may differ between equal runs here: the identity and the jar's name."""
+    if not os.path.exists(path):
+        return None
+    lines = [" ".join(l.split()[:3]) if l.startswith("program ") else l for l in open(path) if not l.startswith("run ")]
+    return hashlib.sha256("".join(lines).encode()).hexdigest()
+
+
+class Lab:
+    def __init__(self, scratch, heap="500m", cores=1, jit=False, app=None, own_disks=False, open_files=None):
+        self.own_disks, self.open_files, self.machines, self.delays = own_disks, open_files, {}, None
+        self.dir, self.cores, self.began = scratch, cores, time.monotonic()
+        self.node_jvm = f"-Xmx{heap} -XX:ActiveProcessorCount={max(2, cores)} -XX:-UsePerfData {'' if jit else NO_JIT}"
+        self.lock, self.events, self.serial = threading.RLock(), [], 0
+        self.file = open(f"{scratch}/record.jsonl", "w")
+        self.spaces, self.nodes, self.rules, self.client_jvm = {}, {}, {}, CLIENT_JVM
+        self.jdk = sh("scripts/find-jdk").strip()
+        self.app = app or install(f"{scratch}/app")
+        self.idem, self.conf = f"{self.app}/idem", f"{scratch}/conf"
+        sh("gcc", "-shared", "-fPIC", "-O2", "-o", f"{scratch}/machine.so", f"{HERE}/machine.c", "-ldl")
+        sh("ip", "link", "set", "lo", "up")
+        open("/proc/sys/net/ipv4/ip_forward", "w").write("1")
+
+    def now(self):
+        return round(time.monotonic() - self.began, 3)
+
+    def fresh(self, prefix):
+        with self.lock:
+            self.serial += 1
+            return f"{self.dir}/{prefix}{self.serial}"
+
+    def in_background(self, work):
+        thread = threading.Thread(target=work, daemon=True)
+        thread.start()
+        return thread
+
+    def note(self, op, **fields):
+        with self.lock:
+            event = {"op": op, "t0": self.now(), "t1": self.now(), **fields}
+            self.events.append(event)
+            print(json.dumps(event), file=self.file, flush=True)
+        return event
+
+    # The network. This process's namespace routes between those of the nodes, and is never cut off itself.
+
+    def host(self, node): return f"10.77.{node}.2"
+    def address(self, node): return f"{self.host(node)}:7700"
+    def node_at(self, address): return int(address.split(".")[2])
+    def data(self, node): return f"{self.disk(node)}/data"
+    def disk(self, node): return f"{self.dir}/disk{node}"
+
+    def inside(self, node):
+        """Returns the words that run a command on a node's machine."""
+        if node is None:
+            return []
+        with self.lock:
+            if node not in self.spaces:
+                holder = subprocess.Popen(["unshare", "--net", "sh", "-c", "echo; exec sleep 1d"], stdout=subprocess.PIPE)
+                holder.stdout.readline()
+                self.spaces[node] = ["nsenter", f"--net=/proc/{holder.pid}/ns/net"]
+                sh("ip", "-batch", "-", input=f"link add name n{node} type veth peer name eth0 netns {holder.pid}\n"
+                   f"addr add 10.77.{node}.1/24 dev n{node}\nlink set n{node} up\n")
+                sh(*self.spaces[node], "ip", "-batch", "-", input=f"link set lo up\nlink set eth0 up\n"
+                   f"addr add {self.host(node)}/24 dev eth0\nroute add default via 10.77.{node}.1\n")
+        return self.spaces[node]
+
+    def cut(self, pairs, verdict="drop"):
+        """Applies a verdict of nftables to the packets of some (from, to) pairs, until heal is given what this returns."""
+        ends = ", ".join(f"{self.host(a)} . {self.host(b)}" for a, b in set(pairs))
+        with self.lock:
+            name = self.fresh("cut")
+            self.rules[name] = f'iifname != "delay*" ip saddr . ip daddr {{ {ends} }} {verdict}' if ends else ""
+            self.heal(None)
+        return name
+
+    def heal(self, name):
+        with self.lock:
+            self.rules.pop(name, None)
+            sh("nft", "-f", "-", input="flush ruleset\ntable ip lab { chain between {\ntype filter hook prerouting priority 0;\n"
+               + "\n".join(self.rules.values()) + "\n}\n}\n")
+
+    def delay(self, pairs, ms):
+        """Holds the packets of some pairs for one of DELAYS_MS, until heal is given what this returns."""
+        with self.lock:
+            if not self.delays:
+                self.delays = subprocess.Popen([sys.executable, f"{HERE}/delay.py", *map(str, DELAYS_MS)], stdout=subprocess.PIPE)
+                self.delays.stdout.readline()
+                for setting in glob.glob("/proc/sys/net/ipv4/conf/*/rp_filter"):
+                    open(setting, "w").write("0")
+                sh("ip", "-batch", "-", input="".join(
+                    f"link set delay{n} mtu 65000 txqueuelen 10000 up\nroute add default dev delay{n} table {1000 + n}\n"
+                    f"rule add fwmark {n} table {1000 + n}\n" for n in DELAYS_MS))
+        return self.cut(pairs, f"meta mark set {ms}")
+
+    def throttle(self, node, megabits):
+        """Limits what a node is sent, or with 0 lifts the limit."""
+        limit = ["tbf", "rate", f"{megabits}mbit", "burst", "128k", "latency", "200ms"] if megabits else ["pfifo"]
+        sh("tc", "qdisc", "replace", "dev", f"n{node}", "root", *limit)
+
+    # The machines. With own_disks each has a real file system, which can fill up, die, and forget what was not synced.
+
+    def set_machine(self, node, **changes):
+        """Changes what machine.c reads."""
+        with self.lock:
+            if node not in self.machines:
+                self.machines[node] = dict(disk=0, device=0, clock_seconds=0)
+                open(f"{self.dir}/machine{node}", "w").close()
+                os.makedirs(self.disk(node), exist_ok=True)
+                if self.own_disks:
+                    sh("mkfs.ext4", "-q", "-m", 0, "-E", "lazy_journal_init=1", f"{self.disk(node)}.image", "2G")
+                    self.mount(node)
+            self.machines[node].update(changes)
+            with open(f"{self.dir}/machine{node}", "r+b") as file:
+                file.write(struct.pack("3q", *self.machines[node].values()))
+
+    def mount(self, node):
+        sh("mount", "-o", "loop,noinit_itable,noauto_da_alloc,commit=60", f"{self.disk(node)}.image", self.disk(node))
+        self.set_machine(node, device=os.stat(self.disk(node)).st_dev)
+
+    def stop_disk(self, node):
+        """Drops all that has not reached the device, and fails every call until the disk is mounted again."""
+        folder = os.open(self.disk(node), os.O_RDONLY)
+        fcntl.ioctl(folder, EXT4_SHUTDOWN, struct.pack("I", WITHOUT_FLUSHING))
+        os.close(folder)
+
+    def remount(self, node):
+        deadline = self.now() + 30
+        while subprocess.run(["umount", self.disk(node)], capture_output=True).returncode:
+            if self.now() > deadline:
+                raise RuntimeError(f"the disk of node {node} stays busy")
+            time.sleep(0.2)
+        self.mount(node)
+
+    # The nodes.
+
+    def init(self, founders, *options):
+        sh(self.idem, "cluster", "init", "--cluster", self.conf, *options, *map(self.address, founders))
+
+    def init_stranger(self, founders):
+        """Gives the client `stranger` the folder of another cluster at the same addresses."""
+        sh(self.idem, "cluster", "init", "--cluster", f"{self.dir}/conf-stranger", *map(self.address, founders))
+
+    def start(self, node, found=False, warm_up=0):
+        self.note("start", node=node)
+        self.set_machine(node)
+        limit = ["prlimit", f"--nofile={self.open_files}"] if self.open_files else []
+        self.nodes[node] = subprocess.Popen(
+            [*self.inside(node), *limit, self.idem, "node", "--cluster", self.conf, "--address", self.address(node), "--data",
+             self.data(node), "--cores", str(self.cores), "--warm-up", str(warm_up), *["--found"] * found],
+            stdout=open(f"{self.dir}/node{node}.log", "a"), stderr=subprocess.STDOUT, start_new_session=True,
+            env={**os.environ, "IDEM_JAVA_OPTS": self.node_jvm, "LD_PRELOAD": f"{self.dir}/machine.so",
+                 "MACHINE_STATE": f"{self.dir}/machine{node}"})
+
+    def signal(self, node, number):
+        try:
+            os.killpg(self.nodes[node].pid, number)
+        except (KeyError, ProcessLookupError):
+            pass
+
+    def kill(self, *nodes):
+        victims = [(n, self.nodes.pop(n)) for n in nodes if n in self.nodes]
+        for node, process in victims:
+            if process.poll() is None:
+                os.killpg(process.pid, signal.SIGKILL)
+        for node, process in victims:
+            process.wait()
+            self.note("kill", node=node, rc=process.returncode)
+
+    def copy_disk(self, node):
+        """Returns a copy of a node's data folder at one instant."""
+        copy = self.fresh(f"copy{node}-")
+        self.signal(node, signal.SIGSTOP)
+        time.sleep(0.1)
+        sh("cp", "-a", self.data(node), copy)
+        self.signal(node, signal.SIGCONT)
+        self.note("copy", node=node, copy=os.path.basename(copy))
+        return copy
+
+    def replace_disk(self, node, copy=None):
+        """Gives a stopped node an old disk, or an empty one."""
+        shutil.rmtree(self.data(node), ignore_errors=True)
+        if copy:
+            self.set_machine(node)
+            sh("cp", "-a", copy, self.data(node))
+        if self.own_disks:
+            sh("sync", "-f", self.disk(node))
+        self.note("disk", node=node, copy=copy and os.path.basename(copy))
+
+    # The clients.
+
+    def ask(self, op, *args, client="admin", at=None, out=False, limit=400, nap=None, verify=None, **fields):
+        """Runs one `idem` command on the machine of node `at`, and records it. Each client has its own cluster folder.
+
+        It is killed after `limit` seconds, and `nap` pauses it: after so many seconds, for so many. With `verify`, the words
+        that name the program, what it fetched is verified, and then again with one result altered.
+        """
+        folder, output = f"{self.dir}/conf-{client}", self.fresh("out")
+        with self.lock:
+            if os.path.isdir(self.conf) and not os.path.isdir(folder):
+                shutil.copytree(self.conf, folder)
+        words = [*op.split(), *map(str, args), "--json", *["--out", output] * out]
+        t0, jvm = self.now(), f"-Xmx1g {QUIET}" if op in ("reference", "verify") else self.client_jvm
+        process = subprocess.Popen([*self.inside(at), self.idem, *words], stdout=subprocess.PIPE, stderr=subprocess.PIPE,
+                                   text=True, env={**os.environ, "IDEM_JAVA_OPTS": jvm, "IDEM_CLUSTER": folder})
+        for seconds, number in zip(nap or (), (signal.SIGSTOP, signal.SIGCONT)):
+            time.sleep(seconds)
+            process.send_signal(number)
+        try:
+            (text, err), rc = process.communicate(timeout=limit), process.returncode
+        except subprocess.TimeoutExpired:
+            process.kill()
+            (text, err), rc = process.communicate(), "killed"
+        try:
+            answer = json.loads(text.splitlines()[-1])
+        except (IndexError, ValueError):
+            answer = {}
+        for run in answer.get("runs", []) if op == "status" else []:
+            for bulky in "classes", "busiest", "deepest", "critical_path":
+                run.pop(bulky, None)
+        if op == "trace":
+            answer = {"traced": [result["name"] for result in answer.get("traced", [])]}
+        if out:
+            fields.update(files=hashes(output), manifest=manifest_digest(output + ".manifest"))
+        event = self.note(op, t0=t0, client=client, at=at, args=[str(a).replace(self.dir + "/", "") for a in args], rc=rc,
+                          json=answer, err=err[-1500:].replace(self.dir + "/", ""), **fields)
+        if verify and rc == 0:
+            self.ask("verify", *verify, f"--out={output}", altered=False)
+            with open(f"{output}/{min(fields['files'])}", "ab") as file:
+                file.write(b"0")
+            self.ask("verify", *verify, f"--out={output}", altered=True)
+        if out:
+            subprocess.run(["rm", "-rf", output, output + ".manifest"])
+        return event
+
+    def status(self):
+        """Returns the latest status that any client has had."""
+        with self.lock:
+            answers = (e for e in reversed(self.events) if e["op"] == "status" and e["rc"] == 0 and not e["args"])
+            return next(answers, {"t0": 0, "json": {"nodes": [], "runs": [], "settled": False}})
+
+    def is_whole(self, status, nodes):
+        live = {n["address"] for n in status["nodes"] if n["standing"] == "live" and n["health"] != "silent"}
+        return status["settled"] and live >= set(map(self.address, nodes))
+
+    def await_whole(self, nodes, limit):
+        deadline = self.now() + limit
+        while self.now() < deadline:
+            answer = self.ask("status", limit=max(5, min(20, deadline - self.now())), dies=True)
+            if answer["rc"] == 0 and self.is_whole(answer["json"], nodes):
+                return True
+            time.sleep(1)
+        return False

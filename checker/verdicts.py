@@ -1,0 +1,59 @@
+"""Turns the judgements of several records into one verdict for each row of PROMISES.md."""
+import os, re
+
+WRONG, STOPPED, LOST = "P1|P3|D14", "U1|D5", "P2|U3|D16"
+jobs = lambda pattern: lambda e: e["op"] == "submit" and "receipt" in e["json"] and re.search(pattern, e["job"])
+faults = lambda pattern: lambda e: e["op"] == "fault" and re.fullmatch(pattern, e["kind"])
+scenarios = lambda pattern: lambda e: e["op"] == "options" and re.fullmatch(pattern, e["scenario"])
+
+# Rows that are other rows in some circumstance: the events that are that circumstance, the rows, and words of the breach.
+DERIVED = {
+    "P5": (faults("partition|one_way|links|lost_majority"), WRONG, ""),
+    "U2": (faults("old_disk|empty_disk"), f"{LOST}|{STOPPED}|D1|D3|D4", ""),
+    "U4": (faults("long_kill"), "U4", ""),
+    "U5": (jobs("fanout"), f"{WRONG}|U1", "fanout"),
+    "U6": (jobs("tally"), f"{WRONG}|U1", "tally"),
+    "U7": (faults("resets|loss|links|long_cuts"), WRONG, ""),
+    "U9": (jobs("Passing"), f"{WRONG}|U1", "Passing"),
+    "U10": (scenarios("delays"), f"{WRONG}|{STOPPED}", ""),
+    "D7": (scenarios("long_outages|dead_and_restarted|new_and_wiped|removed_beside_dead"), f"{STOPPED}|U4", ""),
+    "D8": (faults("kill_all|power_cut"), STOPPED, ""),
+    "D10": (faults("remove|drain"), "D10", ""),
+    "D12": (lambda e: e["op"] == "submit" and e["rc"] == "killed" and " is run " in e["err"], "U1", "have not ended"),
+    "D15": (jobs("Counting|Passing|Circling|catloss|tangle"), WRONG, "Counting|Passing|Circling|catloss|tangle"),
+    "D17": (scenarios("recovered|restored"), f"{WRONG}|{LOST}|{STOPPED}|D3", ""),
+    "D18": (scenarios("founder_rolled_back|two_old_disks|replaced_voters|reseated"), f"{LOST}|D1|D3", ""),
+    "D20": (scenarios("power_cuts|bad_disks"), f"{LOST}|{STOPPED}|D7|D9", ""),
+    "D23": (jobs("Counting|tally"), "U1", "have not ended"),
+    "D24": (scenarios("neighbours"), f"{WRONG}|{STOPPED}", ""),
+    "D26": (faults("clock"), f"{WRONG}|{LOST}|{STOPPED}", ""),
+    "D32": (lambda e: e["op"] in ("submit", "results") and e["rc"] == "killed" and e.get("files"), "D32", ""),
+    "L1": (scenarios("founder_rolled_back"), f"{LOST}|D1|D3", ""),
+    "L2": (scenarios("two_old_disks"), f"{LOST}|D1|D3", ""),
+    "L4": (scenarios("dead_and_restarted"), f"{STOPPED}|U4", ""),
+    "L5": (scenarios("one_wiped|new_and_wiped"), STOPPED, ""),
+    "L12": (lambda e: e["op"] == "submit" and e["job"] == "Serving-memory", "D24", "failed: ")}
+
+
+def rows():
+    return re.findall(r"(?m)^\| ([PUDL]\d+) \|", open(os.path.join(os.path.dirname(__file__), "PROMISES.md")).read())
+
+
+def judge(row, events, broken, tested):
+    """Returns how often one record tested a row, and whether it broke it. A limit is broken if it was met."""
+    occasions, is_broken = tested[row], any(promise == row for promise, _ in broken)
+    if row in DERIVED:
+        circumstance, others, words = DERIVED[row]
+        if times := sum(bool(circumstance(e)) for e in events):
+            occasions += times
+            is_broken |= any(re.fullmatch(others, promise) and re.search(words, why) for promise, why in broken)
+    return occasions, is_broken
+
+
+def table(audits):
+    """Takes the events, broken promises and tests of each audit, by its name."""
+    yield "| Row | Verdict | Audits that tested it | Broken in |\n| --- | --- | --- | --- |"
+    for row in rows():
+        judged = {name: judge(row, *audit) for name, audit in audits.items()}
+        testers, breakers = sum(n > 0 for n, _ in judged.values()), [name for name, (_, bad) in judged.items() if bad]
+        yield f"| {row} | {'broken' if breakers else 'held' if testers else 'not checked'} | {testers} | {', '.join(breakers)} |"

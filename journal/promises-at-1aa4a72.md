@@ -1,0 +1,1 @@
+# The promises at 1aa4a72
