@@ -2,6 +2,8 @@
 import concurrent.futures, glob, os, random, re, threading
 from lab import HERE, sh
 
+ONCE = "Counting-once"  # It is run only at the start, so that no later run can make good the loss of its results.
+
 
 def draw_jobs(rng, scale):
     """Returns the settings of each job. One that begins with a capital is in programs/, and the rest are bundled."""
@@ -18,7 +20,8 @@ def draw_jobs(rng, scale):
             "Circling-wide": dict(seed=seed(), stations=32, tokens=8, hops=int(2000 * scale), work=1000, ballast=750000),
             "catloss": None, "fanout": dict(holders=50000, forwarders=pick([100, 1000]), filled=pick([0, 1])),
             "tally": dict(requests=3000000, reports=30), "tangle": dict(seed=seed(), task_odds=20), "Racing": {},
-            "Serving-a": serving(), "Serving-b": serving(), "Serving-memory": serving(), "Serving-stack": serving()}
+            "Serving-a": serving(), "Serving-b": serving(), "Serving-memory": serving(), "Serving-stack": serving(),
+            ONCE: dict(seed=seed(), senders=3, sinks=1, keys=500, rounds=30, each=100, work=1)}
 
 
 # These run to their end on the reference. A cluster is also given their doom, and must fail them having saved nothing else.
@@ -34,7 +37,7 @@ class Clients:
         sh(f"{lab.jdk}/bin/javac", "-cp", api, "-d", classes, *glob.glob(f"{HERE}/programs/*.java"))
         sh(f"{lab.jdk}/bin/jar", "cf", self.jar, "-C", classes, ".")
         for job, settings in draw_jobs(random.Random(seed), scale).items():
-            if not re.search(only, job):
+            if job != ONCE and not re.search(only, job):
                 continue
             if settings is None:
                 sh(lab.idem, "generate", "small", seed, f"{lab.dir}/input")
@@ -58,13 +61,13 @@ class Clients:
         return self.lab.ask("submit", *self.program(job), *DOOMS.get(job, ()), *options, job=job, **how)
 
     def any_job(self):
-        return next(job for job in self.jobs if job != "Racing" and "halts" not in job and job not in DOOMS)
+        return next(job for job in self.jobs if job != "Racing" and "halts" not in job and job not in (*DOOMS, ONCE))
 
     def begin(self, submitters, think):
         """Runs one job without faults, which also makes a cache of classes that halves what each later client costs."""
         lab, plain = self.lab, self.lab.client_jvm
         lab.client_jvm = f"{plain} -XX:ArchiveClassesAtExit={lab.dir}/client.jsa"
-        self.submit(self.any_job(), out=True)
+        self.first_results = set(self.submit(ONCE, out=True)["files"].values())
         lab.client_jvm = f"{plain} -XX:SharedArchiveFile={lab.dir}/client.jsa"
         self.most_running, self.think = submitters + 1, think
         for i, step in enumerate([self.submitter] * submitters + [self.watcher, self.reader, self.reader]):
@@ -81,7 +84,7 @@ class Clients:
         return [run for run in self.lab.status()["json"]["runs"] if phase in (None, run["phase"])]
 
     def submitter(self, rng, **how):
-        job, way = rng.choice(list(self.jobs)), rng.random()
+        job, way = rng.choice([job for job in self.jobs if job != ONCE]), rng.random()
         if len(self.runs("running")) >= self.most_running or not self.submitting:
             return
         if rng.random() < self.cancelling:

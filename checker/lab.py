@@ -33,6 +33,10 @@ def install(folder):
     return os.path.abspath(folder)
 
 
+def shorten(text):
+    return text if len(text) < 2500 else f"{text[:1000]}\n...\n{text[-1500:]}"
+
+
 def hash_of(path):
     try:
         with open(path, "rb") as file:
@@ -270,7 +274,7 @@ class Lab:
         if out:
             fields.update(files=hashes(output), manifest=manifest_digest(output + ".manifest"))
         event = self.note(op, t0=t0, client=client, at=at, args=[str(a).replace(self.dir + "/", "") for a in args], rc=rc,
-                          json=answer, err=err[-1500:].replace(self.dir + "/", ""), **fields)
+                          json=answer, err=shorten(err.replace(self.dir + "/", "")), **fields)
         if verify and rc == 0:
             self.ask("verify", *verify, f"--out={output}", altered=False)
             with open(f"{output}/{min(fields['files'])}", "ab") as file:

@@ -175,7 +175,7 @@ class Scenarios(Faults):
         """Spoils copies on the first node only, and only of results that are sound on two others."""
         path = lambda node, sha: f"{self.lab.data(node)}/blobs/copies/{sha}"
         holders = lambda sha: [node for node in self.members if labs.hash_of(path(node, sha)) == sha]
-        some = [sha for sha in sorted(self.saved()) if len(held := holders(sha)) > 2 and self.members[0] in held]
+        some = [sha for sha in sorted(self.clients.first_results) if len(held := holders(sha)) > 2 and self.members[0] in held]
         some = rng.sample(some, min(5, len(some)))
         self.say(kind, self.members[:1], sha256=some)
         [spoil(path(self.members[0], sha)) for sha in some]
