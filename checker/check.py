@@ -72,7 +72,8 @@ def check(events):
     for identity, seen in runs.items():
         run, name = f"run {seen[0].number}", next((s.name for s in seen if s.name), None)
         reference = references.get(job_of(name or ""))
-        need(not name or job_of(name) != "Racing", "P4", f"{run} is of a program that must be refused")
+        if name and job_of(name) == "Racing":
+            need(False, "P4", f"{run} is of a program that must be refused")
         saved_in_all += len({result for s in seen for result in s.saved})
         # A new group ends the runs that were running, may not know how others ended, and orders results as it finds them.
         renewal = next((g for g in of("new_group") if any(s.event["t0"] < g["t1"] for s in seen)), None)
@@ -85,8 +86,9 @@ def check(events):
                          if reference["files"].get(n) != sha]
                 need(not wrong, "D32" if s.event["rc"] == "killed" else "P1",
                      f"{run} ({name}): {told(s.event)} has {wrong[:3]} unlike the reference")
-                need(s.phase != "finished" or not doom(name), "D24", f"{run} ({name}) finished in spite of its doom")
-                if s.phase == "finished" and not doom(name) and not forgetful(s.event):
+                if doom(name):
+                    need(s.phase != "finished", "D24", f"{run} ({name}) finished in spite of its doom")
+                elif s.phase == "finished" and not forgetful(s.event):
                     need(s.count == len(reference["files"]), "P1", f"{run} finished with {s.count} results: {told(s.event)}")
                     need(s.event.get("manifest") in (None, reference["manifest"]), "D13", f"{run}: {told(s.event)}")
             error = next((x.error for x in seen if x.error), "")

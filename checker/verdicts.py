@@ -2,6 +2,7 @@
 import os, re
 
 WRONG, STOPPED, LOST = "P1|P3|D14", "U1|D5", "P2|U3|D16"
+SOUND_RUNS = "^(?!.*Serving-(memory|stack))"
 jobs = lambda pattern: lambda e: e["op"] == "submit" and "receipt" in e["json"] and re.search(pattern, e["job"])
 faults = lambda pattern: lambda e: e["op"] == "fault" and re.fullmatch(pattern, e["kind"])
 scenarios = lambda pattern: lambda e: e["op"] == "options" and re.fullmatch(pattern, e["scenario"])
@@ -13,7 +14,7 @@ DERIVED = {
     "U4": (faults("long_kill"), "U4", ""),
     "U5": (jobs("fanout"), f"{WRONG}|U1", "fanout"),
     "U6": (jobs("tally"), f"{WRONG}|U1", "tally"),
-    "U7": (faults("resets|loss|links|long_cuts"), WRONG, ""),
+    "U7": (faults("resets|loss|links|long_cuts"), WRONG, SOUND_RUNS),
     "U9": (jobs("Passing"), f"{WRONG}|U1", "Passing"),
     "U10": (scenarios("delays"), f"{WRONG}|{STOPPED}", ""),
     "D7": (scenarios("long_outages|dead_and_restarted|new_and_wiped|removed_beside_dead"), f"{STOPPED}|U4", ""),
@@ -26,7 +27,7 @@ DERIVED = {
     "D20": (scenarios("power_cuts|bad_disks"), f"{LOST}|{STOPPED}|D7|D9", ""),
     "D23": (jobs("Counting|tally"), "U1", "have not ended"),
     "D24": (scenarios("neighbours"), f"{WRONG}|{STOPPED}", ""),
-    "D26": (faults("clock"), f"{WRONG}|{LOST}|{STOPPED}", ""),
+    "D26": (faults("clock"), f"{WRONG}|{LOST}|{STOPPED}", SOUND_RUNS),
     "D32": (lambda e: e["op"] in ("submit", "results") and e["rc"] == "killed" and e.get("files"), "D32", ""),
     "L1": (scenarios("founder_rolled_back"), f"{LOST}|D1|D3", ""),
     "L2": (scenarios("two_old_disks"), f"{LOST}|D1|D3", ""),

@@ -1,1 +1,121 @@
 # The promises at 1aa4a72
+
+An independent tester, who had written none of Idem, ran [the checker](../checker/README.md) against commit `1aa4a72`, unchanged, with seed 1.
+Every node was a process of its own. Rows D29 to D37 and U10 of [the list](../checker/PROMISES.md) were added for this check.
+
+**9 rows were broken, 28 held, and 32 were not checked.** 11 audits ran to their end, with 90 runs, 4,114 saved results,
+746 commands and 76 faults. The checker noticed all twelve mistakes that were planted in one record.
+
+**This is a thin check.** The machine was badly overloaded: `status`, which takes a second, took 5 to 20, so each audit had a fraction of its
+usual load. The audits were started a few at a time, some with fewer jobs or minutes than `checker/all` gives them, and five before the checker had its last form.
+`checker/all` has not been run from end to end, and its 15 minutes are an estimate.
+
+## The audits
+
+| Audit | Nodes | Runs | Results | Commands | Faults | Broke |
+| --- | --- | --- | --- | --- | --- | --- |
+| bad_disks | 3 | 15 | 500 | 130 | 7 | D11, D7 |
+| delays | 4 | 5 | 83 | 52 | 11 | D5 |
+| long_outages | 7 | 7 | 472 | 61 | 2 | D11 |
+| neighbours | 3 | 18 | 1,125 | 104 | 5 | D24, P1 |
+| neighbours_short | 3 | 8 | 638 | 58 | 2 | D24, P1 |
+| new_and_wiped | 3 | 7 | 150 | 64 | 9 | nothing |
+| power_cuts | 3 | 3 | 70 | 33 | 6 | nothing |
+| recovered | 5 | 7 | 140 | 69 | 2 | nothing |
+| restored | 3 | 5 | 110 | 38 | 1 | nothing |
+| storm | 5 | 9 | 666 | 83 | 27 | D24, P1 |
+| strangers | 3 | 6 | 160 | 54 | 4 | D22 |
+
+Eight more were ended by hand, or could not start, while commands took minutes, and count for nothing: `back_to_back`, `grow`, `replaced_voters`, `dead_and_restarted`, `reseated`,
+`removed_beside_dead`, and first tries of `power_cuts` and `restored`. In three of them the cluster gave no answer for minutes, which can't be told apart from the overload.
+`one_wiped`, `two_old_disks`, `founder_rolled_back` and `long_cuts` were not run.
+
+## What broke
+
+| What the record shows | Rows | The bug |
+| --- | --- | --- |
+| A run that runs out of memory or stack inside `Idem.serve` is listed as finished, and has saved other bytes than the reference's. | P1, P5, D24 | known: dismissal-becomes-the-programs-exception |
+| With 350 ms of delay each way, a restarted node has not rejoined after 100 s. | U10, D5 | known: steady-delay-stops-the-cluster |
+| While the leader's syncs hang, no run is accepted. | D7, D20 | known: leader-whose-syncs-hang-stays |
+| Two submissions exit with 1 and name no run, and are run later. | D11 | known: failed-submit-runs-later |
+| While strangers hold idle connections, a client reaches no node. | D22 | known: strangers-use-up-the-descriptors |
+| Once, while three of seven nodes were dead, `results` gave the right answer and exit code 0, and printed a stack trace of a `RejectedExecutionException`. | D11 | new, and not repeated. By reading, `Sockets.close` stops the event loops without waiting for the look-ups, and one that is still in `Sockets.dial` then adds a listener, whose rejection Netty logs. Addresses on loopback skip that thread. |
+
+The known bugs are matched by what they look like and by their triggers.
+
+## The verdicts
+
+*Held* means that these records don't show it broken. Several such rows are known to be broken by cases that were not staged here.
+A limit (L) counts as broken if it was met.
+
+| Row | Verdict | Audits that tested it | Broken in | Note |
+| --- | --- | --- | --- | --- |
+| P1 | broken | 11 | neighbours, neighbours_short, storm | |
+| P2 | held | 11 | | |
+| P3 | held | 11 | | |
+| P4 | not checked | 0 | | |
+| P5 | broken | 2 | storm | No run's state was destroyed. |
+| U1 | held | 11 | | |
+| U2 | held | 2 | | |
+| U3 | held | 11 | | |
+| U4 | held | 1 | | |
+| U5 | not checked | 0 | | Bytes and ending only, and not traffic. |
+| U6 | not checked | 0 | | Bytes and ending only, and not the length of the replay. |
+| U7 | held | 1 | | Not on 600 machines. |
+| U8 | not checked | 0 | | Needs 600 machines. |
+| U9 | held | 6 | | |
+| U10 | broken | 1 | delays | |
+| D1 | held | 11 | | |
+| D2 | held | 11 | | |
+| D3 | held | 11 | | |
+| D4 | held | 11 | | |
+| D5 | broken | 11 | delays | |
+| D6 | not checked | 0 | | |
+| D7 | broken | 3 | bad_disks | |
+| D8 | held | 1 | | |
+| D9 | held | 11 | | Later runs stored the spoilt copies again, which hid unreadable-copy-counts-as-sound. The checker now spoils those of a job that runs only once; that has not been run. |
+| D10 | held | 3 | | |
+| D11 | broken | 11 | bad_disks, long_outages | |
+| D12 | held | 1 | | |
+| D13 | held | 11 | | |
+| D14 | held | 11 | | |
+| D15 | held | 11 | | |
+| D16 | held | 11 | | |
+| D17 | held | 2 | | |
+| D18 | not checked | 0 | | |
+| D19 | not checked | 0 | | |
+| D20 | broken | 2 | bad_disks | Power cuts, full disks, a wholly hung disk and a dead one did no harm. |
+| D21 | held | 1 | | The copied folder only. |
+| D22 | broken | 1 | strangers | Another key, noise and the dashboard held. |
+| D23 | held | 10 | | |
+| D24 | broken | 3 | neighbours, neighbours_short, storm | |
+| D25 | not checked | 0 | | |
+| D26 | held | 1 | | |
+| D27 | not checked | 0 | | |
+| D28 | held | 11 | | |
+| D29 | not checked | 0 | | |
+| D30 | not checked | 0 | | |
+| D31 | not checked | 0 | | |
+| D32 | held | 3 | | |
+| D33 | not checked | 0 | | |
+| D34 | not checked | 0 | | |
+| D35 | not checked | 0 | | |
+| D36 | not checked | 0 | | |
+| D37 | not checked | 0 | | |
+| L1 | not checked | 0 | | |
+| L2 | not checked | 0 | | |
+| L3 | not checked | 0 | | |
+| L4 | not checked | 0 | | |
+| L5 | held | 1 | | Three voters only. |
+| L6 | not checked | 0 | | |
+| L7 | not checked | 0 | | |
+| L8 | not checked | 0 | | |
+| L9 | not checked | 0 | | |
+| L10 | not checked | 0 | | |
+| L11 | not checked | 0 | | |
+| L12 | held | 3 | | |
+| L13 | not checked | 0 | | |
+| L14 | not checked | 0 | | |
+| L15 | not checked | 0 | | |
+| L16 | not checked | 0 | | |
+| L17 | not checked | 0 | | |
