@@ -3,8 +3,8 @@
 An independent tester, who had written none of Idem, ran [the checker](../checker/README.md) against commit `1aa4a72`, unchanged, with seed 1.
 Every node was a process of its own. Rows D29 to D37 and U10 of [the list](../checker/PROMISES.md) were added for this check.
 
-**9 rows were broken, 28 held, and 32 were not checked.** 11 audits ran to their end, with 90 runs, 4,114 saved results,
-746 commands and 76 faults. The checker noticed all twelve mistakes that were planted in one record.
+**9 rows were broken, 30 held, and 30 were not checked.** 13 audits ran to their end, with 98 runs, 4,281 saved results,
+856 commands and 118 faults. The checker noticed all twelve mistakes that were planted in one record.
 
 **This is a thin check.** The machine was badly overloaded: `status`, which takes a second, took 5 to 20, so each audit had a fraction of its
 usual load. The audits were started a few at a time, some with fewer jobs or minutes than `checker/all` gives them, and five before the checker had its last form.
@@ -14,6 +14,7 @@ usual load. The audits were started a few at a time, some with fewer jobs or min
 
 | Audit | Nodes | Runs | Results | Commands | Faults | Broke |
 | --- | --- | --- | --- | --- | --- | --- |
+| back_to_back | 3 | 4 | 77 | 53 | 40 | nothing |
 | bad_disks | 3 | 15 | 500 | 130 | 7 | D11, D7 |
 | delays | 4 | 5 | 83 | 52 | 11 | D5 |
 | long_outages | 7 | 7 | 472 | 61 | 2 | D11 |
@@ -22,13 +23,15 @@ usual load. The audits were started a few at a time, some with fewer jobs or min
 | new_and_wiped | 3 | 7 | 150 | 64 | 9 | nothing |
 | power_cuts | 3 | 3 | 70 | 33 | 6 | nothing |
 | recovered | 5 | 7 | 140 | 69 | 2 | nothing |
+| removed_beside_dead | 3 | 4 | 90 | 57 | 2 | nothing |
 | restored | 3 | 5 | 110 | 38 | 1 | nothing |
 | storm | 5 | 9 | 666 | 83 | 27 | D24, P1 |
 | strangers | 3 | 6 | 160 | 54 | 4 | D22 |
 
-Eight more were ended by hand, or could not start, while commands took minutes, and count for nothing: `back_to_back`, `grow`, `replaced_voters`, `dead_and_restarted`, `reseated`,
-`removed_beside_dead`, and first tries of `power_cuts` and `restored`. In three of them the cluster gave no answer for minutes, which can't be told apart from the overload.
-`one_wiped`, `two_old_disks`, `founder_rolled_back` and `long_cuts` were not run.
+Nine more were ended by hand, or could not start, while commands took minutes, and count for nothing: `many`, `grow`, `replaced_voters` and `dead_and_restarted`, and first tries of
+`back_to_back`, `reseated`, `removed_beside_dead`, `power_cuts` and `restored`. In four of them the cluster gave no answer for a minute or more, which can't be told apart from the overload.
+**So no cluster of over seven nodes was checked:** the 56 of `many` joined, ran a job rightly and took 11 faults, but were not seen to recover.
+`one_wiped`, `two_old_disks`, `founder_rolled_back` and `long_cuts` were not run. `removed_beside_dead` did not show remove-gives-away-the-quorum, at which it is aimed.
 
 ## What broke
 
@@ -50,49 +53,49 @@ A limit (L) counts as broken if it was met.
 
 | Row | Verdict | Audits that tested it | Broken in | Note |
 | --- | --- | --- | --- | --- |
-| P1 | broken | 11 | neighbours, neighbours_short, storm | |
-| P2 | held | 11 | | |
-| P3 | held | 11 | | |
-| P4 | not checked | 0 | | |
-| P5 | broken | 2 | storm | No run's state was destroyed. |
-| U1 | held | 11 | | |
-| U2 | held | 2 | | |
-| U3 | held | 11 | | |
+| P1 | broken | 13 | neighbours, neighbours_short, storm | |
+| P2 | held | 13 | | |
+| P3 | held | 13 | | |
+| P4 | held | 1 | | |
+| P5 | broken | 3 | storm | No run's state was destroyed. |
+| U1 | held | 13 | | |
+| U2 | held | 3 | | |
+| U3 | held | 13 | | |
 | U4 | held | 1 | | |
-| U5 | not checked | 0 | | Bytes and ending only, and not traffic. |
+| U5 | held | 1 | | Bytes and ending only, and not traffic. |
 | U6 | not checked | 0 | | Bytes and ending only, and not the length of the replay. |
-| U7 | held | 1 | | Not on 600 machines. |
+| U7 | held | 2 | | Not on 600 machines. |
 | U8 | not checked | 0 | | Needs 600 machines. |
-| U9 | held | 6 | | |
+| U9 | held | 7 | | |
 | U10 | broken | 1 | delays | |
-| D1 | held | 11 | | |
-| D2 | held | 11 | | |
-| D3 | held | 11 | | |
-| D4 | held | 11 | | |
-| D5 | broken | 11 | delays | |
+| D1 | held | 13 | | |
+| D2 | held | 13 | | |
+| D3 | held | 13 | | |
+| D4 | held | 13 | | |
+| D5 | broken | 13 | delays | |
 | D6 | not checked | 0 | | |
-| D7 | broken | 3 | bad_disks | |
-| D8 | held | 1 | | |
-| D9 | held | 11 | | Later runs stored the spoilt copies again, which hid unreadable-copy-counts-as-sound. The checker now spoils those of a job that runs only once; that has not been run. |
-| D10 | held | 3 | | |
-| D11 | broken | 11 | bad_disks, long_outages | |
+| D7 | broken | 4 | bad_disks | |
+| D8 | held | 2 | | |
+| D9 | held | 13 | | Later runs stored the spoilt copies again, which hid unreadable-copy-counts-as-sound. The checker now spoils those of a job that runs only once; that has not been run. |
+| D10 | held | 5 | | |
+| D11 | broken | 13 | bad_disks, long_outages | |
 | D12 | held | 1 | | |
-| D13 | held | 11 | | |
-| D14 | held | 11 | | |
-| D15 | held | 11 | | |
-| D16 | held | 11 | | |
+| D13 | held | 13 | | |
+| D14 | held | 13 | | |
+| D15 | held | 13 | | |
+| D16 | held | 13 | | |
 | D17 | held | 2 | | |
 | D18 | not checked | 0 | | |
 | D19 | not checked | 0 | | |
 | D20 | broken | 2 | bad_disks | Power cuts, full disks, a wholly hung disk and a dead one did no harm. |
 | D21 | held | 1 | | The copied folder only. |
 | D22 | broken | 1 | strangers | Another key, noise and the dashboard held. |
-| D23 | held | 10 | | |
+| D23 | held | 12 | | |
 | D24 | broken | 3 | neighbours, neighbours_short, storm | |
 | D25 | not checked | 0 | | |
-| D26 | held | 1 | | |
+| D26 | held | 2 | | |
 | D27 | not checked | 0 | | |
-| D28 | held | 11 | | |
+| D28 | held | 13 | | |
 | D29 | not checked | 0 | | |
 | D30 | not checked | 0 | | |
 | D31 | not checked | 0 | | |
