@@ -3,8 +3,8 @@
 An independent tester, who had written none of Idem, ran [the checker](../checker/README.md) against commit `1aa4a72`, unchanged, with seed 1.
 Every node was a process of its own. Rows D29 to D37 and U10 of [the list](../checker/PROMISES.md) were added for this check.
 
-**9 rows were broken, 30 held, and 30 were not checked.** 13 audits ran to their end, with 98 runs, 4,281 saved results,
-856 commands and 118 faults. The checker noticed all twelve mistakes that were planted in one record.
+**9 rows were broken, 31 held, and 29 were not checked.** 14 audits ran to their end, with 101 runs, 4,351 saved results,
+884 commands and 121 faults. The checker noticed all twelve mistakes that were planted in one record.
 
 **This is a thin check.** The machine was badly overloaded: `status`, which takes a second, took 5 to 20, so each audit had a fraction of its
 usual load. The audits were started a few at a time, some with fewer jobs or minutes than `checker/all` gives them, and five before the checker had its last form.
@@ -24,6 +24,7 @@ usual load. The audits were started a few at a time, some with fewer jobs or min
 | power_cuts | 3 | 3 | 70 | 33 | 6 | nothing |
 | recovered | 5 | 7 | 140 | 69 | 2 | nothing |
 | removed_beside_dead | 3 | 4 | 90 | 57 | 2 | nothing |
+| reseated | 6 | 3 | 70 | 28 | 3 | nothing |
 | restored | 3 | 5 | 110 | 38 | 1 | nothing |
 | storm | 5 | 9 | 666 | 83 | 27 | D24, P1 |
 | strangers | 3 | 6 | 160 | 54 | 4 | D22 |
@@ -53,49 +54,49 @@ A limit (L) counts as broken if it was met.
 
 | Row | Verdict | Audits that tested it | Broken in | Note |
 | --- | --- | --- | --- | --- |
-| P1 | broken | 13 | neighbours, neighbours_short, storm | |
-| P2 | held | 13 | | |
-| P3 | held | 13 | | |
+| P1 | broken | 14 | neighbours, neighbours_short, storm | |
+| P2 | held | 14 | | |
+| P3 | held | 14 | | |
 | P4 | held | 1 | | |
 | P5 | broken | 3 | storm | No run's state was destroyed. |
-| U1 | held | 13 | | |
-| U2 | held | 3 | | |
-| U3 | held | 13 | | |
+| U1 | held | 14 | | |
+| U2 | held | 4 | | |
+| U3 | held | 14 | | |
 | U4 | held | 1 | | |
 | U5 | held | 1 | | Bytes and ending only, and not traffic. |
 | U6 | not checked | 0 | | Bytes and ending only, and not the length of the replay. |
 | U7 | held | 2 | | Not on 600 machines. |
 | U8 | not checked | 0 | | Needs 600 machines. |
-| U9 | held | 7 | | |
+| U9 | held | 8 | | |
 | U10 | broken | 1 | delays | |
-| D1 | held | 13 | | |
-| D2 | held | 13 | | |
-| D3 | held | 13 | | |
-| D4 | held | 13 | | |
-| D5 | broken | 13 | delays | |
+| D1 | held | 14 | | |
+| D2 | held | 14 | | |
+| D3 | held | 14 | | |
+| D4 | held | 14 | | |
+| D5 | broken | 14 | delays | |
 | D6 | not checked | 0 | | |
 | D7 | broken | 4 | bad_disks | |
-| D8 | held | 2 | | |
-| D9 | held | 13 | | Later runs stored the spoilt copies again, which hid unreadable-copy-counts-as-sound. The checker now spoils those of a job that runs only once; that has not been run. |
+| D8 | held | 3 | | |
+| D9 | held | 14 | | Later runs stored the spoilt copies again, which hid unreadable-copy-counts-as-sound. The checker now spoils those of a job that runs only once; that has not been run. |
 | D10 | held | 5 | | |
-| D11 | broken | 13 | bad_disks, long_outages | |
+| D11 | broken | 14 | bad_disks, long_outages | |
 | D12 | held | 1 | | |
-| D13 | held | 13 | | |
-| D14 | held | 13 | | |
-| D15 | held | 13 | | |
-| D16 | held | 13 | | |
+| D13 | held | 14 | | |
+| D14 | held | 14 | | |
+| D15 | held | 14 | | |
+| D16 | held | 14 | | |
 | D17 | held | 2 | | |
-| D18 | not checked | 0 | | |
+| D18 | held | 1 | | |
 | D19 | not checked | 0 | | |
 | D20 | broken | 2 | bad_disks | Power cuts, full disks, a wholly hung disk and a dead one did no harm. |
 | D21 | held | 1 | | The copied folder only. |
 | D22 | broken | 1 | strangers | Another key, noise and the dashboard held. |
-| D23 | held | 12 | | |
+| D23 | held | 13 | | |
 | D24 | broken | 3 | neighbours, neighbours_short, storm | |
 | D25 | not checked | 0 | | |
 | D26 | held | 2 | | |
 | D27 | not checked | 0 | | |
-| D28 | held | 13 | | |
+| D28 | held | 14 | | |
 | D29 | not checked | 0 | | |
 | D30 | not checked | 0 | | |
 | D31 | not checked | 0 | | |
