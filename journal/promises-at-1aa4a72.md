@@ -64,7 +64,7 @@ A limit (L) counts as broken if it was met.
 | U3 | held | 14 | | |
 | U4 | held | 1 | | |
 | U5 | held | 1 | | Bytes and ending only, and not traffic. |
-| U6 | not checked | 0 | | Bytes and ending only, and not the length of the replay. |
+| U6 | not checked | 0 | | No waiting client saw a run of `tally` end. |
 | U7 | held | 2 | | Not on 600 machines. |
 | U8 | not checked | 0 | | Needs 600 machines. |
 | U9 | held | 8 | | |
