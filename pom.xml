@@ -16,6 +16,7 @@
     <module>examples</module>
     <module>corpus</module>
     <module>workloads</module>
+    <module>bugs</module>
     <module>verifier</module>
     <module>reference</module>
     <module>engine</module>
@@ -39,6 +40,7 @@
       <dependency><groupId>dev.idem</groupId><artifactId>idem-examples</artifactId><version>${project.version}</version></dependency>
       <dependency><groupId>dev.idem</groupId><artifactId>idem-corpus</artifactId><version>${project.version}</version></dependency>
       <dependency><groupId>dev.idem</groupId><artifactId>idem-workloads</artifactId><version>${project.version}</version></dependency>
+      <dependency><groupId>dev.idem</groupId><artifactId>idem-bugs</artifactId><version>${project.version}</version></dependency>
       <dependency><groupId>dev.idem</groupId><artifactId>idem-verifier</artifactId><version>${project.version}</version></dependency>
       <dependency><groupId>dev.idem</groupId><artifactId>idem-reference</artifactId><version>${project.version}</version></dependency>
       <dependency><groupId>dev.idem</groupId><artifactId>idem-engine</artifactId><version>${project.version}</version></dependency>
@@ -46,7 +48,6 @@
       <dependency><groupId>dev.idem</groupId><artifactId>idem-testkit</artifactId><version>${project.version}</version></dependency>
       <dependency><groupId>org.ow2.asm</groupId><artifactId>asm-bom</artifactId><version>${asm.version}</version><type>pom</type><scope>import</scope></dependency>
       <dependency><groupId>io.netty</groupId><artifactId>netty-bom</artifactId><version>4.2.21.Final</version><type>pom</type><scope>import</scope></dependency>
-      <dependency><groupId>com.dynatrace.hash4j</groupId><artifactId>hash4j</artifactId><version>0.31.0</version></dependency>
       <dependency><groupId>org.apache.commons</groupId><artifactId>commons-math3</artifactId><version>3.6.1</version></dependency>
       <dependency><groupId>io.micrometer</groupId><artifactId>micrometer-registry-prometheus</artifactId><version>1.18.0</version></dependency>
       <dependency><groupId>info.picocli</groupId><artifactId>picocli</artifactId><version>4.7.7</version></dependency>
@@ -90,7 +91,8 @@
   </build>
 
   <profiles>
-    <!-- Off by default, so that the launcher's first build stays short. scripts/test turns it on. -->
+    <!-- Finds mistakes by static analysis. Off by default, so that the launcher's first build stays short; by how much was
+         not measured, and the journal has no entry on it. scripts/test turns it on, before any change is handed in. -->
     <profile>
       <id>strict</id>
       <build>
@@ -115,7 +117,8 @@
         </plugins>
       </build>
     </profile>
-    <!-- scripts/install turns this on. -->
+    <!-- Adds the sources and Javadoc that an IDE shows. Off by default, since only the installed API needs them; their cost
+         was not measured, and the journal has no entry on it. scripts/install turns this on. -->
     <profile>
       <id>documented</id>
       <build>

@@ -1,6 +1,8 @@
 package idem.cli;
 
 import idem.cluster.local.LocalCluster;
+import idem.cluster.transport.ClusterConfig;
+import idem.cluster.transport.Era;
 import idem.cluster.transport.Reach;
 import java.io.IOException;
 import picocli.CommandLine.Command;
@@ -25,7 +27,8 @@ final class ClusterDownCommand extends Subcommand {
 
     private boolean stillAnswers() throws InterruptedException {
         try {
-            Reach.check(cluster.load());
+            ClusterConfig config = cluster.load();
+            var _ = Reach.find(config.in(Era.FIRST), config.founders());
             return true;
         } catch (IOException _) {
             return false;

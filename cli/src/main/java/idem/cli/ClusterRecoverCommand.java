@@ -1,6 +1,7 @@
 package idem.cli;
 
 import idem.cli.report.RecoveryReport;
+import idem.cluster.ledger.RunListing;
 import idem.cluster.local.LocalCluster;
 import idem.cluster.local.LocalRoll;
 import idem.cluster.protocol.ClusterStatus;
@@ -9,6 +10,10 @@ import idem.cluster.recovery.FoundRun;
 import idem.cluster.recovery.Recovery;
 import idem.cluster.transport.Address;
 import idem.cluster.transport.ClusterConfig;
+import idem.cluster.transport.Era;
+import idem.cluster.transport.Reach;
+import idem.cluster.transport.Transport;
+import idem.cluster.transport.TurnedAwayException;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -52,6 +57,8 @@ final class ClusterRecoverCommand extends Subcommand {
             try (Recovery recovery = Recovery.survey(config, nodes)) {
                 return dryRun ? foretell(recovery) : carryOut(recovery, config, submitted);
             }
+        } catch (TurnedAwayException e) {
+            throw CommandException.badUsage(String.valueOf(e.getMessage()));
         } catch (IOException e) {
             throw CommandException.runFailed(String.valueOf(e.getMessage()));
         }
@@ -60,9 +67,13 @@ final class ClusterRecoverCommand extends Subcommand {
     private List<Address> nodesToAsk(ClusterConfig config) throws IOException, InterruptedException {
         List<Address> nodes =
                 new ArrayList<>(others.stream().map(Address::parse).toList());
+        nodes.addAll(new UnfinishedRecovery(cluster.folder()).nodes());
         if (LocalCluster.hasBeenUp(cluster.folder())) {
             nodes.addAll(LocalRoll.members(cluster.folder()));
             if (!dryRun) {
+                try (Transport transport = Transport.client(config.in(Era.FIRST))) {
+                    Reach.requireThisBuild(transport, nodes);
+                }
                 var options = new LocalOptions();
                 options.recallSizeFrom(cluster.folder());
                 LocalCluster.startSurvivors(
@@ -86,13 +97,18 @@ final class ClusterRecoverCommand extends Subcommand {
 
     private int carryOut(Recovery recovery, ClusterConfig config, SubmissionLog submitted)
             throws IOException, InterruptedException {
+        var unfinished = new UnfinishedRecovery(cluster.folder());
+        unfinished.begin(recovery.survivors().nodes(), stderr());
         Recovery.Report done = recovery.carryOut(submitted.lastNumber());
+        unfinished.end();
         ClusterStatus status = done.status();
         List<String> deeds = new ArrayList<>();
         for (RunStatus run : status.runs()) {
             if (done.found().runs().stream()
                     .map(FoundRun::listing)
-                    .anyMatch(old -> old.identity().equals(run.identity()) && old.number() != run.id())) {
+                    .anyMatch(old -> old.identity().equals(run.identity())
+                            && old.number() != run.id()
+                            && old.number() != RunListing.NO_NUMBER)) {
                 deeds.add("run " + run.identity() + " is now run " + run.id() + ", since another has its number");
             }
         }
@@ -100,6 +116,7 @@ final class ClusterRecoverCommand extends Subcommand {
                 + " (voters: " + status.voters().size() + ", runs: "
                 + status.runs().size() + "); the next run is number "
                 + (status.lastRun() + 1));
+        noteEra(config, status.era());
         // A local cluster finds each node's folder by its place among the founders.
         if (!LocalCluster.hasBeenUp(cluster.folder())
                 && Collections.disjoint(config.founders(), done.found().nodes())) {
@@ -111,12 +128,23 @@ final class ClusterRecoverCommand extends Subcommand {
         submitted.strikeOut(lost);
         return print(
                 new RecoveryReport(
-                        done.found(),
+                        done.kept(),
                         lost.stream()
                                 .map(run -> run.number() + " (" + run.identity() + ")")
                                 .toList()),
                 recovery,
                 deeds);
+    }
+
+    private void noteEra(ClusterConfig config, Era era) {
+        try {
+            if (era.isAfter(config.era())) {
+                ClusterConfig.enter(cluster.folder(), era);
+            }
+        } catch (IOException e) {
+            stderr().println("warning: could not note the recovery in " + cluster.folder() + "; add the line era=" + era
+                    + " to its cluster.properties");
+        }
     }
 
     private int print(RecoveryReport report, Recovery recovery, List<String> deeds) {

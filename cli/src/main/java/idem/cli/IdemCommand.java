@@ -1,6 +1,9 @@
 package idem.cli;
 
+import idem.cluster.node.LogBuffer;
 import idem.cluster.transport.Build;
+import java.io.FileDescriptor;
+import java.io.FileOutputStream;
 import java.io.PrintWriter;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
@@ -60,8 +63,12 @@ public final class IdemCommand {
     }
 
     public static void main(String[] arguments) {
+        if (arguments.length > 0 && arguments[0].equals("node")) {
+            LogBuffer.install();
+        }
         System.exit(execute(
-                new PrintWriter(System.out, true, StandardCharsets.UTF_8),
+                // Not System.out, which would hide a failure to write.
+                new PrintWriter(new FileOutputStream(FileDescriptor.out), true, StandardCharsets.UTF_8),
                 new PrintWriter(System.err, true, StandardCharsets.UTF_8),
                 arguments));
     }
@@ -75,7 +82,12 @@ public final class IdemCommand {
                 .setParameterExceptionHandler(Errors::badUsage)
                 .setExecutionExceptionHandler(Errors::failed);
         try {
-            return command.execute(arguments);
+            int exitCode = command.execute(arguments);
+            if (out.checkError()) {
+                Errors.say(err, "can't write to standard output, so the answer there is not whole");
+                return exitCode == ExitCode.DONE ? ExitCode.RUN_FAILED : exitCode;
+            }
+            return exitCode;
         } catch (VirtualMachineError e) {
             return Errors.exhausted(e, err);
         } finally {

@@ -81,17 +81,18 @@ final class SubmissionLog {
             err.println("warning: the cluster has forgotten " + count + " of its runs, such as " + such
                     + "; if disks were restored from a backup, run `idem cluster recover`");
         }
+        if (!cluster.behind().isEmpty()) {
+            err.println("warning: a disk knows of results or an end that the cluster has forgotten, in "
+                    + cluster.behind().size() + " of its runs, such as "
+                    + cluster.behind().getFirst() + "; run `idem cluster recover`");
+        }
     }
 
     /** A folder that can't be written is no reason to fail a run. */
-    void add(RunStatus run, PrintWriter err) {
+    void add(Submission run, PrintWriter err) {
         if (Files.isWritable(Files.exists(file) ? file : file.resolveSibling("."))) {
             try {
-                Files.writeString(
-                        file,
-                        new Submission(run.id(), run.identity()) + "\n",
-                        StandardOpenOption.CREATE,
-                        StandardOpenOption.APPEND);
+                Files.writeString(file, run + "\n", StandardOpenOption.CREATE, StandardOpenOption.APPEND);
             } catch (IOException e) {
                 err.println("warning: can't note the run in " + file + " (" + FileTrouble.reason(e) + ")");
             }

@@ -1,6 +1,7 @@
 package idem.cli;
 
 import idem.cli.report.Json;
+import idem.cli.report.Table;
 import idem.verifier.outcome.Outcome;
 import java.io.PrintWriter;
 import java.util.Locale;
@@ -9,7 +10,8 @@ import java.util.Locale;
 record Summary(String name, Outcome outcome, int results, int recoveries, double seconds) {
     /** Prints any failures and then the summary, and returns the exit code. */
     int print(PrintWriter err, JsonOption json, String resultsAt) {
-        outcome.report().forEach(err::println);
+        outcome.report().stream().map(Table::printable).forEach(err::println);
+        outcome.thrown().describe().ifPresent(warning -> Errors.warn(err, warning));
         json.print(
                 String.format(
                         Locale.ROOT,
@@ -32,7 +34,9 @@ record Summary(String name, Outcome outcome, int results, int recoveries, double
                         .put("results", results)
                         .put("recoveries", recoveries)
                         .put("receipt", outcome.receipt())
-                        .put("report", outcome.report()));
+                        .put("report", outcome.report())
+                        .put("threw", outcome.thrown().count())
+                        .put("warnings", outcome.thrown().describe().stream().toList()));
         return outcome.succeeded() ? ExitCode.DONE : ExitCode.RUN_FAILED;
     }
 }

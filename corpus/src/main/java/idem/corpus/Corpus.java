@@ -16,8 +16,11 @@ public final class Corpus {
                 Scenario.class,
                 Language.class,
                 Libraries.class,
+                Linking.class,
                 LookupTables.class,
+                Overrides.class,
                 Reports.class,
+                Singletons.class,
                 Waiting.class,
                 Kernels.class);
     }
@@ -59,6 +62,7 @@ public final class Corpus {
                 EqualTwins.class,
                 SharedValues.class,
                 UndeclaredExceptions.class,
+                Loopholes.class,
                 LooseEnds.class);
     }
 

@@ -9,25 +9,25 @@ import idem.cluster.protocol.Reply;
 import idem.cluster.protocol.Request;
 import idem.cluster.protocol.RunStatus;
 import idem.cluster.store.BlobClient;
+import idem.cluster.store.BlobClient.Transfer;
 import idem.cluster.store.Sha256;
+import idem.cluster.time.Timeouts;
 import idem.cluster.transport.Address;
 import idem.cluster.transport.Build;
 import idem.cluster.transport.ClusterConfig;
 import idem.cluster.transport.Transport;
 import idem.engine.plan.Submission;
+import idem.engine.ports.BlobGoneException;
 import idem.engine.ports.BlobRef;
 import idem.engine.run.Phase;
 import idem.engine.run.RunState;
 import idem.engine.run.SavedResult;
+import idem.engine.run.StoredOutcome;
 import idem.engine.trace.RunTrace;
-import idem.engine.wire.RecordCodec;
 import idem.verifier.outcome.Outcome;
 import idem.verifier.program.CheckedProgram;
 import java.io.IOException;
 import java.time.Duration;
-import java.util.ArrayList;
-import java.util.Collections;
-import java.util.IdentityHashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -35,7 +35,6 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.UUID;
-import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
@@ -57,8 +56,11 @@ public final class ClusterClient implements AutoCloseable {
     private static final Duration POLL = Duration.ofMillis(20);
     /** How often a slow transfer looks for nodes that have come or gone. */
     private static final Duration REFRESH = Duration.ofSeconds(1);
-    /** A transfer is allowed its patience, and this on top. */
+    /** A transfer may stand still for the client's patience, and this on top, since a disk syncs a blob only at its end. */
     private static final long SLOWEST_BYTES_PER_SECOND = 1 << 20;
+
+    /** How often a submission is stored, if the leader keeps finding some of it gone. */
+    private static final int MOST_UPLOADS = 12;
 
     private final Transport transport;
     private final Calls calls;
@@ -84,16 +86,34 @@ public final class ClusterClient implements AutoCloseable {
         return new ClusterClient(config, patience);
     }
 
+    /**
+     * From now on, waits through any outage. Where a call would have given up, {@code warn} is told why, and the wait
+     * begins again unless that throws.
+     */
+    public void waitThroughOutages(Consumer<String> warn) {
+        line.whenOverdue(warn);
+    }
+
+    /** Looks for the leader through a node that has just {@code answered} too, and through any of the {@code others}. */
+    public void alsoAsk(Address answered, List<Address> others) {
+        line.alsoAsk(Stream.concat(Stream.of(answered), others.stream()).toList());
+    }
+
+    /** Tells a listener of every status that this client gets. */
+    public void onStatus(Consumer<ClusterStatus> listener) {
+        line.onStatus(listener);
+    }
+
     public ClusterStatus status() {
         return line.status();
     }
 
     /** Waits until at least {@code count} nodes are live. */
     public ClusterStatus awaitMembers(int count) {
-        long deadlineNs = System.nanoTime() + patience.toNanos();
+        AwakeDeadline deadline = new AwakeDeadline(patience);
         ClusterStatus status = status();
         while (status.live().size() < count) {
-            if (System.nanoTime() - deadlineNs > 0) {
+            if (deadline.hasPassed()) {
                 throw new ClusterException("only " + status.live().size() + " of " + count + " nodes were live after "
                         + patience.toSeconds() + " s; see the others' logs");
             }
@@ -108,40 +128,58 @@ public final class ClusterClient implements AutoCloseable {
      *
      * @param jar the program as it was given, which is kept for a later comparison with the reference
      * @param inputHashes the SHA-256 of each input file, by its name
+     * @throws UnconfirmedSubmissionException if the run may start all the same
      */
     public long submit(String name, CheckedProgram program, byte[] jar, Map<String, String> inputHashes) {
+        return submit(UUID.randomUUID(), name, program, jar, inputHashes);
+    }
+
+    /** Does the same for a caller that must know the run's identity beforehand. It must be new. */
+    public long submit(
+            UUID identity, String name, CheckedProgram program, byte[] jar, Map<String, String> inputHashes) {
         int[] cores = awaitMembers(1).live().stream()
                 .filter(node -> !node.draining())
                 .mapToInt(node -> node.who().cores())
                 .toArray();
-        CompletableFuture<BlobRef> storedJar = blobs.putLasting(jar);
+        Uploads uploads = new Uploads(blobs);
+        uploads.start(jar);
         byte[] inputs = InputHashes.CODEC.encode(new InputHashes(new TreeMap<>(inputHashes)));
-        CompletableFuture<BlobRef> storedInputs = blobs.putLasting(inputs);
-        Map<byte[], CompletableFuture<BlobRef>> uploads = Collections.synchronizedMap(new IdentityHashMap<>());
-        Consumer<byte[]> upload = content -> uploads.put(content, blobs.putLasting(content));
+        uploads.start(inputs);
         Submission submission =
-                Submission.of(program, cores.length, IntStream.of(cores).sum(), upload);
-        upload.accept(submission.plan());
-        List<byte[]> contents = Stream.concat(Stream.of(submission.plan()), submission.packs().stream())
-                .toList();
-        long bytes = (long) jar.length
-                + inputs.length
-                + contents.stream().mapToLong(content -> content.length).sum();
-        List<BlobRef> stored = contents.stream()
-                .map(content -> transfer(Objects.requireNonNull(uploads.get(content)), bytes, "store the program"))
-                .toList();
-        Origin origin = new Origin(
-                name,
-                transfer(storedJar, bytes, "store the program"),
-                Sha256.ofAll(program.classes().values()),
-                transfer(storedInputs, bytes, "store the program"),
-                Runtime.version().toString(),
-                Build.describe(),
-                System.currentTimeMillis());
-        RunState state = RunState.submitted(stored.getFirst(), stored.subList(1, stored.size()), submission.shards())
-                .along(submission.line());
-        return line.ask(new Request.Submit(UUID.randomUUID().toString(), origin, state), Reply.Submitted.class)
-                .run();
+                Submission.of(program, cores.length, IntStream.of(cores).sum(), uploads::start);
+        uploads.start(submission.plan());
+        for (int attempt = 1; ; attempt++) {
+            List<BlobRef> stored = await(
+                    uploads,
+                    Stream.concat(Stream.of(jar, inputs, submission.plan()), submission.packs().stream())
+                            .toList());
+            Origin origin = new Origin(
+                    name,
+                    stored.get(0),
+                    Sha256.ofAll(program.classes().values()),
+                    stored.get(1),
+                    Runtime.version().toString(),
+                    Build.describe(),
+                    System.currentTimeMillis());
+            RunState state = RunState.submitted(stored.get(2), stored.subList(3, stored.size()), submission.shards())
+                    .along(submission.line());
+            switch (record(new Request.Submit(identity.toString(), origin, state))) {
+                case Reply.Submitted submitted -> {
+                    return submitted.run();
+                }
+                case Reply.StoreAgain(List<BlobRef> lacking) -> {
+                    if (attempt == MOST_UPLOADS) {
+                        throw giveUp(
+                                uploads,
+                                new ClusterException(
+                                        "could not store the program: too few of the machines that stay kept it; `idem status` shows which are down, full or draining"));
+                    }
+                    LeaderLine.pause(Timeouts.RETRY.multipliedBy(attempt));
+                    status();
+                    uploads.startAgain(lacking);
+                }
+            }
+        }
     }
 
     /**
@@ -164,20 +202,24 @@ public final class ClusterClient implements AutoCloseable {
      * @param onStatus is called at least twice a second while there is a leader
      */
     public RunStatus await(long run, Consumer<SavedResult> onResult, Consumer<RunStatus> onStatus) {
-        String identity = null;
-        for (int known = 0; ; ) {
+        return await(run, watch(run, Integer.MAX_VALUE, Duration.ZERO).status().identity(), onResult, onStatus);
+    }
+
+    /** Does the same, and throws if the number has come to mean another run than the one with this identity. */
+    public RunStatus await(long run, String identity, Consumer<SavedResult> onResult, Consumer<RunStatus> onStatus) {
+        Follower follower = new Follower(identity, onResult);
+        int known = 0;
+        while (true) {
             Reply.Watched news = watch(run, known, WATCH_WAIT);
-            if (identity != null && !identity.equals(news.status().identity())) {
-                throw new ClusterException("the cluster has forgotten run " + identity
-                        + ", and has given its number to another; see `idem cluster recover`");
+            if (news.status().phase() != Phase.RUNNING || news.status().results() < known) {
+                // A count is a place in one history. One that was restored from a backup saves in another order.
+                news = listing(run);
+                known = 0;
             }
-            identity = news.status().identity();
-            news.results().stream()
-                    .filter(result -> !news.status().unconfirmed().contains(result.name()))
-                    .forEach(onResult);
+            follower.take(news);
             known += news.results().size();
             onStatus.accept(news.status());
-            if (news.status().phase() != Phase.RUNNING && known >= news.status().results()) {
+            if (news.status().phase() != Phase.RUNNING) {
                 return news.status();
             }
         }
@@ -185,13 +227,27 @@ public final class ClusterClient implements AutoCloseable {
 
     /** Lists the results that a run has saved so far, in the order saved. */
     public List<SavedResult> results(long run) {
-        List<SavedResult> results = new ArrayList<>();
-        Reply.Watched news;
-        do {
-            news = watch(run, results.size(), Duration.ZERO);
-            results.addAll(news.results());
-        } while (results.size() < news.status().results());
-        return results;
+        return listing(run).results();
+    }
+
+    /** Returns a run's status, with all the results that it had saved by then. */
+    public Reply.Watched listing(long run) {
+        Map<String, SavedResult> results = new LinkedHashMap<>();
+        String identity = null;
+        while (true) {
+            int known = results.size();
+            Reply.Watched page = watch(run, known, Duration.ZERO);
+            page.results().forEach(result -> results.put(result.name(), result));
+            boolean wentBack = results.size() != known + page.results().size()
+                    || results.size() > page.status().results()
+                    || !page.status().identity().equals(identity);
+            identity = page.status().identity();
+            if (known > 0 && wentBack) {
+                results.clear();
+            } else if (results.size() >= page.status().results()) {
+                return new Reply.Watched(page.status(), List.copyOf(results.values()));
+            }
+        }
     }
 
     /** Fetches a result, an outcome or a program's jar, and checks it against its hash. */
@@ -199,7 +255,20 @@ public final class ClusterClient implements AutoCloseable {
         if (line.directory().known().isEmpty()) {
             status();
         }
-        return transfer(blobs.get(blob), blob.size(), "fetch blob " + blob.sha256());
+        return transfer(blobs.fetch(blob), blob.size(), "fetch blob " + blob.sha256(), () -> {});
+    }
+
+    /** Does the same, but returns nothing if no disk holds the blob any more. */
+    public Optional<byte[]> fetchUnlessGone(BlobRef blob) {
+        try {
+            // A recovery gives no holder to a blob that it did not find.
+            return blob.holders().isEmpty() ? Optional.empty() : Optional.of(fetch(blob));
+        } catch (ClusterException e) {
+            if (e.getCause() instanceof BlobGoneException) {
+                return Optional.empty();
+            }
+            throw e;
+        }
     }
 
     /** Fetches the outcome of a run that has finished. */
@@ -208,7 +277,7 @@ public final class ClusterClient implements AutoCloseable {
         if (outcome == null) {
             throw new ClusterException("run " + run.id() + " has no outcome, since it has not finished");
         }
-        return RecordCodec.of(Outcome.class).decode(fetch(outcome));
+        return StoredOutcome.decode(fetch(outcome));
     }
 
     /** Fetches the SHA-256 of each of a run's input files, by its name. */
@@ -272,19 +341,60 @@ public final class ClusterClient implements AutoCloseable {
         transport.close();
     }
 
-    private <T> T transfer(CompletableFuture<T> transfer, long bytes, String purpose) {
-        Duration limit = patience.plusSeconds(bytes / SLOWEST_BYTES_PER_SECOND);
-        long deadlineNs = System.nanoTime() + limit.toNanos();
+    /** The last step of a submission, after which the run may exist whatever this client hears. */
+    Reply.Admission record(Request.Submit submit) {
+        Reply reply;
         try {
-            while (System.nanoTime() - deadlineNs < 0) {
+            reply = line.answerTo(submit, Reply.Admission.class);
+        } catch (ClusterException silence) {
+            throw new UnconfirmedSubmissionException(submit.identity(), silence);
+        }
+        if (reply instanceof Reply.Refused refused) {
+            throw new ClusterException(refused.why());
+        }
+        return (Reply.Admission) reply;
+    }
+
+    private List<BlobRef> await(Uploads uploads, List<byte[]> contents) {
+        long bytes = uploads.bytes();
+        try {
+            return contents.stream()
+                    .map(content -> transfer(
+                            blobs.storing(uploads.of(content)), bytes, "store the program", uploads::holdIfDue))
+                    .toList();
+        } catch (ClusterException e) {
+            throw giveUp(uploads, e);
+        }
+    }
+
+    /** Makes room for the runs that are under way. If the leader does not hear of it, the blobs only stay longer. */
+    private ClusterException giveUp(Uploads uploads, ClusterException why) {
+        line.tell(new Request.GiveUp(uploads.giveUp()));
+        return why;
+    }
+
+    <T> T transfer(Transfer<T> transfer, long bytes, String purpose, Runnable meanwhile) {
+        Duration limit = patience.plusSeconds(bytes / SLOWEST_BYTES_PER_SECOND);
+        AwakeDeadline deadline = new AwakeDeadline(limit);
+        long progress = transfer.progress().getAsLong();
+        try {
+            while (true) {
+                meanwhile.run();
                 try {
-                    return transfer.get(REFRESH.toMillis(), TimeUnit.MILLISECONDS);
+                    return transfer.result().get(REFRESH.toMillis(), TimeUnit.MILLISECONDS);
                 } catch (TimeoutException slow) {
                     status();
                 }
+                long before = progress;
+                progress = transfer.progress().getAsLong();
+                if (progress != before) {
+                    deadline.restart();
+                } else if (deadline.hasPassed() && !transfer.result().isDone()) {
+                    line.overdue("could not " + purpose + " in " + limit.toSeconds()
+                            + " s; `idem status` shows which nodes are down");
+                    deadline.restart();
+                }
             }
-            throw new ClusterException("could not " + purpose + " in " + limit.toSeconds()
-                    + " s; `idem status` shows which nodes are down");
         } catch (ExecutionException e) {
             Throwable cause = Objects.requireNonNullElse(e.getCause(), e);
             throw new ClusterException("could not " + purpose + ": " + cause.getMessage(), cause);
@@ -292,7 +402,7 @@ public final class ClusterClient implements AutoCloseable {
             Thread.currentThread().interrupt();
             throw new ClusterException("interrupted while trying to " + purpose, e);
         } finally {
-            transfer.cancel(true);
+            transfer.result().cancel(true);
         }
     }
 }

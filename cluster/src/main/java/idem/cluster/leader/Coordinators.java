@@ -2,15 +2,21 @@ package idem.cluster.leader;
 
 import idem.cluster.ledger.Entry;
 import idem.cluster.ledger.Ledger;
-import idem.cluster.ledger.NodeRecord;
+import idem.cluster.ledger.OversizedEntryException;
+import idem.cluster.ledger.Roster;
 import idem.cluster.ledger.RunRecord;
+import idem.cluster.ledger.Standing;
 import idem.cluster.time.Loop;
 import idem.cluster.transport.Address;
 import idem.cluster.transport.Build;
+import idem.cluster.transport.RunTag;
 import idem.engine.coordinator.Coordinator;
+import idem.engine.ports.BlobRef;
 import idem.engine.ports.Member;
+import idem.engine.run.Holdup;
 import idem.engine.run.Progress;
 import idem.engine.run.RunCommand;
+import idem.engine.run.SavedResult;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -20,6 +26,8 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Supplier;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -32,11 +40,19 @@ final class Coordinators {
     /** An update looks at every node, so a large cluster gets fewer of those that bring no news. */
     private static final int NODES_PER_MS = 10;
 
+    /** So often may a coordinator run out of memory while it gathers an outcome. Once may be another run's fault. */
+    private static final int MOST_STARVATIONS = 3;
+
+    private static final int MOST_NAMED = 12;
+
     private static final Logger LOG = LoggerFactory.getLogger(Coordinators.class);
 
     private record Facts(Ledger ledger, List<Address> voters) {}
 
+    private record Tagged(long tag, Coordinator coordinator) {}
+
     private final Term term;
+    private final Custody custody;
     private final RunPorts ports;
     private final Loop loop;
 
@@ -44,13 +60,16 @@ final class Coordinators {
     private final AtomicReference<@Nullable Facts> pending = new AtomicReference<>();
 
     private final Map<Long, Progress> progress = new ConcurrentHashMap<>();
-    private final Map<Long, Coordinator> byRun = new HashMap<>();
+    private final Map<Long, String> holdups = new ConcurrentHashMap<>();
+    private final Map<Long, Tagged> byRun = new HashMap<>();
     private final Set<Long> stopping = new HashSet<>();
+    private final Map<Long, Integer> starvations = new HashMap<>();
     private long updatedVersion;
     private long updatedAtMs;
     private volatile boolean closed;
 
-    Coordinators(Term term, RunPorts ports, Loop loop) {
+    Coordinators(Term term, Custody custody, RunPorts ports, Loop loop) {
+        this.custody = custody;
         this.loop = loop;
         this.term = term;
         this.ports = ports;
@@ -69,11 +88,23 @@ final class Coordinators {
     }
 
     /** May be called from any thread. */
-    void receive(long run, int fromNode, byte[] packet) {
+    void receive(long runTag, int fromNode, byte[] packet) {
+        long run = RunTag.numberIn(runTag);
         execute(() -> {
-            Coordinator coordinator = byRun.get(run);
-            if (coordinator != null) {
-                guarded(run, () -> coordinator.receive(fromNode, packet));
+            Tagged tagged = byRun.get(run);
+            if (tagged != null && tagged.tag() == runTag) {
+                guarded(run, () -> tagged.coordinator().receive(fromNode, packet));
+            }
+        });
+    }
+
+    /** May be called from any thread. */
+    void fail(long runTag, String why) {
+        long run = RunTag.numberIn(runTag);
+        execute(() -> {
+            Tagged tagged = byRun.get(run);
+            if (tagged != null && tagged.tag() == runTag) {
+                var _ = advance(run, new RunCommand.Fail(why));
             }
         });
     }
@@ -81,11 +112,17 @@ final class Coordinators {
     /** May be called from any thread. */
     void accused(Set<Integer> nodes) {
         execute(() -> List.copyOf(byRun.entrySet())
-                .forEach(run -> guarded(run.getKey(), () -> run.getValue().accused(nodes))));
+                .forEach(run ->
+                        guarded(run.getKey(), () -> run.getValue().coordinator().accused(nodes))));
     }
 
     Progress progress(long run) {
         return progress.getOrDefault(run, Progress.NONE);
+    }
+
+    /** Says which nodes a run is waiting for, and why, or is empty. */
+    String holdup(long run) {
+        return holdups.getOrDefault(run, "");
     }
 
     void close() {
@@ -105,12 +142,38 @@ final class Coordinators {
         byRun.keySet()
                 .removeIf(id -> ledger.run(id).filter(RunRecord::isRunning).isEmpty());
         progress.keySet().retainAll(byRun.keySet());
+        holdups.keySet().retainAll(byRun.keySet());
         List<RunRecord> running = ledger.running();
         if (running.isEmpty()) {
             return;
         }
-        List<Member> live = ledger.roster().disks().stream()
-                .filter(NodeRecord::isLive)
+        List<Member> live = members(facts, Standing.LIVE);
+        List<Member> suspected = members(facts, Standing.SUSPECTED);
+        for (RunRecord run : running) {
+            if (!run.origin().build().equals(Build.describe())) {
+                stopForeign(run);
+                continue;
+            }
+            guarded(run.id(), () -> {
+                Tagged tagged = byRun.computeIfAbsent(run.id(), id -> create(id, run.identity()));
+                if (tagged != null) {
+                    Coordinator coordinator = tagged.coordinator();
+                    coordinator.update(run.state(), live, suspected);
+                    progress.put(run.id(), coordinator.progress());
+                    note(
+                            run.id(),
+                            coordinator
+                                    .holdup()
+                                    .map(holdup -> describe(holdup, ledger.roster()))
+                                    .orElse(""));
+                }
+            });
+        }
+    }
+
+    private static List<Member> members(Facts facts, Standing standing) {
+        return facts.ledger().roster().disks().stream()
+                .filter(node -> node.standing() == standing)
                 .map(node -> new Member(
                         node.node(),
                         node.former(),
@@ -119,19 +182,28 @@ final class Coordinators {
                         facts.voters().contains(node.address()),
                         node.draining()))
                 .toList();
-        for (RunRecord run : running) {
-            if (!run.origin().build().equals(Build.describe())) {
-                stopForeign(run);
-                continue;
-            }
-            guarded(run.id(), () -> {
-                Coordinator coordinator = byRun.computeIfAbsent(run.id(), this::create);
-                if (coordinator != null) {
-                    coordinator.update(run.state(), live);
-                    progress.put(run.id(), coordinator.progress());
-                }
-            });
+    }
+
+    private void note(long run, String holdup) {
+        if (!holdup.equals(holdups.put(run, holdup)) && !holdup.isEmpty()) {
+            LOG.warn("run {}: {}", run, holdup);
         }
+    }
+
+    private static String describe(Holdup holdup, Roster roster) {
+        int unnamed = holdup.disks().size() - MOST_NAMED;
+        String nodes = holdup.disks().stream()
+                .limit(MOST_NAMED)
+                .map(disk -> roster.disks().get(disk).address().toString())
+                .collect(Collectors.joining(", ", " (", unnamed > 0 ? " and " + unnamed + " more)" : ")"));
+        String advice = "start them, or `idem cluster remove` those that are gone for good";
+        return switch (holdup.lack()) {
+            case CHECKPOINT ->
+                "it waits for a checkpoint on nodes that are out of reach"
+                        + (holdup.disks().isEmpty() ? "" : nodes)
+                        + ", and will start again from its beginning if that should be quicker; " + advice;
+            case ROOM -> "it has filled the nodes that are up, and waits for the others" + nodes + "; " + advice;
+        };
     }
 
     private void guarded(long run, Runnable step) {
@@ -141,9 +213,24 @@ final class Coordinators {
             // What it held may be half updated. The next is built from the ledger and the hosts' reports.
             byRun.remove(run);
             LOG.warn("the coordinator of run {} ran out of memory, and starts afresh", run);
+            failIfOutcomeIsTooLarge(run);
         } catch (RuntimeException e) {
             LOG.error("the coordinator of run {} broke", run, e);
             var _ = advance(run, new RunCommand.Fail("its coordinator broke, which is a bug in Idem: " + e));
+        }
+    }
+
+    private void failIfOutcomeIsTooLarge(long run) {
+        boolean ended = term.ledger()
+                .run(run)
+                .filter(record -> record.state().course().ended())
+                .isPresent();
+        if (ended && starvations.merge(run, 1, Integer::sum) >= MOST_STARVATIONS) {
+            var _ = advance(
+                    run,
+                    new RunCommand.Fail(
+                            "the report of the objects that halted or were left waiting is too large for the leader's"
+                                    + " heap; its saved results stand, and `idem reference` gives the report"));
         }
     }
 
@@ -156,15 +243,38 @@ final class Coordinators {
         }
     }
 
-    private @Nullable Coordinator create(long run) {
-        return ports.forRun(run)
+    private @Nullable Tagged create(long run, String identity) {
+        return ports.forRun(run, identity)
                 .map(given -> new Coordinator(
                         given.network(), given.blobs(), command -> advance(run, command), loop::nanoTime))
+                .map(coordinator -> new Tagged(RunTag.of(run, identity), coordinator))
                 .orElse(null);
     }
 
     /** The tick for an entry comes before its commit completes, so a coordinator has seen the effect by then. */
     private CompletableFuture<?> advance(long run, RunCommand command) {
-        return term.commit(new Entry.Advance(run, command)).whenCompleteAsync((_, _) -> {}, this::execute);
+        return commit(run, command).whenCompleteAsync((_, failure) -> failIfOversized(run, failure), this::execute);
+    }
+
+    private CompletableFuture<Ledger> commit(long run, RunCommand command) {
+        Supplier<CompletableFuture<Ledger>> commit = () -> term.commitLarge(new Entry.Advance(run, command));
+        List<BlobRef> blobs = switch (command) {
+            case RunCommand.Save save ->
+                save.results().stream().map(SavedResult::blob).toList();
+            case RunCommand.Finish finish -> List.of(finish.outcome());
+            case RunCommand.FinishInTrouble finish -> List.of(finish.outcome());
+            default -> List.of();
+        };
+        return blobs.isEmpty()
+                ? commit.get()
+                : CompletableFuture.completedFuture(blobs)
+                        .thenComposeAsync(_ -> custody.name(blobs, commit), term.loop());
+    }
+
+    /** Proposing such a command again could not help. */
+    private void failIfOversized(long run, @Nullable Throwable failure) {
+        if (failure != null && failure.getCause() instanceof OversizedEntryException oversized) {
+            var _ = advance(run, new RunCommand.Fail("a record of the run " + oversized.getMessage()));
+        }
     }
 }

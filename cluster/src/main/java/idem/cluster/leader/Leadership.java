@@ -2,9 +2,11 @@ package idem.cluster.leader;
 
 import idem.cluster.consensus.Quorum;
 import idem.cluster.consensus.Replica;
+import idem.cluster.consensus.SeatDisk;
 import idem.cluster.health.Health;
 import idem.cluster.ledger.Entry;
 import idem.cluster.ledger.Ledger;
+import idem.cluster.ledger.NodeRecord;
 import idem.cluster.ledger.Roster;
 import idem.cluster.ledger.RunRecord;
 import idem.cluster.membership.Membership;
@@ -14,7 +16,10 @@ import idem.cluster.protocol.Leader;
 import idem.cluster.protocol.Reply;
 import idem.cluster.protocol.Request;
 import idem.cluster.store.Catalogue;
+import idem.cluster.store.Holders;
 import idem.cluster.time.Loop;
+import idem.cluster.transport.Address;
+import idem.cluster.transport.Era;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -32,32 +37,46 @@ public final class Leadership implements Catalogue {
     private final SeatKeeper seats;
     private final Health health;
     private final Registrar registrar;
+    private final Custody custody;
     private final Coordinators coordinators;
     private final RunDesk runs;
+    private final DrainAudit audit;
     private final NodeDesk nodes;
     private final RecoveryDesk recovery;
+    private final Latecomers latecomers;
 
     public Leadership(
             Leader self,
             Replica voter,
+            SeatDisk disk,
             Calls calls,
             RunPorts ports,
             Membership membership,
+            Holders holders,
+            int firstVoters,
             Loop loop,
             Loop coordinating) {
         LOG.info("{} leads in term {}", self.address(), self.term());
 
         this.term = new Term(self, voter, new Reads(() -> Quorum.confirmsLeader(voter, self.term(), calls)), loop);
+        var _ = term.commit(new Entry.TermBegun(loop.random().nextLong() | 1)).whenComplete((_, failure) -> {
+            if (failure != null && !isOver()) {
+                var _ = voter.handOver(null);
+            }
+        });
         this.clock = new AwakeClock(loop.nanoTime());
-        this.seats = new SeatKeeper(term, calls, clock);
+        this.seats = new SeatKeeper(term, disk, calls, clock);
         this.health = membership.health();
 
         this.registrar = new Registrar(term, calls, seats, membership::publish);
-        this.coordinators = new Coordinators(term, ports, coordinating);
+        this.custody = new Custody(term, holders, calls.era().equals(Era.FIRST) ? firstVoters : 0);
+        this.coordinators = new Coordinators(term, custody, ports, coordinating);
         health.preside(new Court(term, coordinators));
-        this.runs = new RunDesk(term, clock, coordinators);
-        this.nodes = new NodeDesk(term, seats);
+        this.runs = new RunDesk(term, clock, coordinators, custody);
         this.recovery = new RecoveryDesk(term, calls.era());
+        this.audit = new DrainAudit(term, holders, custody, recovery);
+        this.nodes = new NodeDesk(term, seats, audit);
+        this.latecomers = new Latecomers(calls);
     }
 
     /** May be called from any thread. */
@@ -77,16 +96,22 @@ public final class Leadership implements Catalogue {
         registrar.tick(ledger);
         coordinators.tick(ledger, seats.addresses(), clock.millis());
         runs.tick(ledger);
+        latecomers.tick(ledger.roster(), clock.millis());
     }
 
     public CompletableFuture<Reply> answer(Request.ForLeader request) {
         if (recovery.holdsBack(request)) {
-            return CompletableFuture.completedFuture(RecoveryDesk.UNFINISHED);
+            return CompletableFuture.completedFuture(recovery.excuse(request));
         }
         return switch (request) {
             case Request.Join join -> registrar.join(join);
+            case Request.Seated report when !report.mark().isIn(term.ledger()) -> registrar.halt(report.node());
             case Request.Seated report -> CompletableFuture.completedFuture(seats.hear(report));
             case Request.Submit submit -> runs.submit(submit);
+            case Request.GiveUp failed -> {
+                custody.giveUp(failed.hashes());
+                yield CompletableFuture.completedFuture(new Reply.Done());
+            }
             case Request.Watch watch -> runs.watch(watch);
             case Request.Trace trace -> runs.trace(trace.run());
             case Request.Cancel cancel -> runs.cancel(cancel.run());
@@ -96,6 +121,8 @@ public final class Leadership implements Catalogue {
             case Request.UpdateIndex update -> recovery.updateIndex(update);
             case Request.SkipRuns skip -> recovery.commit(new Entry.SkipRuns(skip.lastRun()));
             case Request.Restore restore -> recovery.commit(new Entry.Restore(restore.run()));
+            case Request.Listing listing -> recovery.list(listing);
+            case Request.Unanswered silent -> recovery.commit(new Entry.Unanswered(silent.nodes()));
             case Request.EndRecovery _ -> recovery.end();
             case Request.Status _ -> term.read().thenApply(this::status);
             case Request.Locate locate ->
@@ -105,21 +132,43 @@ public final class Leadership implements Catalogue {
         };
     }
 
+    /** Takes note that a node's machine refuses connections. May be called from any thread. */
+    public void refused(Address node) {
+        seats.refused(node);
+    }
+
+    /** Fails a run whose report is too large ever to come. May be called from any thread. */
+    public void fail(long runTag, String why) {
+        coordinators.fail(runTag, why);
+    }
+
     /** Hands a packet to a run's coordinator. May be called from any thread. */
-    public void receive(long run, int fromNode, byte[] packet) {
-        coordinators.receive(run, fromNode, packet);
+    public void receive(long runTag, int fromNode, byte[] packet) {
+        coordinators.receive(runTag, fromNode, packet);
     }
 
     @Override
     public CompletableFuture<Wanted> wanted() {
         if (recovery.isUnderWay()) {
-            return CompletableFuture.failedFuture(new IllegalStateException(RecoveryDesk.UNFINISHED.why()));
+            return CompletableFuture.failedFuture(
+                    new IllegalStateException(recovery.delay().why()));
         }
         return term.read()
-                .thenCompose(ledger -> term.loop()
-                        .offload(() -> new Wanted(
-                                ledger.lastingBlobs(),
-                                ledger.running().stream().map(RunRecord::id).collect(Collectors.toSet()))));
+                .thenComposeAsync(
+                        _ -> {
+                            // Both are taken at one moment, so that no blob slips between being spared and being named.
+                            Ledger ledger = term.ledger();
+                            Disposal disposal = custody.disposal(!recovery.forgottenOn(ledger, NodeRecord::isLive)
+                                    .isEmpty());
+                            return term.loop()
+                                    .offload(() -> new Wanted(
+                                            ledger.lastingBlobs(),
+                                            ledger.running().stream()
+                                                    .map(RunRecord::id)
+                                                    .collect(Collectors.toSet()),
+                                            disposal));
+                        },
+                        term.loop());
     }
 
     @Override
@@ -128,8 +177,8 @@ public final class Leadership implements Catalogue {
     }
 
     @Override
-    public void surveyed(int disk, Set<String> held) {
-        nodes.surveyed(disk, held);
+    public void surveyed(int disk, long begunNs, Set<String> held) {
+        term.loop().execute(() -> audit.surveyed(disk, begunNs, held));
     }
 
     public void close() {
@@ -157,6 +206,7 @@ public final class Leadership implements Catalogue {
     }
 
     private Reply status(Ledger ledger) {
+        List<String> lacking = recovery.forgottenOn(ledger, _ -> true);
         return new Reply.Status(new ClusterStatus(
                 ledger.era(),
                 term.leader(),
@@ -165,6 +215,11 @@ public final class Leadership implements Catalogue {
                 seats.isSettled(ledger.roster()),
                 ledger.runs().stream().map(run -> runs.status(run, ledger)).toList(),
                 ledger.lastRun(),
-                recovery.forgotten(ledger)));
+                lacking.stream()
+                        .filter(run -> ledger.runWithIdentity(run).isEmpty())
+                        .toList(),
+                lacking.stream()
+                        .filter(run -> ledger.runWithIdentity(run).isPresent())
+                        .toList()));
     }
 }

@@ -6,6 +6,7 @@ import idem.cluster.leader.Leadership;
 import idem.cluster.leader.RunPorts;
 import idem.cluster.ledger.Applicant;
 import idem.cluster.ledger.NodeRecord;
+import idem.cluster.membership.Directory;
 import idem.cluster.membership.Membership;
 import idem.cluster.protocol.Calls;
 import idem.cluster.protocol.Reply;
@@ -75,6 +76,11 @@ public final class ClusterMember implements AutoCloseable {
         transport.onMessage(Service.HOST, (_, label, packet) -> toHost(label, packet));
 
         transport.onMessage(Service.COORDINATOR, (_, label, packet) -> toCoordinator(label, packet));
+        transport.onOversized(Service.HOST, (label, why) -> hosts().ifPresent(now -> now.outOfMemory(label, why)));
+        transport.onOversized(
+                Service.COORDINATOR,
+                (label, why) -> Optional.ofNullable(control.leadership())
+                        .ifPresent(leadership -> leadership.fail(label.run(), why)));
         transport.addListener(new Events());
         control.start();
         membership.start();
@@ -88,6 +94,11 @@ public final class ClusterMember implements AutoCloseable {
 
     public Membership membership() {
         return membership;
+    }
+
+    /** See {@link ControlLoop#caughtUp()}. */
+    CompletableFuture<?> controlCaughtUp() {
+        return control.caughtUp();
     }
 
     Seats seats() {
@@ -122,9 +133,12 @@ public final class ClusterMember implements AutoCloseable {
             case Request.ForLeader asked when leadership != null -> control.answer(leadership, asked);
             case Request.ForLeader _, Request.WhoLeads _ ->
                 now(new Reply.Redirect(leadership != null ? leadership.leader() : membership.currentLeader()));
+            case Request.WhyNoLeader _ ->
+                now(seats().stalemate().<Reply>map(Reply.NotYet::new).orElseGet(Reply.Done::new));
             case Request.Identify _ -> now(new Reply.Identified(who));
             case Request.Raft call -> seats().deliver(call);
             case Request.Survey survey -> seats().survey(survey);
+            case Request.SurveyNode survey -> seats().survey(survey);
             case Request.TakeSeat take -> seats().take(take.seat());
             case Request.FoundGroup found ->
                 found.era().equals(transport.era())
@@ -184,8 +198,14 @@ public final class ClusterMember implements AutoCloseable {
 
         @Override
         public void viewed(View view) {
-            Objects.requireNonNull(hosts).follow(view);
-            indexFollower.viewed(view, membership.directory().live().size());
+            Hosts joined = Objects.requireNonNull(hosts);
+            joined.follow(view);
+            Directory directory = membership.directory();
+            indexFollower.viewed(
+                    view,
+                    joined.node(),
+                    directory.isDraining(disk),
+                    directory.live().size());
         }
 
         @Override
@@ -208,11 +228,12 @@ public final class ClusterMember implements AutoCloseable {
         @Override
         public void refused(Address peer) {
             seats().died(peer);
+            Optional.ofNullable(control.leadership()).ifPresent(leadership -> leadership.refused(peer));
         }
 
         @Override
-        public Optional<Ports> forRun(long run) {
-            return hosts().map(joined -> joined.ports(run));
+        public Optional<Ports> forRun(long run, String identity) {
+            return hosts().map(joined -> joined.ports(run, identity));
         }
     }
 }

@@ -1,6 +1,7 @@
 package idem.cluster.node;
 
 import idem.cluster.consensus.Replica;
+import idem.cluster.consensus.SeatDisk;
 import idem.cluster.consensus.Seats;
 import idem.cluster.leader.Leadership;
 import idem.cluster.leader.RunPorts;
@@ -9,8 +10,12 @@ import idem.cluster.protocol.Calls;
 import idem.cluster.protocol.Leader;
 import idem.cluster.protocol.Reply;
 import idem.cluster.protocol.Request;
+import idem.cluster.protocol.Seat;
+import idem.cluster.store.Holders;
 import idem.cluster.store.Repairer;
 import idem.cluster.time.Loop;
+import idem.cluster.time.Tasks;
+import idem.cluster.time.Timeouts;
 import idem.cluster.transport.Address;
 import idem.cluster.transport.ClusterConfig;
 import idem.cluster.transport.Transport;
@@ -35,15 +40,17 @@ final class ControlLoop implements AutoCloseable {
     private final Loop coordinating;
     private final Loop repairing;
     private final AtomicBoolean woken = new AtomicBoolean();
+    private final int firstVoters;
     private final Address address;
     private final Calls calls;
+    private final SeatDisk disk;
     private final Seats seats;
     private final Transport transport;
     private final RunPorts ports;
     private final Supplier<Membership> membership;
     private volatile @Nullable Leadership leadership;
     private @Nullable Repairer repairer;
-    private boolean ticking;
+    private volatile boolean ticking;
     private volatile boolean closed;
 
     ControlLoop(
@@ -56,11 +63,13 @@ final class ControlLoop implements AutoCloseable {
         this.ports = ports;
         this.membership = membership;
         address = Objects.requireNonNull(transport.self().address());
+        firstVoters = Seat.founding(config).size();
         calls = new Calls(transport);
         loop = machine.newLoop("control");
         coordinating = machine.newLoop("coordinator");
         repairing = machine.newLoop("repair");
-        seats = new Seats(machine.seats(), config, address, calls, loop, this::wake);
+        disk = machine.seats();
+        seats = new Seats(disk, config, address, calls, loop, this::wake);
     }
 
     Seats seats() {
@@ -90,6 +99,22 @@ final class ControlLoop implements AutoCloseable {
                 .exceptionally(_ -> new Reply.Redirect(null));
     }
 
+    /**
+     * Completes once this loop has had a turn, and the seats have dealt with all that their logs held then. Ratis sends
+     * heartbeats whatever becomes of either, so the other voters can't tell that a leader is stuck.
+     */
+    CompletableFuture<?> caughtUp() {
+        return ticking
+                ? Tasks.call(
+                                () -> seats.voters()
+                                        .map(voter -> caughtUp(
+                                                voter, voter.report().log().index()))
+                                        .toArray(CompletableFuture<?>[]::new),
+                                loop)
+                        .thenCompose(CompletableFuture::allOf)
+                : CompletableFuture.completedFuture(null);
+    }
+
     @Override
     public void close() {
         closed = true;
@@ -98,6 +123,12 @@ final class ControlLoop implements AutoCloseable {
         coordinating.close();
         repairing.close();
         seats.close();
+    }
+
+    private CompletableFuture<Void> caughtUp(Replica voter, long index) {
+        return seats.voters().noneMatch(voter::equals) || voter.hasDealtWith(index)
+                ? CompletableFuture.completedFuture(null)
+                : loop.pause(Timeouts.RETRY).thenCompose(_ -> caughtUp(voter, index));
     }
 
     /** Ratis calls this before it completes a proposal, so the tick comes before whatever awaits the proposal. */
@@ -132,11 +163,21 @@ final class ControlLoop implements AutoCloseable {
         }
     }
 
+    /** A seat that was elected on its way out of the group serves nobody. Ratis ends the change, and it steps down. */
     private void lead(Replica voter) {
         long term = voter.leadingTerm();
-        if (term >= 0) {
+        if (term >= 0 && voter.seating().seats().contains(voter.seat())) {
             Leadership begun = new Leadership(
-                    new Leader(term, address), voter, calls, ports, membership.get(), loop, coordinating);
+                    new Leader(term, address),
+                    voter,
+                    disk,
+                    calls,
+                    ports,
+                    membership.get(),
+                    new Holders(transport, membership.get().directory(), loop),
+                    firstVoters,
+                    loop,
+                    coordinating);
             leadership = begun;
             repairer = new Repairer(transport, membership.get().directory(), begun, repairing);
         }

@@ -5,6 +5,7 @@ import idem.cluster.consensus.ratis.SealedFile;
 import idem.cluster.consensus.ratis.SeatArchive;
 import idem.cluster.consensus.ratis.SeatFolders;
 import idem.cluster.index.ResultIndex;
+import idem.cluster.store.LastingFiles;
 import idem.cluster.transport.ClusterConfig;
 import idem.cluster.transport.Era;
 import idem.cluster.transport.Secrets;
@@ -17,6 +18,7 @@ import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
 import java.util.Optional;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -26,9 +28,11 @@ import org.slf4j.LoggerFactory;
  *
  * <pre>
  * lock
+ * format-N   see {@link FolderFormat}; mirrored
  * identity   which disk this is, and of which cluster; mirrored
  * probe      written now and then, to see that the disk answers
  * era        which recovery it has followed, if any; mirrored
+ * mark       how far it was told that the control group had committed; mirrored
  * index      the runs, and their results' names and hashes
  * control/   a folder for each seat, and the reserve
  * fenced-N/  the seats of an earlier era, which never open again
@@ -39,8 +43,13 @@ final class DataFolder implements AutoCloseable {
     /**
      * @param cluster a hash of the cluster's secret id
      * @param history see {@link idem.cluster.ledger.Roster#history}; 0 until the first join
+     * @param format is never read. It keeps off the builds that know no {@link FolderFormat}, which can't decode it.
      */
-    record Identity(String folder, int cluster, long history) {}
+    record Identity(String folder, int cluster, long history, int format) {
+        Identity(String folder, int cluster, long history) {
+            this(folder, cluster, history, FolderFormat.CURRENT);
+        }
+    }
 
     private static final RecordCodec<Identity> IDENTITIES = RecordCodec.of(Identity.class);
     private static final RecordCodec<Era> ERAS = RecordCodec.of(Era.class);
@@ -51,7 +60,8 @@ final class DataFolder implements AutoCloseable {
     private Identity identity;
 
     DataFolder(Path root, ClusterConfig config) throws IOException {
-        this.root = Files.createDirectories(root);
+        FolderFormat.require(root);
+        this.root = Secrets.createPrivateFolder(root);
         this.lock = FileChannel.open(root.resolve("lock"), StandardOpenOption.CREATE, StandardOpenOption.WRITE);
         try {
             if (!tryLock()) {
@@ -66,6 +76,10 @@ final class DataFolder implements AutoCloseable {
 
     Identity identity() {
         return identity;
+    }
+
+    static boolean hasBeenUsed(Path root) {
+        return MirroredFile.exists(root.resolve("identity")) || SeatArchive.existsIn(controlIn(root));
     }
 
     static Path controlIn(Path root) {
@@ -84,17 +98,34 @@ final class DataFolder implements AutoCloseable {
         return controlIn(root);
     }
 
+    Path mark() {
+        return root.resolve("mark");
+    }
+
     Path probe() {
         return root.resolve("probe");
+    }
+
+    /** Says whether the folder has been emptied, moved or unmounted under the node. It may block. */
+    boolean hasVanished() {
+        return Stream.of("identity", "identity.mirror", "lock")
+                .map(root::resolve)
+                .allMatch(Files::notExists);
     }
 
     Path blobs() {
         return blobsIn(root);
     }
 
+    ResultIndex openIndex() throws IOException {
+        return ResultIndex.open(indexIn(root), new LastingFiles(blobs()));
+    }
+
     /** A folder that has lost its era is in the first, and follows the first node of a later one that it meets. */
-    Era era() {
-        return MirroredFile.readAndMend(root.resolve("era")).map(ERAS::decode).orElse(Era.FIRST);
+    Era era() throws IOException {
+        return MirroredFile.readUnlessLost(root.resolve("era"))
+                .map(ERAS::decode)
+                .orElse(Era.FIRST);
     }
 
     /**
@@ -103,14 +134,16 @@ final class DataFolder implements AutoCloseable {
      */
     void enter(Era later) throws IOException {
         SeatFolders.giveUpReserve(control());
-        new ResultIndex(indexIn(root))
-                .keep(SeatArchive.readAll(control()).stream()
-                        .flatMap(seat -> seat.runs().stream())
-                        .toList());
+        ResultIndex index = openIndex();
+        for (SeatArchive seat : SeatArchive.readAll(control())) {
+            index.keep(seat.runs());
+            index.keepLastRun(seat.lastRun());
+        }
         if (Files.exists(control())) {
             Files.move(control(), root.resolve("fenced-" + Secrets.draw()), StandardCopyOption.ATOMIC_MOVE);
             SealedFile.sync(root);
         }
+        MirroredFile.delete(mark());
         joined(0);
         MirroredFile.write(root.resolve("era"), ERAS.encode(later));
     }
@@ -143,6 +176,7 @@ final class DataFolder implements AutoCloseable {
         if (found.cluster() != cluster) {
             throw new IOException(root + " belongs to another cluster; choose another folder, or delete this one");
         }
+        FolderFormat.mend(root);
         return found;
     }
 
@@ -154,9 +188,9 @@ final class DataFolder implements AutoCloseable {
         }
     }
 
-    private @Nullable Identity read() {
+    private @Nullable Identity read() throws IOException {
         Path file = root.resolve("identity");
-        Optional<byte[]> found = MirroredFile.readAndMend(file);
+        Optional<byte[]> found = MirroredFile.readUnlessLost(file);
         if (found.isEmpty() && MirroredFile.exists(file)) {
             LOG.warn("both copies of {} are damaged; the node will join as a new disk, with all that it holds", file);
         }
@@ -164,6 +198,7 @@ final class DataFolder implements AutoCloseable {
     }
 
     private Identity write(Identity next) throws IOException {
+        FolderFormat.mark(root);
         MirroredFile.write(root.resolve("identity"), IDENTITIES.encode(next));
         return next;
     }

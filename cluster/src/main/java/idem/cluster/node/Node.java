@@ -1,9 +1,12 @@
 package idem.cluster.node;
 
 import idem.cluster.consensus.SeatDisk;
+import idem.cluster.consensus.ratis.GrowthFile;
+import idem.cluster.consensus.ratis.PartnerFile;
 import idem.cluster.consensus.ratis.SeatFolders;
 import idem.cluster.index.ResultIndex;
 import idem.cluster.ledger.Applicant;
+import idem.cluster.node.Machine.Hosted;
 import idem.cluster.protocol.Calls;
 import idem.cluster.protocol.DiskContents;
 import idem.cluster.protocol.Reply;
@@ -27,6 +30,8 @@ import idem.engine.ports.Network;
 import idem.verifier.JvmSettings;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.net.BindException;
+import java.net.UnknownHostException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -35,6 +40,7 @@ import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** A running node: a {@link ClusterMember} on real sockets, files and threads. Closing it is like killing its process: it tells nobody, and the cluster notices. */
 public final class Node implements AutoCloseable {
@@ -47,6 +53,7 @@ public final class Node implements AutoCloseable {
     private final Watchdog watchdog;
     private final WarmUp warmUp;
     private final CompletableFuture<Era> laterEra = new CompletableFuture<>();
+    private volatile @Nullable String disabledClass;
 
     /**
      * Prepares the data folder of one of a new cluster's founders. The cluster begins once its first voters have all been
@@ -55,6 +62,7 @@ public final class Node implements AutoCloseable {
     public static void format(ClusterConfig config, Address address, Path data) throws IOException {
         try (DataFolder folder = new DataFolder(data, config)) {
             if (folder.identity().history() == 0 && folder.era().equals(Era.FIRST)) {
+                new GrowthFile(NodeSettings.clusterFolder(config, data), address, Era.FIRST).delete();
                 SeatFolders.format(folder.control(), config, address);
             }
         }
@@ -75,6 +83,10 @@ public final class Node implements AutoCloseable {
                 transport.close();
             }
             data.close();
+            if ((e instanceof BindException || e instanceof UnknownHostException)
+                    && data.identity().history() != 0) {
+                throw new AddressUnavailableException((IOException) e);
+            }
             throw e;
         }
     }
@@ -90,10 +102,20 @@ public final class Node implements AutoCloseable {
                 settings.address(),
                 settings.machine(),
                 settings.cores());
-        var machine = new RealMachine(new SeatFolders(data.control(), settings.config(), new Calls(transport)));
+        Path apart = NodeSettings.clusterFolder(settings.config(), settings.data());
+        var partner = new PartnerFile(apart, settings.address(), transport.era());
+        var growth = new GrowthFile(apart, settings.address(), transport.era());
+        var machine = new RealMachine(
+                new SeatFolders(data.control(), data.mark(), settings.config(), new Calls(transport), partner, growth));
         member = new ClusterMember(settings.config(), who, transport, machine);
-        watchdog =
-                new Watchdog(settings, data.probe(), transport, this::breakdown, workers.suspects(), System::nanoTime);
+        watchdog = new Watchdog(
+                settings,
+                data,
+                transport,
+                this::breakdown,
+                member::controlCaughtUp,
+                workers.suspects(),
+                System::nanoTime);
         warmUp = new WarmUp(settings.config(), member, this::newHost);
 
         transport.addListener(machine);
@@ -104,6 +126,10 @@ public final class Node implements AutoCloseable {
     /** Completes, with the reason, if the cluster turns this node away for good. Its process should then stop. */
     public CompletableFuture<String> refusal() {
         return member.refusal();
+    }
+
+    boolean hasEverJoined() {
+        return data.identity().history() != 0;
     }
 
     /** See {@link WarmUp#start}. */
@@ -131,6 +157,9 @@ public final class Node implements AutoCloseable {
         HostSettings limits =
                 HostSettings.of(workers.cores(), Runtime.getRuntime().maxMemory());
         RunHost host = new RunHost(node, plan, network, blobs, share, System::nanoTime, limits);
+        if (settings.ownsProcess()) {
+            host.whenRestartIsNeeded(why -> disabledClass = why);
+        }
         workers.watch(run, share, host::tick, host::outOfMemory);
         return new Machine.Hosted(host, () -> workers.forget(run, share));
     }
@@ -141,7 +170,7 @@ public final class Node implements AutoCloseable {
                 member.hosts().map(hosts -> hosts.inspect(runs)).orElse(Map.of()));
     }
 
-    private Reply inventory() {
+    private Reply inventory(ResultIndex index) {
         try {
             DiskContents onDisk = new DiskReader(settings.data()).contents();
             List<Address> members = Stream.concat(
@@ -150,7 +179,12 @@ public final class Node implements AutoCloseable {
                     .toList();
             return new Reply.Inventory(
                     new Reply.Whereabouts(transport.era(), member.disk()),
-                    new DiskContents(onDisk.runs(), onDisk.copies(), members));
+                    new DiskContents(
+                            onDisk.runs(),
+                            onDisk.copies(),
+                            members,
+                            Math.max(onDisk.lastRun(), index.lastRun()),
+                            onDisk.unreadable()));
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
@@ -163,14 +197,15 @@ public final class Node implements AutoCloseable {
     }
 
     private Optional<String> breakdown() {
-        return workers.lostCore().or(member.seats()::lostLock);
+        return workers.lostCore().or(member.seats()::lostLock).or(() -> Optional.ofNullable(disabledClass));
     }
 
     private final class RealMachine implements Machine, LinkListener {
         private final SeatDisk seats;
-        private final ResultIndex index = new ResultIndex(DataFolder.indexIn(settings.data()));
+        private final ResultIndex index;
 
-        RealMachine(SeatDisk seats) {
+        RealMachine(SeatDisk seats) throws IOException {
+            index = data.openIndex();
             this.seats = seats;
         }
 
@@ -225,7 +260,11 @@ public final class Node implements AutoCloseable {
         public CompletableFuture<Reply> answer(Request.ForMachine request) {
             return switch (request) {
                 case Request.Inspect inspect -> transport.loop().offload(() -> inspect(inspect.runs()));
-                case Request.Inventory _ -> transport.loop().offload(Node.this::inventory);
+                case Request.Inventory _ -> transport.loop().offload(() -> inventory(index));
+                case Request.ReadBack asked ->
+                    transport
+                            .loop()
+                            .offload(() -> new Reply.Intact(new DiskReader(settings.data()).intact(asked.hashes())));
                 case Request.Counters counters ->
                     CompletableFuture.completedFuture(new Reply.Counters(counters(counters.run())));
                 case Request.EnterEra enter -> {

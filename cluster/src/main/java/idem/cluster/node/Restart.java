@@ -4,8 +4,6 @@ import static java.lang.foreign.ValueLayout.ADDRESS;
 import static java.lang.foreign.ValueLayout.JAVA_BYTE;
 import static java.lang.foreign.ValueLayout.JAVA_INT;
 
-import java.io.FileDescriptor;
-import java.io.FileOutputStream;
 import java.io.IOException;
 import java.lang.foreign.Arena;
 import java.lang.foreign.FunctionDescriptor;
@@ -40,10 +38,13 @@ final class Restart {
     private static final String NOTE_OPTION = "-D" + NOTE_PROPERTY + "=";
     private static final int NOTE_DIGITS = 19;
 
+    /** Is for a node's first start alone. It would format a data folder that has vanished. */
+    private static final String FOUND_OPTION = "--found";
+
     /** An option for the next JVM, with room for a sign and the digits. It is made before the command that points to it. */
     private final MemorySegment noteOption = Arena.global().allocateFrom(NOTE_OPTION + "+" + "0".repeat(NOTE_DIGITS));
 
-    private final FileOutputStream log = new FileOutputStream(FileDescriptor.err);
+    private final LogBuffer log = LogBuffer.OF_PROCESS;
     private final @Nullable Exec exec = prepare();
 
     private record Exec(MethodHandle closeRange, MethodHandle execv, MemorySegment program, MemorySegment arguments) {
@@ -66,11 +67,8 @@ final class Restart {
     /** Does not return. */
     void now(byte[] lastWords, long note) {
         leave(note);
-        try {
-            log.write(lastWords);
-        } catch (IOException _) {
-            // The log's disk may be full.
-        }
+        log.write(lastWords, 0, lastWords.length);
+        LogBuffer.drain();
         try {
             if (exec != null) {
                 exec.run(FIRST_OWN_DESCRIPTOR, CLOSE_RANGE_UNSHARE, exec.program());
@@ -124,10 +122,14 @@ final class Restart {
         pointers.setAtIndex(ADDRESS, 1, noteOption);
         int count = 2;
         for (int i = 1; i < commandLine.length; i++) {
-            if (commandLine[i - 1] == 0 && !words.getString(i).startsWith(NOTE_OPTION)) {
+            if (commandLine[i - 1] == 0 && isRepeated(words.getString(i))) {
                 pointers.setAtIndex(ADDRESS, count++, words.asSlice(i));
             }
         }
         return pointers;
+    }
+
+    static boolean isRepeated(String word) {
+        return !word.startsWith(NOTE_OPTION) && !word.equals(FOUND_OPTION) && !word.startsWith(FOUND_OPTION + "=");
     }
 }

@@ -27,7 +27,7 @@ public final class Calls {
     /** Sends a request once. The future may complete on a network thread. */
     public CompletableFuture<Reply> send(Address to, Request request, Duration timeout) {
         return transport
-                .request(to, serviceOf(request), REQUESTS.encode(request), timeout)
+                .request(to, serviceOf(request), request.getClass(), REQUESTS.encode(request), timeout)
                 .thenApply(REPLIES::decode);
     }
 
@@ -37,6 +37,11 @@ public final class Calls {
                 .loop()
                 .limit(new CompletableFuture<Reply>(), Timeouts.RETRY)
                 .exceptionallyCompose(_ -> call));
+    }
+
+    /** See {@link idem.cluster.transport.RoundTrips#allowance()}. */
+    public Duration allowance() {
+        return transport.roundTrips().allowance();
     }
 
     public Era era() {
@@ -72,9 +77,13 @@ public final class Calls {
     private static Service serviceOf(Request request) {
         return switch (request) {
             case Request.Raft raft -> raft.kind() == Request.Raft.Kind.SNAPSHOT ? Service.BULK_RAFT : Service.RAFT;
-            case Request.Survey _, Request.TakeSeat _ -> Service.RAFT;
-            case Request.Join _, Request.Seated _, Request.Announce _, Request.WhoLeads _, Request.Identify _ ->
-                Service.MEMBERSHIP;
+            case Request.Survey _, Request.SurveyNode _, Request.TakeSeat _ -> Service.RAFT;
+            case Request.Join _,
+                    Request.Seated _,
+                    Request.Announce _,
+                    Request.WhoLeads _,
+                    Request.WhyNoLeader _,
+                    Request.Identify _ -> Service.MEMBERSHIP;
             case Request.Locate _, Request.UpdateIndex _ -> Service.LOOKUPS;
             case Request.ForLeader _, Request.ForMachine _, Request.FoundGroup _ -> Service.CLIENT;
         };

@@ -1,6 +1,7 @@
 package idem.cluster.protocol;
 
 import idem.cluster.ledger.Applicant;
+import idem.cluster.ledger.Extent;
 import idem.cluster.ledger.IndexUpdate;
 import idem.cluster.ledger.Origin;
 import idem.cluster.ledger.RunListing;
@@ -17,6 +18,8 @@ public sealed interface Request {
     record Raft(String seat, Kind kind, byte[] body) implements Request {
         public enum Kind {
             VOTE,
+            /** Is from a candidate that is {@link Seating#established} by its own log. */
+            VOTE_FOR_ESTABLISHED,
             APPEND,
             SNAPSHOT,
             ELECTION
@@ -26,10 +29,16 @@ public sealed interface Request {
     /** Asks what a seat's disk holds. A seat that asks names itself, so that one with an empty log knows whom to ask in turn. */
     record Survey(String seat, @Nullable Seat asker) implements Request {}
 
+    /** Asks what a node's whole disk holds. Any other node passes it on, for an asker that can't reach that one. */
+    record SurveyNode(Address node, Address asker) implements Request {}
+
     /** Asks a node to make an empty seat, which the leader will then fill and add to the group. */
     record TakeSeat(Seat seat) implements Request {}
 
     record WhoLeads() implements Request {}
+
+    /** Is answered with {@link Reply.NotYet} by a node that knows what the control group is waiting for. */
+    record WhyNoLeader() implements Request {}
 
     /** Names the leader to a node that may know of nobody who could. */
     record Announce(Leader leader) implements Request {}
@@ -49,6 +58,9 @@ public sealed interface Request {
     /** Asks a node what its disk holds. */
     record Inventory() implements ForMachine {}
 
+    /** Asks a node which of some lasting blobs its disk has, with the right bytes. */
+    record ReadBack(List<String> hashes) implements ForMachine {}
+
     /** Has a node leave its era for this one, if this is later. It answers with where it is so far. */
     record EnterEra(Era era) implements ForMachine {}
 
@@ -59,7 +71,7 @@ public sealed interface Request {
     sealed interface ForLeader extends Request {}
 
     /** Names the {@link idem.cluster.ledger.Roster#history} that the disk has been part of, or 0 if none. */
-    record Join(Applicant who, long history) implements ForLeader {}
+    record Join(Applicant who, long history, Mark mark) implements ForLeader {}
 
     /**
      * Is sent regularly by each node that has a seat, or is said to.
@@ -67,9 +79,12 @@ public sealed interface Request {
      * @param held the seats on its disk
      * @param serving those of them that accept this leader
      */
-    record Seated(Address node, List<String> held, List<String> serving) implements ForLeader {}
+    record Seated(Address node, List<String> held, List<String> serving, Mark mark) implements ForLeader {}
 
     record Submit(String identity, Origin origin, RunState state) implements ForLeader {}
+
+    /** Says that a submission has failed, so that its blobs may go at once, unless something else needs them. */
+    record GiveUp(List<String> hashes) implements ForLeader {}
 
     /** Waits until a run has more than {@code knownResults} results, or has stopped, or the time is up. */
     record Watch(long run, int knownResults, long waitMillis) implements ForLeader {}
@@ -90,14 +105,28 @@ public sealed interface Request {
 
     record Remove(Address node) implements ForLeader {}
 
-    /** Asks for what a disk's index lacks, given how much it has of each run, by identity. */
-    record UpdateIndex(Map<String, IndexUpdate.Position> held) implements ForLeader {}
+    /**
+     * Asks for what a disk's index lacks.
+     *
+     * @param node the number of the process that asks
+     * @param held how much the index has of each run as the leader lists it, by identity
+     * @param known the most that it knows of each, from whichever history
+     * @param whole whether it could all be read
+     */
+    record UpdateIndex(int node, Map<String, IndexUpdate.Position> held, Map<String, Extent> known, boolean whole)
+            implements ForLeader {}
 
     /** Gives no later run a number up to this one. */
     record SkipRuns(long lastRun) implements ForLeader {}
 
     /** Adds what a recovery found of a run. */
     record Restore(RunListing run) implements ForLeader {}
+
+    /** Asks what the ledger holds of a run, with a page of its results that starts at {@code first}. */
+    record Listing(String identity, int first) implements ForLeader {}
+
+    /** Names the nodes that did not answer a recovery, so that they are told of it if they return. */
+    record Unanswered(List<Address> nodes) implements ForLeader {}
 
     /** Says that all runs have been restored, so that the group may serve clients and collect garbage. */
     record EndRecovery() implements ForLeader {}

@@ -3,7 +3,10 @@ package idem.cluster.store;
 import idem.cluster.transport.Transport;
 import idem.engine.ports.BlobRef;
 import java.io.IOException;
+import java.time.Duration;
+import java.util.Collection;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.LongSupplier;
 
 /** Stores and fetches lasting blobs from a process that has no disk in the cluster. It keeps trying, as {@link Blobs} does. */
 public final class BlobClient implements AutoCloseable {
@@ -12,6 +15,9 @@ public final class BlobClient implements AutoCloseable {
 
     /** A small blob's time goes on connecting and syncing, so more of those go at once, but not so many as to swamp a disk. */
     private static final int LEAST_BYTES_PER_PUT = BlobRequest.PIECE_BYTES / 4;
+
+    /** A put or a fetch, whose {@code progress} grows for as long as it is getting anywhere. */
+    public record Transfer<T>(CompletableFuture<T> result, LongSupplier progress) {}
 
     private final Disks disks;
     private final Operations operations;
@@ -37,8 +43,28 @@ public final class BlobClient implements AutoCloseable {
                                 why -> put.result.completeExceptionally(new IOException(why))))));
     }
 
+    /** Keeps blobs that are not yet named from being collected for another while, if their holders can be reached. */
+    public void hold(Collection<BlobRef> blobs) {
+        Holders.byDisk(blobs).forEach((id, held) -> {
+            Disk disk = disks.find(id);
+            if (disk != null) {
+                var _ = new Holders(disks).ask(disk, held, Duration.ofMillis(Long.MAX_VALUE));
+            }
+        });
+    }
+
     public CompletableFuture<byte[]> get(BlobRef blob) {
-        return operations.start(get -> Get.start(get, disks, blob));
+        return fetch(blob).result();
+    }
+
+    public Transfer<byte[]> fetch(BlobRef blob) {
+        var headway = new Headway(disks.window());
+        return new Transfer<>(operations.start(get -> Get.start(get, disks, blob, headway)), headway::bytes);
+    }
+
+    /** Puts take turns, so each moves for as long as any does. */
+    public Transfer<BlobRef> storing(CompletableFuture<BlobRef> put) {
+        return new Transfer<>(put, disks::piecesStored);
     }
 
     @Override

@@ -17,6 +17,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -47,6 +48,7 @@ final class Disks {
     private final Map<Integer, UploadWindow> uploadWindows = new HashMap<>();
     private final Map<Integer, Long> answeredNs = new ConcurrentHashMap<>();
     private final Map<Integer, Long> shunnedNs = new ConcurrentHashMap<>();
+    private final AtomicLong piecesStored = new AtomicLong();
     private volatile View view = new View(List.of(), List.of(), Set.of(), Map.of(), 1, 1);
 
     Disks(Transport transport, DiskDirectory directory, Loop loop) {
@@ -82,7 +84,7 @@ final class Disks {
     CompletableFuture<BlobAnswer> ask(Disk disk, BlobRequest request, Duration timeout) {
         byte[] body = REQUESTS.encode(new BlobRequest.Addressed(disk.id(), request));
         return transport
-                .request(disk.address(), Service.BLOBS, body, timeout)
+                .request(disk.address(), Service.BLOBS, request.getClass(), body, timeout)
                 .thenApply(ANSWERS::decode)
                 .handle((answer, error) -> {
                     if (error != null) {
@@ -90,8 +92,15 @@ final class Disks {
                         return new BlobAnswer.Silence();
                     }
                     answeredNs.put(disk.id(), loop.nanoTime());
+                    if (request instanceof BlobRequest.Write && answer instanceof BlobAnswer.Done) {
+                        piecesStored.incrementAndGet();
+                    }
                     return answer;
                 });
+    }
+
+    long piecesStored() {
+        return piecesStored.get();
     }
 
     /** Puts a disk behind all others for a while, so that one paused node delays one operation and not each. */
@@ -200,8 +209,12 @@ final class Disks {
                 : ring(live.get(Math.floorMod(sha256.hashCode(), live.size())).id(), "", List.of());
     }
 
+    static int copiesOn(long machines) {
+        return Math.clamp(machines, 1, COPIES);
+    }
+
     private static int copiesOn(Collection<Disk> disks) {
-        return Math.clamp(disks.stream().map(Disk::machine).distinct().count(), 1, COPIES);
+        return copiesOn(disks.stream().map(Disk::machine).distinct().count());
     }
 
     private View view() {

@@ -8,6 +8,7 @@ import idem.verifier.outcome.Children;
 import idem.verifier.outcome.Failure;
 import idem.verifier.outcome.History;
 import idem.verifier.outcome.Outcome;
+import idem.verifier.outcome.Thrown;
 import idem.verifier.outcome.Wait;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -27,6 +28,8 @@ final class OutcomeCollector {
     private final Map<Integer, Report.Ended> parts = new HashMap<>();
     private final Map<Integer, Long> askedNs = new HashMap<>();
 
+    private long firstAskedNs;
+
     void hear(Report.Ended part) {
         parts.put(part.shard(), part);
     }
@@ -41,9 +44,12 @@ final class OutcomeCollector {
                         .add(shard);
             }
         }
+        firstAskedNs = askedNs.isEmpty() ? nowNs : firstAskedNs;
+        // A part may be slow only because it is large, and each question brings another copy.
+        long gapNs = Math.max(ASK_AGAIN_NS, (nowNs - firstAskedNs) / 4);
         ToLongFunction<Integer> waitedNs = node -> nowNs - askedNs.getOrDefault(node, nowNs - Long.MAX_VALUE);
         List<Integer> due = lackingByNode.keySet().stream()
-                .filter(node -> waitedNs.applyAsLong(node) >= ASK_AGAIN_NS)
+                .filter(node -> waitedNs.applyAsLong(node) >= gapNs)
                 .sorted(Comparator.comparingLong(waitedNs).reversed())
                 .toList();
         int awaited = lackingByNode.size() - due.size();
@@ -63,6 +69,7 @@ final class OutcomeCollector {
         Map<String, Long> requests = new HashMap<>();
         List<Failure> failures = new ArrayList<>();
         List<Wait> waits = new ArrayList<>();
+        Thrown thrown = Thrown.NONE;
         for (Report.Ended ended : parts.values()) {
             Outcome part = ended.part();
             for (int i = 0; i < ended.ids().length; i++) {
@@ -72,7 +79,8 @@ final class OutcomeCollector {
             part.requestsByMethod().forEach((method, count) -> requests.merge(method, count, Long::sum));
             failures.addAll(part.failures());
             waits.addAll(part.waits());
+            thrown = thrown.plus(part.thrown());
         }
-        return new Outcome(List.copyOf(histories.values()), children, requests, failures, waits);
+        return new Outcome(List.copyOf(histories.values()), children, requests, failures, waits, thrown);
     }
 }

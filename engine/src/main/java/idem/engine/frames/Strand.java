@@ -1,6 +1,7 @@
 package idem.engine.frames;
 
 import idem.verifier.program.Stacks;
+import idem.verifier.runtime.MachineFailures;
 import java.util.Objects;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
@@ -9,17 +10,28 @@ import org.jspecify.annotations.Nullable;
  * One thread's link between the run loop and transformed code. The run loop calls a program's method plainly (not by
  * reflection), and then takes the continuation if the strand is {@link #suspending()}. Every other call from the runtime
  * into a program, even to {@code toString()}, belongs between {@link #pin()} and {@link #unpin()}.
+ *
+ * <p>All runs share a thread, and an error can leave its strand in any state: near the end of the stack, even a {@code
+ * finally} block may not run. So each slice goes between {@link #beginSlice} and {@link #endSlice}, which trust nothing.
  */
 public final class Strand {
     private static final int DEFAULT_QUANTUM = 256;
     private static final int REFUSAL_BACKOFF = 16;
+
+    /** It is linked in advance, since {@link #endSlice} must not allocate. */
+    private static final BooleanSupplier NEVER = Boolean.FALSE::booleanValue;
+
     private static final ThreadLocal<Strand> OF_OTHER_THREADS = ThreadLocal.withInitial(Strand::new);
 
     private boolean suspending;
     private int fuel = DEFAULT_QUANTUM;
     private int quantum = DEFAULT_QUANTUM;
     private int pins;
-    private BooleanSupplier yieldTest = () -> false;
+
+    /** The one field that other threads write. */
+    private volatile boolean nudged;
+
+    private BooleanSupplier yieldTest = NEVER;
 
     /** Whether a frame that cannot save itself may be on the stack. A stale true costs one needless look. */
     private boolean inDoubt;
@@ -38,6 +50,27 @@ public final class Strand {
         return Thread.currentThread() instanceof StrandThread thread ? thread.strand : OF_OTHER_THREADS.get();
     }
 
+    /** Returns the calling thread's strand, with nothing left on it of whatever ran before. */
+    public static Strand beginSlice(BooleanSupplier yieldTest, int quantum) {
+        Strand strand = current();
+        strand.endSlice();
+        strand.setYieldTest(yieldTest);
+        strand.setQuantum(quantum);
+        return strand;
+    }
+
+    /** Lets go of all that a slice has left, however it ended. It allocates nothing. */
+    public void endSlice() {
+        suspending = false;
+        pins = 0;
+        yieldTest = NEVER;
+        inDoubt = false;
+        saved.clear();
+        outer = null;
+        calleeResult = null;
+        calleeFailure = null;
+    }
+
     /** Sets how many polls pass between two yield tests. */
     public void setQuantum(int polls) {
         quantum = polls;
@@ -52,6 +85,10 @@ public final class Strand {
     /** Makes the very next poll ask the yield test. */
     public void pollSoon() {
         fuel = 0;
+    }
+
+    void nudge() {
+        nudged = true;
     }
 
     /** Forbids suspension until the matching {@link #unpin()}, which belongs in a {@code finally} block. */
@@ -107,7 +144,7 @@ public final class Strand {
 
     /**
      * Continues suspended frames one at a time, innermost first, handing each one's result or exception to the next. It
-     * throws whatever the outermost method throws, checked or not.
+     * throws whatever the outermost method throws, checked or not. A machine's failure is handed to no frame.
      *
      * @return the outermost method's result; null if that is void, or if the strand is suspending again
      */
@@ -119,12 +156,8 @@ public final class Strand {
             try {
                 calleeResult = (Object) copy.invokeExact(this, site);
             } catch (Throwable thrown) {
+                requireProgramsOwn(thrown);
                 calleeFailure = thrown;
-                if (suspending) {
-                    // The machine failed while a frame was being saved, so none of them can be trusted.
-                    var _ = takeContinuation();
-                    break;
-                }
             }
             if (suspending) {
                 return null;
@@ -134,32 +167,45 @@ public final class Strand {
         return calleeOutcome();
     }
 
+    /** Returns only if what a call into the program has thrown is the program's own exception, and not the machine's. */
+    public void requireProgramsOwn(Throwable thrown) {
+        MachineFailures.rethrowAnyIn(thrown);
+        if (suspending) {
+            throw new InternalError("the machine failed while frames were being saved", thrown);
+        }
+    }
+
     /**
      * Runs {@code action}, which may call into the program and take its continuation, on top of the code that is running.
-     * That code's own frames stay out of the continuation.
+     * That code's own frames stay out of the continuation, and its handlers see nothing that the action throws.
      */
     public void interpose(Runnable action) {
         Continuation callers = outer;
         outer = null;
-        action.run();
-        outer = callers;
+        try {
+            action.run();
+        } catch (RuntimeException e) {
+            throw new InternalError("the engine failed between two of the program's frames", e);
+        } finally {
+            outer = callers;
+        }
     }
 
     // The rest is for transformed code only.
 
     /** {@return whether the caller must now save its frame and return} */
     public boolean poll() {
-        return --fuel <= 0 && preempt(false);
+        return isTestDue() && preempt(false);
     }
 
     /** As {@link #poll()}, in a method that the JDK or an initializer may have called. */
     public boolean pollInDoubt() {
-        return --fuel <= 0 && preempt(true);
+        return isTestDue() && preempt(true);
     }
 
     /** Polls in a method that cannot save its frame, so that it can still be aborted. */
     public void pollInPlace() {
-        if (--fuel <= 0) {
+        if (isTestDue()) {
             var _ = refuelAndAsk();
         }
     }
@@ -223,7 +269,14 @@ public final class Strand {
         return true;
     }
 
+    private boolean isTestDue() {
+        return --fuel <= 0 || nudged;
+    }
+
     private boolean refuelAndAsk() {
+        if (nudged) {
+            nudged = false;
+        }
         fuel = quantum;
         return yieldTest.getAsBoolean();
     }

@@ -12,6 +12,7 @@ import java.util.Map;
 import java.util.OptionalInt;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.BooleanSupplier;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
@@ -30,6 +31,7 @@ public final class Subscriptions implements FutureTable.Listener {
     private final Relay relay;
     private final Tracer tracer;
     private final LongSupplier nanoClock;
+    private final BooleanSupplier dismissed;
 
     private final Set<FutureName> newlyWanted = new LinkedHashSet<>();
     private final List<FutureName> satisfied = new ArrayList<>();
@@ -39,6 +41,9 @@ public final class Subscriptions implements FutureTable.Listener {
     private final Map<FutureName, Audience> audiences = new HashMap<>();
     private final Map<FutureName, Integer> pinnedIn = new HashMap<>();
 
+    /** For each future whose parcel came too late, those that it mentioned, and the epoch after which they are pinned. */
+    private final Map<FutureName, Map<FutureName, Integer>> foreseen = new LinkedHashMap<>();
+
     private List<FutureName> keptAtCheckpoint = List.of();
     private List<FutureName> unknownAtCheckpoint = List.of();
     private long nowNs;
@@ -46,11 +51,12 @@ public final class Subscriptions implements FutureTable.Listener {
     private long keptBytes;
     private long keptBytesAtCheckpoint;
 
-    public Subscriptions(int shard, Relay relay, Tracer tracer, LongSupplier nanoClock) {
+    public Subscriptions(int shard, Relay relay, Tracer tracer, LongSupplier nanoClock, BooleanSupplier dismissed) {
         this.shard = shard;
         this.relay = relay;
         this.tracer = tracer;
         this.nanoClock = nanoClock;
+        this.dismissed = dismissed;
         nowNs = nanoClock.getAsLong();
     }
 
@@ -69,7 +75,7 @@ public final class Subscriptions implements FutureTable.Listener {
 
     @Override
     public void released(FutureName name) {
-        relay.release(shard, name);
+        relay.unless(dismissed, () -> relay.release(shard, name));
     }
 
     @Override
@@ -108,13 +114,22 @@ public final class Subscriptions implements FutureTable.Listener {
 
     /** Opens a parcel, or asks for its futures again if it is too old. {@code checkpointed} is this shard's latest epoch. */
     public void receive(Parcel parcel, int checkpointed, FutureTable table) {
-        if (checkpointed <= parcel.goodUntil()) {
+        if (checkpointed <= parcel.goodUntil() || wasForeseen(parcel)) {
             Cell[] _ = table.absorb(new WordCursor(parcel.contents()), parcel.largeValue());
         } else {
+            foresee(parcel, checkpointed);
             parcel.names().forEach(this::released);
             parcel.names().stream().filter(table::isWanted).forEach(this::wanted);
         }
         keptBytes += parcel.isLarge() ? relay.takeUnaccountedBytes() : 0;
+    }
+
+    /** Lists the futures that this shard must pin for the sake of parcels that are on their way again. */
+    public List<FutureName> foreseen(FutureTable table) {
+        foreseen.keySet().removeIf(name -> !table.isWanted(name));
+        return foreseen.values().stream()
+                .flatMap(names -> names.keySet().stream())
+                .toList();
     }
 
     /** Keeps some of this shard's futures past the commit of an epoch. */
@@ -170,7 +185,7 @@ public final class Subscriptions implements FutureTable.Listener {
     public void flush(int checkpointed, long atNs) {
         nowNs = atNs;
         if (!newlyWanted.isEmpty() || !satisfied.isEmpty()) {
-            relay.changeWants(shard, checkpointed, satisfied, newlyWanted);
+            relay.unless(dismissed, () -> relay.changeWants(shard, checkpointed, satisfied, newlyWanted));
             newlyWanted.clear();
             satisfied.clear();
         }
@@ -208,6 +223,21 @@ public final class Subscriptions implements FutureTable.Listener {
     /** Estimates the memory that the next commit will free. */
     public long backlogBytes() {
         return keptBytes;
+    }
+
+    /** A large value may take longer to come than an epoch lasts, every time. A small one gets through in a batch. */
+    private void foresee(Parcel late, int checkpointed) {
+        if (late.isLarge()) {
+            var pinnedAfter = foreseen.computeIfAbsent(late.names().getFirst(), _ -> new LinkedHashMap<>());
+            late.lacking().forEach(name -> pinnedAfter.putIfAbsent(name, checkpointed));
+        }
+    }
+
+    private boolean wasForeseen(Parcel parcel) {
+        var pinnedAfter = parcel.isLarge() ? foreseen.get(parcel.names().getFirst()) : null;
+        return pinnedAfter != null
+                && parcel.lacking().stream()
+                        .allMatch(name -> pinnedAfter.getOrDefault(name, Parcel.FOR_EVER) <= parcel.goodUntil());
     }
 
     private void send(List<Cell> cells, List<Integer> nodes, int checkpointed, byte[] chain) {

@@ -71,10 +71,15 @@ final class Inspector {
 
     private static CompletableFuture<Glance> ask(ShardRunner runner, Map<String, Double> coresByObject) {
         var answer = new CompletableFuture<Glance>();
-        // A shard that comes to the question too late skips it. Whatever is thrown is caught, so that looking at a run
-        // can't fail it.
+        // A shard that comes to the question too late skips it. An error is not caught, since no shard may outlive one.
         runner.send(shard -> {
-            var _ = answer.completeAsync(() -> shard.glance(coresByObject), Runnable::run);
+            try {
+                if (!answer.isDone()) {
+                    answer.complete(shard.glance(coresByObject));
+                }
+            } catch (RuntimeException e) {
+                answer.completeExceptionally(e);
+            }
         });
         return answer.orTimeout(PATIENCE_MS, TimeUnit.MILLISECONDS);
     }

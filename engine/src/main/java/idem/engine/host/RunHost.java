@@ -35,6 +35,7 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
@@ -48,6 +49,10 @@ import org.jspecify.annotations.Nullable;
 /** One node's part in one run. It is thread-safe and never blocks. */
 public final class RunHost implements AutoCloseable {
     private static final System.Logger LOG = System.getLogger(RunHost.class.getName());
+
+    static {
+        Breakdowns.rehearse();
+    }
 
     private final int node;
     private final BlobRef plan;
@@ -86,6 +91,10 @@ public final class RunHost implements AutoCloseable {
     /** The epoch from which a host that has run out of memory may be replaced, or 0. */
     private volatile int spentIn;
 
+    /** Why a view was only half adopted, if one was. */
+    private @Nullable OutOfMemoryError cutShort;
+
+    private volatile @Nullable Consumer<String> restart;
     private int firstEpoch;
     private boolean closed;
     private long shardsStarted;
@@ -154,6 +163,11 @@ public final class RunHost implements AutoCloseable {
         launcher = new Launcher(world, blobs, nanoClock, settings.standbyBytes());
     }
 
+    /** Has {@code action} told why, instead of the run being failed, when only a new process could go on with it. */
+    public void whenRestartIsNeeded(Consumer<String> action) {
+        restart = action;
+    }
+
     public BlobRef plan() {
         return plan;
     }
@@ -180,7 +194,11 @@ public final class RunHost implements AutoCloseable {
             return;
         }
         if (failure == null && !runners.isEmpty() && world.isCompletedExceptionally()) {
-            fail(Launcher.lost("the program", world.exceptionNow()));
+            failUnlessDisabled(Launcher.lost("the program", world.exceptionNow()), world.exceptionNow());
+        }
+        if (cutShort != null) {
+            outOfMemory(Breakdowns.describe(cutShort, ""));
+            cutShort = null;
         }
         conveyor.tick();
         silences.tick();
@@ -264,6 +282,16 @@ public final class RunHost implements AutoCloseable {
                 relay.valuesReceived()));
     }
 
+    private void failUnlessDisabled(String why, Throwable cause) {
+        Consumer<String> action = restart;
+        Optional<String> disabled = Breakdowns.disabledClass(cause);
+        if (action != null && disabled.isPresent()) {
+            action.accept("the stack or the heap once ran out while " + disabled.get() + " was being initialized");
+        } else {
+            fail(why);
+        }
+    }
+
     private synchronized void fail(String why) {
         if (failure == null && !closed) {
             failure = why;
@@ -283,7 +311,7 @@ public final class RunHost implements AutoCloseable {
                 } else if (lackOfMemory != null) {
                     spendIfRelieved(view);
                 } else if (view.standing().isAfter(outlook.standing())) {
-                    adopt(view);
+                    adoptOrGiveUp(view);
                 } else {
                     // A new coordinator begins by telling every host what it probably knows.
                     reporter.doubt();
@@ -300,6 +328,8 @@ public final class RunHost implements AutoCloseable {
             case Direction.Prefetch(Offer offer) -> prefetch(offer);
             case Direction.Prefetched(Offer.Id id) ->
                 tell(id.shard(), id.incarnation(), shard -> shard.prefetched(id.number()));
+            case Direction.StoreAgain again ->
+                tell(again.shard(), again.incarnation(), shard -> shard.storeAgain(again.blobs()));
             case Direction.Saved saved -> tell(saved.shard(), saved.incarnation(), shard -> shard.saved(saved.last()));
         }
     }
@@ -357,6 +387,15 @@ public final class RunHost implements AutoCloseable {
                         || outlook.owners().get(shard).node() != node);
         if (relieved && spentIn == 0) {
             spentIn = Math.max(view.standing().epoch(), outlook.standing().epoch());
+        }
+    }
+
+    /** A host that has half adopted a view may never start some of its shards, so the next tick gives them all up. */
+    private void adoptOrGiveUp(Direction.View view) {
+        try {
+            adopt(view);
+        } catch (OutOfMemoryError e) {
+            cutShort = e;
         }
     }
 
@@ -571,7 +610,7 @@ public final class RunHost implements AutoCloseable {
             if (Breakdowns.isLackOfMemory(cause)) {
                 outOfMemory(why);
             } else {
-                RunHost.this.fail(why);
+                failUnlessDisabled(why, cause);
             }
         }
     }

@@ -3,11 +3,20 @@ package idem.engine.run;
 import idem.engine.checkpoint.NewLayers;
 import idem.engine.ports.BlobRef;
 import idem.engine.trace.ResultTrace;
+import idem.engine.wire.Excerpts;
+import idem.verifier.outcome.Outcome;
 import java.util.Comparator;
 import java.util.List;
 
 /** An entry in the control group's log. One that names an epoch has no effect in any other, so repeats are harmless. */
 public sealed interface RunCommand {
+    /** Ends a run with an outcome that has been stored as {@code blob}. */
+    static RunCommand finish(Outcome outcome, BlobRef blob) {
+        return outcome.succeeded()
+                ? new Finish(blob)
+                : new FinishInTrouble(blob, outcome.report().getFirst());
+    }
+
     /** Gives shards new owners. */
     record Reassign(int epoch, List<Move> moves) implements RunCommand {
         public long count(Cause cause) {
@@ -23,8 +32,12 @@ public sealed interface RunCommand {
         }
     }
 
-    /** Commits a checkpoint of every shard, in shard order. */
-    record Commit(int epoch, List<NewLayers> layers, Verdict verdict) implements RunCommand {}
+    /**
+     * Commits a checkpoint of every shard, in shard order.
+     *
+     * @param ranMs how long the shards ran for it
+     */
+    record Commit(int epoch, List<NewLayers> layers, Verdict verdict, long ranMs) implements RunCommand {}
 
     /** Saves results, unless the shard has since been taken from the copy that published them. */
     record Save(int shard, int incarnation, List<SavedResult> results, List<ResultTrace> traces)
@@ -32,9 +45,25 @@ public sealed interface RunCommand {
 
     record Finish(BlobRef outcome) implements RunCommand {}
 
-    record Fail(String why) implements RunCommand {}
+    /** The reason may quote the program's own names and messages, and is kept for good, so a long one loses its middle. */
+    record Fail(String why) implements RunCommand {
+        private static final int MOST_CHARS = 8_000;
+
+        public Fail {
+            why = Excerpts.of(why, MOST_CHARS);
+        }
+    }
 
     record Cancel() implements RunCommand {}
+
+    /** Ends a run whose outcome is not a success. {@code trouble} is the first line of its report. */
+    record FinishInTrouble(BlobRef outcome, String trouble) implements RunCommand {
+        private static final int MOST_CHARS = 500;
+
+        public FinishInTrouble {
+            trouble = Excerpts.of(trouble, MOST_CHARS);
+        }
+    }
 
     record Move(int shard, int node, Cause cause) {}
 

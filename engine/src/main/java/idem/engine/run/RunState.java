@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
  * @param results in the order saved; entries are only ever added
  * @param trace what the results waited for, which has no bearing on anything else
  * @param outcome an encoded {@link idem.verifier.outcome.Outcome}, once the run has finished
- * @param error why the run failed, or empty
+ * @param error why the run failed, or empty; one that has finished has failed too if an object halted or was left waiting
  */
 public record RunState(
         Phase phase,
@@ -52,6 +52,15 @@ public record RunState(
         return new RunState(phase, plan, packs, line, course, results, nextTrace, outcome, error);
     }
 
+    public RunState withResults(List<SavedResult> nextResults) {
+        return with(course, nextResults);
+    }
+
+    /** Gives the run the results and the end of one that has {@link #stopped}, and keeps its trace and its counts. */
+    public RunState stoppedAs(RunState other) {
+        return withResults(other.results).stop(other.phase, other.outcome, other.error);
+    }
+
     /** Makes a run that has stopped, of which nothing else is left. */
     public static RunState stopped(Phase phase, List<SavedResult> results, @Nullable BlobRef outcome, String error) {
         return new RunState(
@@ -66,19 +75,20 @@ public record RunState(
                 error);
     }
 
-    /** Returns the state after {@code command}. Nothing changes a run that has stopped. */
+    /**
+     * Returns the state after {@code command}. Nothing changes a run that has stopped. It never throws, since every voter
+     * would do so, at every replay of the log.
+     */
     public RunState apply(RunCommand command) {
         if (phase != Phase.RUNNING) {
             return this;
         }
-        return switch (command) {
-            case RunCommand.Reassign reassign -> with(course.reassign(reassign), results);
-            case RunCommand.Commit commit -> with(course.commit(commit), results);
-            case RunCommand.Save save -> save(save);
-            case RunCommand.Finish finish -> stop(Phase.FINISHED, finish.outcome(), "");
-            case RunCommand.Fail fail -> stop(Phase.FAILED, null, fail.why());
-            case RunCommand.Cancel _ -> stop(Phase.CANCELLED, null, "");
-        };
+        try {
+            return after(command);
+        } catch (RuntimeException _) {
+            String kind = command.getClass().getSimpleName();
+            return stop(Phase.FAILED, null, "its log has a " + kind + " that does not fit it, which is a bug in Idem");
+        }
     }
 
     public int recoveries() {
@@ -110,8 +120,20 @@ public record RunState(
         return blobs;
     }
 
+    private RunState after(RunCommand command) {
+        return switch (command) {
+            case RunCommand.Reassign reassign -> with(course.reassign(reassign), results);
+            case RunCommand.Commit commit -> with(course.commit(commit), results);
+            case RunCommand.Save save -> save(save);
+            case RunCommand.Finish finish -> stop(Phase.FINISHED, finish.outcome(), "");
+            case RunCommand.FinishInTrouble finish -> stop(Phase.FINISHED, finish.outcome(), finish.trouble());
+            case RunCommand.Fail fail -> stop(Phase.FAILED, null, fail.why());
+            case RunCommand.Cancel _ -> stop(Phase.CANCELLED, null, "");
+        };
+    }
+
     private RunState save(RunCommand.Save command) {
-        if (course.shards().get(command.shard()).owner().incarnation() != command.incarnation()) {
+        if (!course.isCurrent(command.shard(), command.incarnation())) {
             return this;
         }
         Map<String, SavedResult> offered = new HashMap<>();

@@ -42,7 +42,9 @@ public final class Findings {
                 .mapToInt(object -> (int) object.id)
                 .toArray();
         return new Report.Ended(
-                shard, ids, new Outcome(histories, children, population.requestsByMethod(), failures, waits));
+                shard,
+                ids,
+                new Outcome(histories, children, population.requestsByMethod(), failures, waits, population.thrown));
     }
 
     static @Nullable Wait waitOf(ActiveObject object, LoadedProgram program) {
@@ -54,7 +56,9 @@ public final class Findings {
             return new Wait(object.id, object.name, awaited, request.frames().location());
         }
         boolean queued = Arrays.stream(object.inboxes).anyMatch(Inbox::hasRequest)
-                || (object.fromSelf != null && object.fromSelf.hasRequest());
+                || (object.fromSelf != null && object.fromSelf.hasRequest())
+                || (object.fromWiring != null && object.fromWiring.hasRequest())
+                || (object.merge != null && object.merge.countSorted() > 0);
         if (!queued) {
             return null;
         }

@@ -6,8 +6,10 @@ import idem.engine.futures.CellWriter;
 import idem.engine.snapshot.Externals;
 import idem.engine.snapshot.ImageReader;
 import idem.engine.snapshot.ImageWriter;
+import idem.engine.wire.RecordCodec;
 import idem.verifier.outcome.Children;
 import idem.verifier.outcome.Failure;
+import idem.verifier.outcome.Thrown;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -15,6 +17,7 @@ import java.util.Set;
 /** A shard's objects in its checkpoint. */
 public final class PopulationImage {
     private static final Suspended.Reason[] REASONS = Suspended.Reason.values();
+    private static final RecordCodec<Thrown> THROWN = RecordCodec.of(Thrown.class);
 
     private PopulationImage() {}
 
@@ -22,6 +25,7 @@ public final class PopulationImage {
         out.writeLong(population.retired.count());
         out.writeLong(population.retired.served());
         out.writeLong(population.retired.digest());
+        out.writeBytes(THROWN.encode(population.thrown));
         Map<String, Long> counts = population.requestsByMethod();
         out.writeInt(counts.size());
         counts.forEach((method, count) -> {
@@ -41,6 +45,7 @@ public final class PopulationImage {
     /** Reads into an empty population, whose post is already restored. */
     public static void read(Population population, Services services, ImageReader in) {
         population.retired = new Children(in.readLong(), in.readLong(), in.readLong());
+        population.thrown = THROWN.decode(in.readBytes());
         for (int left = in.readInt(); left > 0; left--) {
             population.servedEarlier.put(in.readString(), in.readLong());
         }

@@ -26,10 +26,12 @@ import idem.engine.links.Header;
 import idem.engine.links.Links;
 import idem.engine.placement.ShardLoad;
 import idem.engine.plan.LoadedProgram;
+import idem.engine.ports.BlobRef;
 import idem.engine.ports.SharedBytes;
 import idem.engine.protocol.Census;
 import idem.engine.protocol.Direction;
 import idem.engine.protocol.Report;
+import idem.engine.run.Owner;
 import idem.engine.run.Progress;
 import idem.engine.scheduling.Demand;
 import idem.engine.scheduling.Work;
@@ -54,9 +56,11 @@ import idem.engine.trace.Tracer;
 import idem.engine.trace.WaitKind;
 import idem.engine.wire.PacketKind;
 import idem.engine.wire.WordCursor;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -96,6 +100,7 @@ public final class Shard {
     private volatile Occupation.Stage stage = Occupation.Stage.MESSAGES;
     private volatile long moveStallNs;
     private Direction.Standing standing;
+    private List<Owner> owners;
     private boolean inTasks;
     private long enteredNs;
     /** In all, the time that went on what had come, before a slice or without one. */
@@ -117,6 +122,7 @@ public final class Shard {
         this.driver = driver;
         LoadedProgram program = world.program();
         standing = outlook.standing();
+        owners = outlook.owners();
         tracer = new Tracer(world.trace(), program, driver.birth(), this::latestObject);
         links = new Links(
                 index,
@@ -126,7 +132,7 @@ public final class Shard {
                 world.pages(),
                 world.trace().clock(),
                 world.nanoClock());
-        subscriptions = new Subscriptions(index, world.relay(), tracer, world.nanoClock());
+        subscriptions = new Subscriptions(index, world.relay(), tracer, world.nanoClock(), driver::isDismissed);
         futures = new FutureTable(program.values(), id -> program.shardOf(id) == index, subscriptions, this::await);
         dispatch = new Dispatch(index, links, tracer);
         gauge = new LoadGauge(index, links::takeTraffic, world.nanoClock().getAsLong());
@@ -138,7 +144,7 @@ public final class Shard {
         post.tell(population);
         int incarnation = outlook.owners().get(index).incarnation();
         results = new Results(index, incarnation, world, driver, tracer);
-        tasks = new TaskQueue(futures);
+        tasks = new TaskQueue(futures, population::taskThrew);
         taskRunner = world.newTaskRunner(tasks, this::isSliceOver);
         services = new Services(population, tasks, results::add);
         server = new Server(
@@ -181,6 +187,8 @@ public final class Shard {
         interims.observe(0, layers.get(in.chain().length() - 1).lengthBytes());
         meter.inherit(replayNs);
         begin();
+        // Any home may have gone back with it.
+        tellOfSightings(_ -> true);
     }
 
     public void enter() {
@@ -225,6 +233,7 @@ public final class Shard {
             if (checkpoints.close(next.committed())) {
                 links.commit();
                 subscriptions.commit(next.committed(), futures);
+                futures.sightings().commit();
                 sweeper.commit();
                 population.commit();
                 meter.commit();
@@ -232,6 +241,10 @@ public final class Shard {
             }
             links.follow(outlook.owners());
             post.allowSlack(next.slackWords());
+            if (!outlook.owners().equals(owners)) {
+                tellOfSightings(home -> !outlook.owners().get(home).equals(owners.get(home)));
+                owners = outlook.owners();
+            }
         }
         standing = next;
     }
@@ -243,6 +256,10 @@ public final class Shard {
 
     public void saved(String lastResult) {
         results.saved(lastResult);
+    }
+
+    public void storeAgain(List<BlobRef> blobs) {
+        results.storeAgain(blobs);
     }
 
     /** Has {@code node} keep what it needs to take this shard over, either soon or if this one is lost. */
@@ -532,6 +549,8 @@ public final class Shard {
     private void checkpoint(int epoch) {
         long startNs = world.nanoClock().getAsLong();
         tracer.begin(WaitKind.CHECKPOINT, startNs);
+        tellOfSightings(_ -> false);
+        futures.sightings().checkpoint();
         dispatch.flush();
         links.flush();
         subscriptions.checkpoint(futures);
@@ -546,7 +565,11 @@ public final class Shard {
         sweeper.checkpoint(population::isAlive);
 
         var census = new Census(
-                activity(), population.awake() + tasks.size() + results.unsaved(), population.held(), post.imbalance());
+                activity(),
+                population.awake() + tasks.size() + results.unsaved(),
+                population.held(),
+                post.imbalance(),
+                results.published());
         long endNs = world.nanoClock().getAsLong();
         Report.Usage usage = meter.checkpoint(endNs, endNs - startNs, image.heapBytes(), remotePackets());
         enteredNs = endNs;
@@ -595,6 +618,7 @@ public final class Shard {
         names.removeIf(this::isHomeOf);
         names.addAll(futures.wanted());
         names.addAll(largeInUse);
+        names.addAll(subscriptions.foreseen(futures));
         for (Pin pin : Pin.covering(names, epoch, futures::isWanted)) {
             int home = world.program().shardOf(pin.first().caller());
             if (home == index) {
@@ -611,6 +635,12 @@ public final class Shard {
         List<FutureName> own =
                 links.unsettledInFlight(epoch).stream().filter(this::isHomeOf).toList();
         Pin.covering(own, epoch, _ -> false).forEach(subscriptions::pin);
+    }
+
+    private void tellOfSightings(IntPredicate hasRestarted) {
+        var homes = new BitSet();
+        IntStream.range(0, owners.size()).filter(hasRestarted).forEach(homes::set);
+        futures.sightings().tell(homes, world.program()::shardOf, dispatch::sighting);
     }
 
     private boolean isHomeOf(FutureName name) {

@@ -6,8 +6,10 @@ import idem.cluster.consensus.Replica;
 import idem.cluster.consensus.ratis.RatisSettings;
 import idem.cluster.ledger.Entry;
 import idem.cluster.ledger.Ledger;
+import idem.cluster.ledger.OversizedEntryException;
 import idem.cluster.protocol.Calls;
 import idem.cluster.protocol.Leader;
+import idem.cluster.protocol.LogPosition;
 import idem.cluster.protocol.Reply;
 import idem.cluster.protocol.Request;
 import idem.cluster.protocol.Seat;
@@ -16,6 +18,7 @@ import idem.cluster.protocol.Seating;
 import idem.cluster.time.Loop;
 import idem.cluster.time.Timeouts;
 import idem.cluster.transport.Transport;
+import idem.engine.wire.RecordCodec;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.HashSet;
@@ -30,7 +33,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * A model of Ratis: Raft with trial votes and joint configurations, whose calls cross the real transport and pass the real
- * fence. Like a Ratis that is kept busy, a leader neither steps down nor gives up on a new seat by itself.
+ * fence. Like a Ratis that is kept busy, a leader neither steps down nor gives up on a new seat by itself. It votes for
+ * a seat that its log does not name only if that is established, and elects a lone seat whatever its fence says.
  */
 final class ModelReplica implements Replica {
     private static final long FIRST_TIMEOUT_MS = 100;
@@ -50,6 +54,7 @@ final class ModelReplica implements Replica {
     private @Nullable Leader followed;
     private Loop.Timer timeout = () -> {};
     private Ledger ledger = Ledger.EMPTY;
+    private LogPosition applied = LogPosition.EMPTY;
     private long heardNs;
     private boolean everLed;
     private boolean closed;
@@ -91,12 +96,26 @@ final class ModelReplica implements Replica {
     }
 
     @Override
+    public LogPosition applied() {
+        return applied;
+    }
+
+    @Override
+    public boolean isElected() {
+        return leading != null;
+    }
+
+    @Override
     public long leadingTerm() {
         return leading != null && leading.isReady() && fence.admitsLeader(term()) ? term() : -1;
     }
 
     @Override
     public CompletableFuture<?> propose(long term, Entry entry) {
+        int bytes = RecordCodec.of(Entry.class).encode(entry).length;
+        if (bytes > RatisSettings.MOST_ENTRY_BYTES) {
+            return CompletableFuture.failedFuture(new OversizedEntryException(bytes, RatisSettings.MOST_ENTRY_BYTES));
+        }
         return asLeaderOf(term, leader -> leader.propose(entry));
     }
 
@@ -143,6 +162,17 @@ final class ModelReplica implements Replica {
     }
 
     @Override
+    public boolean hasDealtWith(long index) {
+        return true;
+    }
+
+    /** The model's timeouts follow the delay without a restart. */
+    @Override
+    public boolean isMistimed() {
+        return false;
+    }
+
+    @Override
     public boolean isAlive() {
         return !closed;
     }
@@ -169,7 +199,7 @@ final class ModelReplica implements Replica {
             throw new IOException("seat " + seat.id() + " has not shown that it is current");
         }
         boolean granted = switch (call) {
-            case RaftCall.Vote vote -> vote.trial() ? wouldVoteFor(vote) : voteFor(vote);
+            case RaftCall.Vote vote -> heeds(vote) && (vote.trial() ? wouldVoteFor(vote) : voteFor(vote));
             case RaftCall.Append append -> append(append);
             case RaftCall.TakeOver(long term) -> term == term() && stand(false);
         };
@@ -227,6 +257,7 @@ final class ModelReplica implements Replica {
     void apply(LogEntry committed) {
         world.history.committed(committed, seat.address());
         ledger = committed.ledger;
+        applied = committed.position;
         onChange.run();
     }
 
@@ -236,8 +267,15 @@ final class ModelReplica implements Replica {
                 : CompletableFuture.failedFuture(new IOException("term " + term + " is over"));
     }
 
+    private boolean heeds(RaftCall.Vote vote) {
+        return vote.established()
+                || seating().seats().stream().anyMatch(known -> known.id().equals(vote.candidate()));
+    }
+
     private boolean wouldVoteFor(RaftCall.Vote vote) {
-        boolean loyal = leading != null || (followed != null && loop.nanoTime() - heardNs < leastTimeout.toNanos());
+        boolean loyal = leading != null
+                || (followed != null
+                        && loop.nanoTime() - heardNs < stretched(leastTimeout).toNanos());
         return !loyal && vote.log().compareTo(state().log()) >= 0;
     }
 
@@ -271,9 +309,12 @@ final class ModelReplica implements Replica {
     /** Says whether it may. */
     private boolean stand(boolean trial) {
         awaitLeader();
+        if (leading == null && seating().all().equals(List.of(seat))) {
+            return electItself();
+        }
         long term = trial ? term() : term() + 1;
         if (leading != null
-                || !seating().all().contains(seat)
+                || !seating().seats().contains(seat)
                 || !fence.mayCampaign()
                 || !fence.admitsCandidate(term, state().log(), trial)) {
             return false;
@@ -282,7 +323,8 @@ final class ModelReplica implements Replica {
             followed = null;
             save(term, seat.id(), state().last());
         }
-        var vote = new RaftCall.Vote(term, seat.id(), state().log(), trial);
+        var vote = new RaftCall.Vote(
+                term, seat.id(), state().log(), trial, seating().established().contains(seat));
         Set<Seat> backers = new HashSet<>();
         CompletableFuture<Void> won = new CompletableFuture<>();
         for (Seat voter : seating().all()) {
@@ -294,6 +336,17 @@ final class ModelReplica implements Replica {
                     });
         }
         var _ = won.thenRunAsync(() -> win(term, trial), loop);
+        return true;
+    }
+
+    private boolean electItself() {
+        if (fence.admitsLog(state().log())) {
+            save(term() + 1, seat.id(), state().last());
+            win(term(), false);
+        } else {
+            disk.spoilt.add(seat.id());
+            close();
+        }
         return true;
     }
 
@@ -310,7 +363,7 @@ final class ModelReplica implements Replica {
             ModelLeader elected = leading;
             elected.begin();
             // Nobody proposes to a leader that has yet to commit, so Ratis is idle, and sees that it lacks a majority.
-            loop.after(leastTimeout.multipliedBy(2), () -> {
+            loop.after(leastTimeout.multipliedBy(2).plus(calls.allowance()), () -> {
                 if (elected.equals(leading) && !elected.isReady()) {
                     stepDown();
                 }
@@ -328,7 +381,7 @@ final class ModelReplica implements Replica {
         }
     }
 
-    private void stepDown() {
+    void stepDown() {
         ModelLeader deposed = leading;
         leading = null;
         awaitLeader();
@@ -341,8 +394,13 @@ final class ModelReplica implements Replica {
         timeout.cancel();
         if (!closed && leading == null) {
             Duration least = everLed ? leastTimeout : Duration.ofMillis(FIRST_TIMEOUT_MS);
-            timeout = loop.after(least.plusMillis(loop.random().nextLong(TIMEOUT_SPREAD_MS)), () -> stand(true));
+            long spreadMs = TIMEOUT_SPREAD_MS + calls.allowance().toMillis() / 2;
+            timeout = loop.after(stretched(least).plusMillis(loop.random().nextLong(spreadMs)), () -> stand(true));
         }
+    }
+
+    private Duration stretched(Duration least) {
+        return least.plus(calls.allowance().dividedBy(2));
     }
 
     private long term() {

@@ -1,5 +1,6 @@
 package idem.testkit.cluster;
 
+import idem.cluster.consensus.Growth;
 import idem.cluster.transport.Address;
 import java.util.HashMap;
 import java.util.Map;
@@ -13,6 +14,12 @@ final class Server {
 
     final Traffic traffic = new Traffic();
     ModelDisk disk;
+    /** Is kept in the cluster's folder, and so outlives the disk. */
+    @Nullable
+    Address partner;
+
+    Growth growth = Growth.NONE;
+
     /** How many times as long as a usual machine this one takes. */
     double slowness;
     /** A machine without power does not even refuse a connection. */

@@ -18,6 +18,7 @@ import idem.cluster.time.Timeouts;
 import idem.cluster.transport.Address;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
@@ -51,6 +52,7 @@ import org.apache.ratis.server.DivisionInfo;
 import org.apache.ratis.server.RaftConfiguration;
 import org.apache.ratis.server.RaftServer;
 import org.apache.ratis.server.protocol.TermIndex;
+import org.apache.ratis.server.raftlog.RaftLog;
 import org.apache.ratis.server.storage.RaftStorage;
 import org.apache.ratis.statemachine.SnapshotInfo;
 import org.apache.ratis.thirdparty.com.google.protobuf.ByteString;
@@ -64,6 +66,11 @@ final class Voter implements Replica {
 
     private final Seat seat;
     private final Fence fence;
+    private final Calls calls;
+
+    /** The allowance for the network's delay that the server was started with. */
+    private final Duration allowance;
+
     private final WatchedThreads threads = new WatchedThreads();
     private final CarriedRpc rpc;
     private final SeatStorage files;
@@ -90,13 +97,22 @@ final class Voter implements Replica {
         this.seat = seat;
         this.fence = fence;
         this.files = new SeatStorage(folder, GROUP);
-        this.rpc = new CarriedRpc(seat, calls, fence, files.vote(), this::addressOf);
-        this.machine = new LedgerMachine(files, onChange);
+        this.rpc = new CarriedRpc(
+                seat,
+                calls,
+                fence,
+                files,
+                this::report,
+                new Strangers(files.vote(), this::report, System::nanoTime),
+                this::addressOf);
+        this.machine = new LedgerMachine(files, () -> fence.admitsLog(report().log()), onChange);
+        this.calls = calls;
+        this.allowance = calls.allowance();
         this.server = RaftServer.newBuilder()
                 .setServerId(RaftPeerId.valueOf(seat.id()))
                 .setGroup(RaftGroup.valueOf(GROUP, peers(founders)))
                 .setOption(RaftStorage.StartupOption.RECOVER)
-                .setProperties(RatisSettings.forSeatIn(folder, nodes))
+                .setProperties(RatisSettings.forSeatIn(folder, nodes, allowance))
                 .setParameters(rpc.asParameters())
                 .setStateMachine(machine)
                 .setThreadGroup(threads)
@@ -122,10 +138,23 @@ final class Voter implements Replica {
     }
 
     @Override
+    public LogPosition applied() {
+        return positionOf(machine.getLastAppliedTermIndex());
+    }
+
+    @Override
+    public boolean isElected() {
+        return division.getInfo().isLeader();
+    }
+
+    @Override
     public long leadingTerm() {
         DivisionInfo info = division.getInfo();
         long term = info.getCurrentTerm();
-        boolean leads = info.isAlive() && info.isLeaderReady() && fence.admitsLeader(term);
+        boolean leads = info.isAlive()
+                && info.isLeaderReady()
+                && fence.admitsLeader(term)
+                && diskFailure().isEmpty();
         return leads && term == info.getCurrentTerm() ? term : -1;
     }
 
@@ -161,8 +190,7 @@ final class Voter implements Replica {
     public Optional<Seating> committedSeating() {
         RaftConfiguration configuration = division.getRaftConf();
         return configuration.getPreviousPeers().isEmpty()
-                        && configuration.getLogEntryIndex()
-                                <= division.getRaftLog().getLastCommittedIndex()
+                        && configuration.getLogEntryIndex() <= applied().index()
                 ? Optional.of(new Seating(seats(configuration.getCurrentPeers()), List.of()))
                 : Optional.empty();
     }
@@ -208,6 +236,20 @@ final class Voter implements Replica {
     }
 
     @Override
+    public boolean isMistimed() {
+        DivisionInfo info = division.getInfo();
+        return !info.isLeader() && info.getLeaderId() == null && !RatisSettings.suit(allowance, calls.allowance());
+    }
+
+    @Override
+    public boolean hasDealtWith(long index) {
+        RaftLog log = division.getRaftLog();
+        TermIndex last = log.getLastEntryTermIndex();
+        return (last == null || log.getFlushIndex() >= Math.min(index, last.getIndex()))
+                && division.getInfo().getLastAppliedIndex() >= Math.min(index, log.getLastCommittedIndex());
+    }
+
+    @Override
     public Optional<Throwable> diskFailure() {
         return files.failure();
     }
@@ -236,8 +278,7 @@ final class Voter implements Replica {
 
     @Override
     public SeatReport report() {
-        TermIndex last = lastEntry();
-        LogPosition log = last == null ? LogPosition.EMPTY : new LogPosition(last.getTerm(), last.getIndex());
+        LogPosition log = positionOf(lastEntry());
         return new SeatReport(division.getInfo().getCurrentTerm(), log, seating(), fence.isCurrent(log));
     }
 
@@ -357,6 +398,10 @@ final class Voter implements Replica {
 
     private Optional<Address> addressOf(RaftPeerId id) {
         return Optional.ofNullable(division.getRaftConf().getPeer(id)).map(peer -> Address.parse(peer.getAddress()));
+    }
+
+    private static LogPosition positionOf(@Nullable TermIndex entry) {
+        return entry == null ? LogPosition.EMPTY : new LogPosition(entry.getTerm(), entry.getIndex());
     }
 
     private static List<RaftPeer> peers(List<Seat> seats) {

@@ -1,0 +1,83 @@
+package idem.cluster.consensus;
+
+import idem.cluster.protocol.LogPosition;
+import idem.cluster.protocol.Mark;
+import idem.cluster.time.Loop;
+import idem.cluster.time.Tasks;
+import idem.cluster.transport.Address;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicReference;
+
+/** A disk's {@link Mark}, which reaches the disk within about a second, or at once if need be. It is thread-safe. */
+public final class DiskMark {
+    private static final Duration SYNC_GAP = Duration.ofSeconds(1);
+
+    private final SeatDisk disk;
+    private final Loop loop;
+    private final AtomicReference<Mark> latest;
+    private final AtomicBoolean syncing = new AtomicBoolean();
+    private volatile Mark synced;
+    private volatile Growth growth;
+
+    DiskMark(SeatDisk disk, Loop loop) {
+        this.disk = disk;
+        this.loop = loop;
+        synced = disk.mark();
+        growth = disk.growth();
+        latest = new AtomicReference<>(synced);
+    }
+
+    public Mark get() {
+        return Objects.requireNonNull(latest.get());
+    }
+
+    /** Takes a mark of a history that includes this disk's. It never blocks. */
+    public void raise(Mark told) {
+        latest.accumulateAndGet(told, Mark::max);
+        syncSoon();
+    }
+
+    /** Does as {@link #raise} does, and blocks until the mark is on the disk. */
+    public void raiseAndSync(Mark told) throws IOException {
+        latest.accumulateAndGet(told, Mark::max);
+        sync();
+    }
+
+    /** Returns the latest position that this node knows to be committed, though its data folder may have forgotten it. */
+    LogPosition position() {
+        return LogPosition.max(get().log(), growth.at());
+    }
+
+    /** Takes note of voters beyond the first. It blocks if one is new, and tries only once, since the folder may be read-only. */
+    void grown(List<Address> voters, LogPosition committed) throws IOException {
+        if (!growth.voters().containsAll(voters)) {
+            synchronized (this) {
+                growth = growth.with(voters, committed);
+                disk.keepGrowth(growth);
+            }
+        }
+    }
+
+    synchronized Mark sync() throws IOException {
+        Mark now = get();
+        if (!now.equals(synced)) {
+            disk.keepMark(now);
+            synced = now;
+        }
+        return now;
+    }
+
+    private void syncSoon() {
+        if (!get().equals(synced) && syncing.compareAndSet(false, true)) {
+            var _ = Tasks.call(this::sync, disk.io())
+                    .whenComplete((_, _) -> loop.after(SYNC_GAP, () -> {
+                        syncing.set(false);
+                        syncSoon();
+                    }));
+        }
+    }
+}
