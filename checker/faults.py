@@ -316,6 +316,23 @@ class Faults:
         self.lab.note("must_progress", t0=t0, promise="U4", why="two of three nodes were running")
         self.lab.start(2)
 
+    def silent_and_restarted(self, minutes):
+        """The same, but the dead voter's machine is off, so it does not even refuse connections."""
+        self.say("partition", [2])
+        cut = self.lab.cut(both_ways([2], self.members))
+        self.dead_and_restarted(minutes)
+        self.lab.heal(cut)
+
+    def one_stays_down(self, minutes):
+        """All voters are killed at once, and all but one come back with their own disks."""
+        self.say("kill_all", self.members)
+        self.lab.kill(*self.members)
+        [self.lab.start(node) for node in self.members[:-1]]
+        t0 = self.lab.now()
+        time.sleep(100)
+        self.lab.note("must_progress", t0=t0, promise="U4", why="all nodes but one were running")
+        self.lab.start(self.members[-1])
+
     def two_old_disks(self, minutes):
         """Two of five voters come back with old disks after a power cut, and a third is slower to start."""
         copies = {node: self.lab.copy_disk(node) for node in (0, 1)}

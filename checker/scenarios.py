@@ -313,4 +313,4 @@ SCENARIOS = {"storm": (5, None, {}), "back_to_back": (5, None, {}), "grow": (7, 
              "recovered": (5, None, {}), "restored": (3, None, {}), "strangers": (3, None, dict(open_files=512)),
              "founder_rolled_back": (3, 1, {}), "new_and_wiped": (3, None, {}), "one_wiped": (2, None, {}),
              "dead_and_restarted": (3, None, {}), "two_old_disks": (5, None, {}), "replaced_voters": (5, None, {}),
-             "removed_beside_dead": (3, None, {})}
+             "removed_beside_dead": (3, None, {}), "silent_and_restarted": (3, None, {}), "one_stays_down": (5, None, {})}

@@ -17,7 +17,7 @@ DERIVED = {
     "U7": (faults("resets|loss|links|long_cuts"), WRONG, SOUND_RUNS),
     "U9": (jobs("Passing"), f"{WRONG}|U1", "Passing"),
     "U10": (scenarios("delays"), f"{WRONG}|{STOPPED}", ""),
-    "D7": (scenarios("long_outages|dead_and_restarted|new_and_wiped|removed_beside_dead"), f"{STOPPED}|U4", ""),
+    "D7": (scenarios("long_outages|.*_and_restarted|one_stays_down|new_and_wiped|removed_beside_dead"), f"{STOPPED}|U4", ""),
     "D8": (faults("kill_all|power_cut"), STOPPED, ""),
     "D10": (faults("remove|drain"), "D10", ""),
     "D12": (lambda e: e["op"] == "submit" and e["rc"] == "killed" and " is run " in e["err"], "U1", "have not ended"),
@@ -31,7 +31,7 @@ DERIVED = {
     "D32": (lambda e: e["op"] in ("submit", "results") and e["rc"] == "killed" and e.get("files"), "D32", ""),
     "L1": (scenarios("founder_rolled_back"), f"{LOST}|D1|D3", ""),
     "L2": (scenarios("two_old_disks"), f"{LOST}|D1|D3", ""),
-    "L4": (scenarios("dead_and_restarted"), f"{STOPPED}|U4", ""),
+    "L4": (scenarios(".*_and_restarted"), f"{STOPPED}|U4", ""),
     "L5": (scenarios("one_wiped|new_and_wiped"), STOPPED, ""),
     "L12": (lambda e: e["op"] == "submit" and e["job"] == "Serving-memory", "D24", "failed: ")}
 
