@@ -1,5 +1,6 @@
 package idem.cluster.leader;
 
+import idem.cluster.ledger.Account;
 import idem.cluster.ledger.Entry;
 import idem.cluster.ledger.Extent;
 import idem.cluster.ledger.IndexUpdate;
@@ -88,8 +89,8 @@ final class RecoveryDesk {
         return term.loop().offload(() -> {
             Map<String, Extent> ahead = new HashMap<>(request.known());
             ledger.runs()
-                    .forEach(run -> ahead.computeIfPresent(
-                            run.identity(), (_, known) -> known.exceeds(run.extent()) ? known : null));
+                    .forEach(run ->
+                            ahead.computeIfPresent(run.identity(), (_, known) -> known.exceeds(run) ? known : null));
             reportsByNode.put(request.node(), new Report(ahead, request.whole()));
             return new Reply.IndexUpdates(IndexUpdate.between(request.held(), ledger));
         });
@@ -103,12 +104,21 @@ final class RecoveryDesk {
                         Stream.ofNullable(reportsByNode.getOrDefault(node.node(), reportsByNode.get(node.former()))))
                 .flatMap(report -> report.ahead().entrySet().stream())
                 .filter(known -> ledger.runWithIdentity(known.getKey())
-                        .map(run -> known.getValue().exceeds(run.extent()))
+                        .map(run -> known.getValue().exceeds(run))
                         .orElse(true))
                 .map(Map.Entry::getKey)
                 .distinct()
                 .sorted()
                 .toList();
+    }
+
+    /** Says how a disk's index compares with the ledger, as far as this leader has heard. */
+    Account accountOf(NodeRecord node, Ledger ledger) {
+        if (!forgottenOn(ledger, node::equals).isEmpty()) {
+            return Account.AHEAD;
+        }
+        Report report = reportsByNode.get(node.node());
+        return report != null && report.whole() ? Account.SETTLED : Account.OPEN;
     }
 
     /** Says why a node that is leaving may hold results that the ledger does not name, if it may. */
@@ -119,7 +129,7 @@ final class RecoveryDesk {
         }
         if (leaving.isLive() && report != null && !report.whole()) {
             return Optional.of(
-                    "its index can't be read, so it may hold results that the cluster has forgotten; if that lasts, stop it, remove it, and keep its folder");
+                    "its index can't be read, so it may hold results that the cluster has forgotten; if that lasts, stop it, remove it with --lost, and keep its folder");
         }
         return forgottenOn(ledger, node -> node.isLive() || node.disk() == leaving.disk()).stream()
                 .findFirst()

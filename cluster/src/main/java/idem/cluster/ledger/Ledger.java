@@ -45,6 +45,7 @@ public record Ledger(
             case Entry.Drain drain -> with(roster.drain(drain.disk(), drain.draining(), next));
             case Entry.Remove remove -> with(roster.remove(remove.disk(), next));
             case Entry.Forfeit forfeit -> with(roster.forfeit(forfeit.disk(), forfeit.inARow(), next));
+            case Entry.Accounted found -> with(roster.account(found.node(), found.account(), next));
             case Entry.TermBegun term -> with(roster.with(roster.lineage().begin(term.draw(), next)));
             case Entry.TwoHistories met -> with(roster.with(roster.lineage().fork(met.node())));
             case Entry.Unanswered silent -> with(roster.missing(silent.nodes()));
@@ -54,7 +55,9 @@ public record Ledger(
             case Entry.SkipRuns skip ->
                 new Ledger(next, era, Math.max(lastRun, skip.lastRun()), roster, runs, moved, pieces);
             case Entry.Restore restore -> restore(restore.run());
-            case Entry.EndRecovery end -> new Ledger(next, end.era(), lastRun, roster, runs, moved, pieces);
+            case Entry.EndRecovery end ->
+                new Ledger(
+                        next, end.era(), lastRun, roster.with(roster.lineage().recover(next)), runs, moved, pieces);
             case Entry.Piece piece -> add(piece);
         };
     }

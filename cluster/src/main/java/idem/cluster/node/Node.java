@@ -167,7 +167,8 @@ public final class Node implements AutoCloseable {
     private Reply inspect(List<Long> runs) {
         return new Reply.Inspected(
                 Vitals.measure(settings.data(), transport),
-                member.hosts().map(hosts -> hosts.inspect(runs)).orElse(Map.of()));
+                member.hosts().map(hosts -> hosts.inspect(runs)).orElse(Map.of()),
+                member.shortage().orElse(""));
     }
 
     private Reply inventory(ResultIndex index) {
@@ -242,6 +243,11 @@ public final class Node implements AutoCloseable {
         @Override
         public void joined(long history) throws IOException {
             data.joined(history);
+        }
+
+        @Override
+        public void leaveHistory() {
+            var _ = transport.loop().offload(() -> laterEra.complete(transport.era()));
         }
 
         @Override

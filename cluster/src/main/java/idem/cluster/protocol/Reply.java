@@ -29,14 +29,18 @@ public sealed interface Reply {
     record Raft(byte[] body) implements Reply {}
 
     /** The report is null if the node has no readable copy of the seat. */
-    record Surveyed(@Nullable SeatReport report) implements Reply {}
+    record Surveyed(@Nullable SeatReport report, Mark mark) implements Reply {}
 
     record NodeSurveyed(NodeReport report) implements Reply {}
 
     record Counters(Map<String, Long> counters) implements Reply {}
 
-    /** A run that the node has not heard of, or that has stopped, is left out. */
-    record Inspected(Vitals vitals, Map<Long, HostView> runs) implements Reply {}
+    /**
+     * A run that the node has not heard of, or that has stopped, is left out.
+     *
+     * @param shortage why the node can't store something for a run, or empty
+     */
+    record Inspected(Vitals vitals, Map<Long, HostView> runs, String shortage) implements Reply {}
 
     record Identified(Applicant who) implements Reply {}
 
@@ -48,6 +52,9 @@ public sealed interface Reply {
 
     /** What comes of a {@link Request.Submit}. */
     sealed interface Admission extends Reply {}
+
+    /** The node's mark is of a history that a recovery has ended. It must set its seats aside, and join again. */
+    record Superseded() implements Reply {}
 
     record Submitted(long run) implements Admission {}
 

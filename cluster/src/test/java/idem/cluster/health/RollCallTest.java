@@ -2,6 +2,7 @@ package idem.cluster.health;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import idem.cluster.ledger.Account;
 import idem.cluster.ledger.Applicant;
 import idem.cluster.ledger.NodeRecord;
 import idem.cluster.ledger.Standing;
@@ -21,6 +22,7 @@ class RollCallTest {
                     Standing.LIVE,
                     false,
                     0,
+                    Account.OPEN,
                     0))
             .toList();
 

@@ -1,0 +1,55 @@
+# What the fixes cost
+
+An independent review of `1aa4a72` reproduced 124 bugs. Their fixes were made for correctness alone, and kept whatever they cost.
+Each bug's entry gives its own cost. This is the sum.
+
+## Speed
+
+No loss showed on the main job. `1aa4a72` and `1b136d4` were run in turn, three times each, on one otherwise idle VM of 32 cores, with
+`bench/run WORK --nodes 8 --heap 2g --seed 1`. Every byte was right.
+
+| work | | `1aa4a72` | `1b136d4` |
+| --- | --- | --- | --- |
+| `flood` | seconds | 36.4, 30.3, 29.9 | 30.6, 29.8, 28.0 |
+| | core-seconds | 793, 708, 707 | 709, 699, 668 |
+| | most MiB on a node | 1,635 | 1,703 |
+| `medium` | seconds | 8.0, 8.1, 7.9 | 8.1, 8.2, 7.5 |
+| | core-seconds | 194, 190, 188 | 193, 190, 176 |
+| | most MiB on a node | 858 | 901 |
+
+The host took less and less time away from the VM as the runs went on, so the differences show nothing.
+
+One program did get slower, by about 14%. It has 64 objects with large maps, which share tables by futures, and is the one that showed
+[a bug of moves](bug-moved-object-waits-for-a-dropped-array.md). On three nodes, 100 rounds took 37.6, 45.8 and 40.8 s before, and 46.2, 46.6 and 46.9 s at `9eab601`.
+Other programs, faults, separate machines and later commits were not timed.
+
+These do more work than before:
+- A checkpoint hashes its arrays with SHA-256, also those that did not change. Results, and futures' values from other shards, are hashed once more.
+- The JVM no longer vectorizes loops unasked, since it got some of them wrong. More loops poll, and each poll reads one more field.
+- The leader asks a blob's holders before the ledger names it, which is one more round trip for each batch of results. A submission takes two more.
+- A client syncs each result that it writes. A drain reads what the leaving disk holds on the other holders, and a recovery reads every result twice.
+
+## Availability
+- After a power cut, a group of four or five voters waits until there is a node at every voter's address, or for `idem cluster recover`.
+- A cluster that meets a disk which knows more than its voters stops serving until it is recovered, and that ends its running runs.
+- A lone voter grows only if it can write to the cluster's folder.
+- A voter whose syncs or control thread hang for 5 s is out of the cluster until they end.
+- A run whose checkpoint is on absent machines waits for them for 210 s, or for as long as it has run, where it waited 30 s.
+- A drain or a removal waits while it would leave too few copies, or while a live disk knows something that the cluster has forgotten.
+- While a node drains, results wait for two of the live machines that stay.
+- In a cluster that has been recovered, removing a node that stopped soon after it started needs `--lost`.
+- One slow node [delays the verdicts](bug-one-slow-node-blinds-the-detector.md) on the others.
+- `submit` and `run` wait through an outage, and so wait for good if the cluster is gone.
+- A cluster without TLS can't be reached through a tunnel.
+
+## Formats and protocols
+- Data folders have a format number. No node starts on a folder of `1aa4a72`. No saved result is lost by that: `idem results --data` reads such folders.
+- The ledger, its entries, images (`IMG2`), outcomes, indexes and most messages have changed. Nodes of the two builds could not work together before, either.
+- A connection without TLS begins with a challenge.
+- The cluster's folder holds more files, which record its known nodes and its growth. It and the data folders are for their owner only.
+
+## What users see
+- A run in which an object has halted is `failed`. `results --out` exits with 1 for a failed or cancelled run.
+- The dashboard's address has a secret part, which changes at each start.
+- The check refuses a few more methods of the JDK, and a shaded library must be named in the manifest's `Idem-Libraries`.
+- Only the first 1,000 halts keep their messages. A run has at most 8,192 shards.
