@@ -100,6 +100,7 @@ describes the code as it was then. For how it is now, read [ARCHITECTURE.md](../
 - [faults-on-real-processes](faults-on-real-processes.md): the harness that times a run and breaks its nodes.
 - [auditing-the-promises](auditing-the-promises.md): the independent audit's design, and its review of changed tests.
 - [promises-at-1aa4a72](promises-at-1aa4a72.md): a verdict for each promise, from a record of real clients and failing nodes.
+- [promises-at-91697b2](promises-at-91697b2.md): the same check after the fixes.
 - [newcomer-trial](newcomer-trial.md): what someone met who followed only the docs.
 
 ## Bugs
