@@ -8,6 +8,6 @@
 
 **Fix.** It points every cell on the way at the end. Interim checkpoints and messages find their ends by the same method.
 
-**Test.** `FutureChainsTest.aChainOfForwardedFuturesIsWalkedOnce`.
+**Test.** `FutureTableTest.aChainOfForwardedFuturesIsWalkedOnce`.
 
 **Cost.** None.

@@ -94,6 +94,23 @@ class FutureTableTest {
         assertThatThrownBy(() -> take(reader, filled(table(true), 2))).isInstanceOf(ValueDivergence.class);
     }
 
+    /** A checkpoint asks every cell for its end, and each would otherwise walk the rest of the chain. */
+    @Test
+    void aChainOfForwardedFuturesIsWalkedOnce() {
+        FutureTable table = table(true);
+        Cell[] chain = new Cell[10];
+        Arrays.setAll(chain, number -> new Cell(table, new FutureName(7, number)));
+        for (int i = 1; i < chain.length; i++) {
+            chain[i - 1].forward = chain[i];
+        }
+
+        Cell end = chain[0].end();
+
+        assertThat(end).isSameAs(chain[chain.length - 1]);
+        assertThat(Arrays.copyOf(chain, chain.length - 1))
+                .allSatisfy(cell -> assertThat(cell.forward).isSameAs(end));
+    }
+
     /** Gives the future a large value, which is an array that starts with {@code first}. */
     private static Cell filled(FutureTable home, int first) {
         int[] value = new int[1000];
