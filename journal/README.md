@@ -207,6 +207,7 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [reference-deep-recursion-with-a-wait](bug-reference-deep-recursion-with-a-wait.md): The reference failed on a deep recursion that waits at its bottom.
 - [reference-runs-deleted-default](bug-reference-runs-deleted-default.md): The check deleted a default method that a reference runs.
 - [refused-submission-blocks-a-run](bug-refused-submission-blocks-a-run.md): A refused submission's garbage kept a sound run waiting for ever.
+- [remove-after-a-restore-retires-an-unseen-disk](bug-remove-after-a-restore-retires-an-unseen-disk.md): After a restore, `remove` retired a stopped disk with the only copies of a run.
 - [remove-during-submit-loses-accepted-run](bug-remove-during-submit-loses-accepted-run.md): A run was accepted after `remove` had taken its program.
 - [remove-gives-away-the-quorum](bug-remove-gives-away-the-quorum.md): Removing a live voter, while another was dead, stopped the cluster.
 - [remove-of-a-stopped-disk-forgets-its-runs](bug-remove-of-a-stopped-disk-forgets-its-runs.md): After a change of leader, `remove` retired a stopped disk with the only copies of a forgotten run.

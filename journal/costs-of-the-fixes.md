@@ -37,7 +37,7 @@ These do more work than before:
 - A run whose checkpoint is on absent machines waits for them for 210 s, or for as long as it has run, where it waited 30 s.
 - A drain or a removal waits while it would leave too few copies, or while a live disk knows something that the cluster has forgotten.
 - While a node drains, results wait for two of the live machines that stay.
-- In a cluster that has been recovered, removing a node that stopped soon after it started needs `--lost`.
+- In a cluster that has been recovered, removing a node that has not run since, or that stopped soon after it started, needs `--lost`.
 - One slow node [delays the verdicts](bug-one-slow-node-blinds-the-detector.md) on the others.
 - `submit` and `run` wait through an outage, and so wait for good if the cluster is gone.
 - A cluster without TLS can't be reached through a tunnel.

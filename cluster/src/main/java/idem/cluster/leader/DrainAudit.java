@@ -3,6 +3,7 @@ package idem.cluster.leader;
 import idem.cluster.ledger.Account;
 import idem.cluster.ledger.Entry;
 import idem.cluster.ledger.Ledger;
+import idem.cluster.ledger.Lineage;
 import idem.cluster.ledger.NodeRecord;
 import idem.cluster.ledger.Roster;
 import idem.cluster.store.Holders;
@@ -86,10 +87,11 @@ final class DrainAudit {
         }
     }
 
-    /** A recovery's roster starts empty, so any disk that joins it may bring results of which it knows nothing. */
+    /** A recovered ledger may have gone back, or begun empty, so any disk may have results of which it knows nothing. */
     private static boolean isInDoubt(NodeRecord node, Ledger ledger) {
-        return node.account() == Account.AHEAD
-                || (node.account() == Account.OPEN && !ledger.era().equals(Era.FIRST));
+        boolean recovered = !ledger.era().equals(Era.FIRST)
+                || !ledger.roster().lineage().recovered().equals(Lineage.Point.START);
+        return node.account() == Account.AHEAD || (node.account() == Account.OPEN && recovered);
     }
 
     /** Repair does not record a further holder of a blob that has enough. */

@@ -2,7 +2,7 @@ package idem.cluster.ledger;
 
 /** Whether a leader has found the ledger to name all the results on a disk, and where they are. */
 public enum Account {
-    /** None has said since the disk's node joined. In a cluster that was never recovered, only a fault is recorded. */
+    /** None has said since the disk's node joined, or since a recovery. In a cluster that was never recovered, only a fault is recorded. */
     OPEN,
     SETTLED,
     /** The disk knew more of some run than the ledger did. */

@@ -56,8 +56,7 @@ public record Ledger(
                 new Ledger(next, era, Math.max(lastRun, skip.lastRun()), roster, runs, moved, pieces);
             case Entry.Restore restore -> restore(restore.run());
             case Entry.EndRecovery end ->
-                new Ledger(
-                        next, end.era(), lastRun, roster.with(roster.lineage().recover(next)), runs, moved, pieces);
+                new Ledger(next, end.era(), lastRun, roster.recover(next), runs, moved, pieces);
             case Entry.Piece piece -> add(piece);
         };
     }

@@ -110,6 +110,12 @@ public record Roster(long history, Lineage lineage, int lives, List<NodeRecord> 
         return change(disk -> disk.node() == node, disk -> disk.with(account, version));
     }
 
+    /** The ledger may have been restored from before a settled disk saved more. */
+    Roster recover(long version) {
+        return with(lineage.recover(version))
+                .change(disk -> disk.account() == Account.SETTLED, disk -> disk.with(Account.OPEN, version));
+    }
+
     private Roster change(Predicate<NodeRecord> which, UnaryOperator<NodeRecord> how) {
         return new Roster(
                 history,

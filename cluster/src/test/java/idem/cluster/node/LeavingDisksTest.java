@@ -212,6 +212,28 @@ class LeavingDisksTest {
     }
 
     @Test
+    void aStoppedDiskThatARecoveryDidNotSeeStaysThoughTheGroupWasKept() throws Exception {
+        try (var cluster = new InProcessCluster(root, 5)) {
+            Address unseen = cluster.newAddress();
+            cluster.start(List.of(unseen));
+            cluster.awaitSettled(6);
+            try (Recovery recovery = Recovery.survey(cluster.config, List.of())) {
+                recovery.carryOut(0);
+            }
+            cluster.awaitStatus(status -> status.live().stream().allMatch(node -> node.account() == Account.SETTLED));
+            cluster.kill(List.of(unseen));
+            cluster.awaitSettled(5);
+            try (Recovery recovery = Recovery.survey(cluster.config, List.of())) {
+                recovery.carryOut(0);
+            }
+
+            cluster.client.drain(unseen, true);
+
+            awaitObstacle(cluster, unseen, "--lost");
+        }
+    }
+
+    @Test
     void aProgramThatIsOnlyOnNodesThatHaveLeftIsNotAccepted() throws IOException {
         try (var cluster = new InProcessCluster(root, 3)) {
             cluster.start(List.of(cluster.newAddress(), cluster.newAddress()));
