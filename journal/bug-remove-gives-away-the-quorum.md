@@ -11,3 +11,5 @@
 **Test.** `QuorumTest.aLiveVoterIsNotRemovedWhileThatWouldLeaveNoMajority`.
 
 **Cost.** Such a removal waits until the dead seat has been dropped, which takes a minute if its machine is silent.
+If the dead machine is one of only two that would stay, the removal also waits until that is back or removed, [for its copies' sake](bug-drain-returns-with-one-copy.md).
+The test therefore removes the dead one too, after 5 s or after two minutes, which takes a leader.

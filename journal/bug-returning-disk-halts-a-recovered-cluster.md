@@ -11,7 +11,7 @@ recovery that this called for failed a running run.
 in its index, sets the seats aside, and joins. A fork after that recovery still halts the group. A disk that has been removed is turned away without a halt.
 The test also showed that a client which lived through the restore threw once a node's number was given again. It now forgets the nodes that it knew.
 
-**Test.** `SecondHistoryTest.aDiskThatMissedTheRecoveryAfterARestoreJoinsAndInterruptsNothing`.
+**Test.** `SecondHistoryTest.aDiskThatMissedTheRecoveryAfterARestoreJoinsAndInterruptsNothing`, and `ReturningDiskTest` for a disk with no seat.
 
 **Cost.** Two more numbers in the ledger, in views and in the mark, and a new reply.
 

@@ -3,9 +3,12 @@ package idem.cluster.node;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import idem.bugs.OpenBug;
+import idem.cluster.local.Folders;
+import idem.cluster.recovery.Recovery;
 import idem.cluster.transport.Address;
 import idem.cluster.transport.Era;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -32,6 +35,35 @@ class ReturningDiskTest {
             cluster.start(List.of(returning));
 
             assertKeepsAnswering(cluster);
+        }
+    }
+
+    /** The returning disk has no seat, and a mark from after the backup. */
+    @Test
+    void aDiskThatARecoveryDidNotSeeDoesNotHaltTheGroupThatItKept() throws IOException, InterruptedException {
+        try (var cluster = new InProcessCluster(root, 1)) {
+            Address founder = cluster.addresses().getFirst();
+            Path backup = cluster.backUp(founder);
+            cluster.kill(List.of(founder));
+            cluster.start(List.of(founder));
+            cluster.awaitSettled(1);
+            cluster.kill(List.of(founder));
+            Address returning = cluster.newAddress();
+            Path data = cluster.data(returning);
+            cluster.restore(returning, cluster.data(founder));
+            Files.delete(data.resolve("identity"));
+            Files.delete(data.resolve("identity.mirror"));
+            Folders.delete(DataFolder.controlIn(data));
+            cluster.restore(founder, backup);
+            cluster.start(List.of(founder));
+            cluster.awaitSettled(1);
+            try (Recovery recovery = Recovery.survey(cluster.config, List.of())) {
+                recovery.carryOut(0);
+            }
+
+            cluster.start(List.of(returning));
+
+            assertThat(cluster.awaitSettled(2).era()).isEqualTo(Era.FIRST);
         }
     }
 

@@ -19,8 +19,10 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** States in which enough sound voters were up, and once had no leader for good. */
 @Execution(ExecutionMode.CONCURRENT)
 class QuorumTest {
-    @Test
-    void aLiveVoterIsNotRemovedWhileThatWouldLeaveNoMajority() {
+    /** The removal also waits for a second copy on a machine that stays, so it ends only once the dead one has gone. */
+    @ParameterizedTest
+    @ValueSource(ints = {5, 120})
+    void aLiveVoterIsNotRemovedWhileThatWouldLeaveNoMajority(int waitS) {
         Scene scene = idle(3);
         Server dead = scene.followers().getFirst();
         Server live = scene.followers().getLast();
@@ -28,7 +30,7 @@ class QuorumTest {
         scene.pass(5);
 
         var removed = scene.simulation.client.ask(new Request.Remove(live.address), Reply.Done.class);
-        scene.pass(5);
+        scene.pass(waitS);
         scene.remove(dead);
         scene.await("the removal of the live one", 120, removed::isDone);
 
