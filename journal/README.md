@@ -192,6 +192,7 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [original-disk-turned-away-by-its-backup](bug-original-disk-turned-away-by-its-backup.md): A disk is turned away by its own backup (open in part).
 - [out-inside-input-fails-verify](bug-out-inside-input-fails-verify.md): With `--out` inside `--input`, `verify` called a sound run different.
 - [outage-of-other-nodes-fails-the-run](bug-outage-of-other-nodes-fails-the-run.md): A run that fitted its cluster failed while other nodes were away.
+- [overload-keeps-restarting-seats](bug-overload-keeps-restarting-seats.md): A starved control group can be without a leader for over a minute.
 - [oversized-entry-hangs-the-run](bug-oversized-entry-hangs-the-run.md): A long name kept a run from ever saving.
 - [own-code-taken-for-a-library](bug-own-code-taken-for-a-library.md): A program's own call of Math.random was accepted in another root package.
 - [pause-ends-a-healthy-run](bug-pause-ends-a-healthy-run.md): A pause of a minute made `idem run` destroy its own run.
