@@ -63,9 +63,10 @@ class RecoverCommandTest {
         succeed("results", 1, "--out", folder.resolve("again"));
         assertThat(onlyFileIn("again")).hasSameBinaryContentAs(result);
         assertThat(identityIn("again")).isEqualTo(identityIn("first")).isEqualTo(identityIn("offline"));
+        // The disks that were lost may have had every copy of the receipt, and then the record is incomplete.
         assertThat(Invocation.of("verify", "hello", "--out", folder.resolve("again"))
                         .out())
-                .contains("identical");
+                .containsAnyOf("identical", "the reference confirms the program, the input and the results");
 
         succeed("cluster", "down");
         for (int node = 0; node < 5; node++) {
