@@ -13,10 +13,11 @@ calls such methods only from its reversed view, which is not among a `HashSet`'s
 A neighbour was loud: an interface's default method with the name of an inner method of the replacement, such as `deleteAll()`, ended
 the run with an `IllegalAccessError`. That is refused too, for every class that Idem replaces.
 
-Left, and not tried: a subclass of `HashMap` or `HashSet` that itself implements `SequencedMap` or `SequencedSet` gets the linked table's
-methods where plain Java has that interface's defaults, so `putFirst` would work and not throw.
+So is a subclass of `HashMap` or `HashSet` that inherits a default method from `SequencedMap`, `SequencedSet` or the like. It got the linked table's
+method, so `putFirst` worked where plain Java throws.
 
-**Test.** `HashMapThatWouldHideItsKeys`, `HashMapThatWouldHideItsValues`, `HashMapThatWouldHideItsEntries` and
+**Test.** `HashMapThatWouldHideItsKeys`, `HashMapThatWouldHideItsValues`, `HashMapThatWouldHideItsEntries`,
+`HashMapThatCallsItselfSequenced`, `HashSetThatCallsItselfSequenced` and
 `DefaultThatIdemsOwnTableHides` in `Loopholes`, which were accepted before.
 
-**Cost.** Such programs are refused, and must rename a method.
+**Cost.** Such programs are refused, and must rename a method or extend the linked class.

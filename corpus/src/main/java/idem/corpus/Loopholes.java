@@ -13,6 +13,7 @@ import java.util.LinkedHashSet;
 import java.util.Map;
 import java.util.NavigableSet;
 import java.util.SequencedCollection;
+import java.util.SequencedMap;
 import java.util.SequencedSet;
 import java.util.TreeSet;
 import java.util.function.Consumer;
@@ -111,6 +112,44 @@ final class Loopholes {
             Table table = new Table();
             table.put(1, 1);
             return table.entrySet() + " " + table.sequencedEntrySet();
+        }
+    }
+
+    @Ends("refused: not-allowed")
+    public static final class HashMapThatCallsItselfSequenced extends Scenario {
+        static final class Table extends HashMap<Integer, Integer> implements SequencedMap<Integer, Integer> {
+            private static final long serialVersionUID = 1;
+
+            @Override
+            public SequencedMap<Integer, Integer> reversed() {
+                return this;
+            }
+        }
+
+        @Override
+        public Object compute() {
+            Table table = new Table();
+            table.putFirst(1, 1);
+            return table;
+        }
+    }
+
+    @Ends("refused: not-allowed")
+    public static final class HashSetThatCallsItselfSequenced extends Scenario {
+        static final class Table extends HashSet<Integer> implements SequencedSet<Integer> {
+            private static final long serialVersionUID = 1;
+
+            @Override
+            public SequencedSet<Integer> reversed() {
+                return this;
+            }
+        }
+
+        @Override
+        public Object compute() {
+            Table table = new Table();
+            table.addFirst(1);
+            return table;
         }
     }
 

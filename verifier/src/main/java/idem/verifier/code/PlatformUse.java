@@ -96,6 +96,16 @@ final class PlatformUse {
                 checkMember(type, new Method(ancestor, node), creation);
             }
         }
+        // A sequenced interface of the JDK's has defaults, over which the linked table's methods would win too.
+        hierarchy.gainedMethods(type).stream()
+                .map(gained -> hierarchy.resolve(type.name, gained.node().name, gained.node().desc))
+                .filter(inherited -> inherited != null && !inherited.isProgram())
+                .findFirst()
+                .ifPresent(inherited -> judge.refuse(
+                        RefusalCode.NOT_ALLOWED,
+                        creation,
+                        inherited + " clashes with a method of the linked table that Idem puts in the place of a hash table",
+                        "extend LinkedHashMap or LinkedHashSet."));
     }
 
     private void checkMember(ClassNode type, Method member, Site creation) {
