@@ -39,5 +39,5 @@ are still refused. `RefusedAsLibraryTest` calls each refused program of the corp
 single runs took from 1.0 to 1.6 s. So a cost of 2% is not ruled out. Twelve of the uses also ran once from a jar on two node processes
 with another locale, compiler and identity hashes, and gave the reference's bytes and receipts.
 
-**Weaknesses.** A library that catches `Throwable` can turn a trap into a fallback, and so give one answer that is not plain
-Java's. And a library with a cache that is not in the table is refused, with no way for its user to vouch for it.
+**Weaknesses.** A library that caught `Throwable` could turn a trap into a fallback, and so give one answer that was not plain
+Java's, until [no handler saw one](bug-trap-in-an-initializer-is-silent.md). A library with a cache that is not in the table is refused, with no way for its user to vouch for it.

@@ -122,7 +122,7 @@ public final class CodeCheck {
                 .filter(call -> !findings.offenders().contains(call.caller()))
                 .forEach(KernelCall::link);
         for (ClassNode type : outline.classes()) {
-            rewritten.put(type.name.replace('/', '.'), Rewriter.rewrite(type, hierarchy));
+            rewritten.put(type.name.replace('/', '.'), Rewriter.rewrite(type, hierarchy, libraries));
         }
     }
 

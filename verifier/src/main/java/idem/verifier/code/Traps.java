@@ -12,6 +12,7 @@ import idem.verifier.rewrite.DeadCode;
 import idem.verifier.rewrite.Ejml;
 import idem.verifier.rewrite.Locks;
 import idem.verifier.rewrite.Throwing;
+import idem.verifier.runtime.Unavailable;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.Map;
@@ -31,7 +32,7 @@ import org.objectweb.asm.tree.TypeInsnNode;
 final class Traps {
     private record Objection(RefusalCode code, String problem, String advice) {
         String messageAt(Site site) {
-            return site + " can't run in Idem: " + problem;
+            return Unavailable.message(site.toString(), problem);
         }
     }
 

@@ -5,6 +5,7 @@ import idem.verifier.classes.Method;
 import java.util.Arrays;
 import java.util.LinkedHashSet;
 import java.util.Set;
+import idem.verifier.runtime.Unavailable;
 import org.objectweb.asm.Label;
 import org.objectweb.asm.Opcodes;
 import org.objectweb.asm.Type;
@@ -67,7 +68,7 @@ public final class CommonsRng {
                 }
             }
         }
-        code.instructions.add(Throwing.error("the generator has no constructor for these arguments"));
+        code.instructions.add(Throwing.error(Unavailable.message("the generator", "it has no constructor for these arguments")));
         return code;
     }
 

@@ -41,6 +41,13 @@ public final class FailedInitializers {
     /** By class, the field that holds the failure of its group. */
     private final Map<String, String> fields = new HashMap<>();
 
+    /** Covers a whole initializer. */
+    private static final class Keeper extends TryCatchBlockNode {
+        Keeper(LabelNode start, LabelNode handler) {
+            super(start, handler, handler, THROWABLE);
+        }
+    }
+
     /** Each read of a constant in {@code leftOut} is to fail too, with the message that it has there. */
     public FailedInitializers(Map<FieldNode, String> leftOut, Hierarchy hierarchy) {
         this.leftOut = leftOut;
@@ -83,6 +90,10 @@ public final class FailedInitializers {
         return fields.isEmpty() ? null : failures.toByteArray();
     }
 
+    static boolean keepsFailure(TryCatchBlockNode block) {
+        return block instanceof Keeper;
+    }
+
     private String fieldOf(ClassNode type, Set<String> group) {
         String known = fields.get(type.name);
         if (known != null) {
@@ -105,7 +116,7 @@ public final class FailedInitializers {
         initializer.instructions.add(Substitutes.runtime("Constants", "describe", "(L" + THROWABLE + ";)" + STRING));
         initializer.instructions.add(new FieldInsnNode(Opcodes.PUTSTATIC, FAILURES, field, STRING));
         initializer.instructions.add(new InsnNode(Opcodes.RETURN));
-        initializer.tryCatchBlocks.add(new TryCatchBlockNode(start, handler, handler, THROWABLE));
+        initializer.tryCatchBlocks.add(new Keeper(start, handler));
         initializer.maxStack = Math.max(1, initializer.maxStack);
     }
 

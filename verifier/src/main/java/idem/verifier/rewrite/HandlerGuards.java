@@ -1,6 +1,7 @@
 package idem.verifier.rewrite;
 
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import org.objectweb.asm.Opcodes;
@@ -20,18 +21,26 @@ import org.objectweb.asm.tree.TypeInsnNode;
 final class HandlerGuards {
     private HandlerGuards() {}
 
-    static void addTo(MethodNode method) {
+    /** @param mayProbe whether the method is of a library whose initializers are known to catch only in order to probe */
+    static void addTo(MethodNode method, boolean mayProbe) {
         Map<LabelNode, LabelNode> guards = new HashMap<>();
         for (TryCatchBlockNode block : method.tryCatchBlocks) {
             FrameNode frame = frameAt(block.handler);
+            String check = mayProbe || FailedInitializers.keepsFailure(block) ? "caughtByProbe" : "caught";
             // Class files before Java 6 have no frames, so each of their blocks has a guard for its own type.
             block.handler = frame == null
-                    ? guard(method, block, null)
-                    : guards.computeIfAbsent(block.handler, _ -> guard(method, block, frame));
+                    ? guard(method, block, null, check)
+                    : guards.computeIfAbsent(block.handler, _ -> guard(method, block, frame, check));
+        }
+        // The block that keeps an initializer's failure is its last, and must also get what the other guards rethrow.
+        List<TryCatchBlockNode> blocks = method.tryCatchBlocks;
+        if (blocks.size() > 1 && FailedInitializers.keepsFailure(blocks.getLast())) {
+            TryCatchBlockNode keeper = blocks.getLast();
+            blocks.add(new TryCatchBlockNode(blocks.getFirst().handler, keeper.handler, keeper.handler, keeper.type));
         }
     }
 
-    private static LabelNode guard(MethodNode method, TryCatchBlockNode block, @Nullable FrameNode frame) {
+    private static LabelNode guard(MethodNode method, TryCatchBlockNode block, @Nullable FrameNode frame, String check) {
         LabelNode guard = new LabelNode();
         method.instructions.add(guard);
         String type = block.type;
@@ -41,7 +50,7 @@ final class HandlerGuards {
                     new FrameNode(Opcodes.F_NEW, frame.local.size(), frame.local.toArray(), 1, frame.stack.toArray()));
         }
         method.instructions.add(
-                Substitutes.runtime("Exceptions", "caught", "(Ljava/lang/Throwable;)Ljava/lang/Throwable;"));
+                Substitutes.runtime("Exceptions", check, "(Ljava/lang/Throwable;)Ljava/lang/Throwable;"));
         if (type != null) {
             method.instructions.add(new TypeInsnNode(Opcodes.CHECKCAST, type));
         }

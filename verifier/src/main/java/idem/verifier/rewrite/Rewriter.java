@@ -2,6 +2,7 @@ package idem.verifier.rewrite;
 
 import idem.verifier.classes.ClassFiles;
 import idem.verifier.classes.Hierarchy;
+import idem.verifier.classes.Libraries;
 import org.objectweb.asm.ClassWriter;
 import org.objectweb.asm.Opcodes;
 import org.objectweb.asm.signature.SignatureReader;
@@ -22,9 +23,10 @@ public final class Rewriter {
     private Rewriter() {}
 
     /** {@return the class file to load} */
-    public static byte[] rewrite(ClassNode type, Hierarchy hierarchy) {
+    public static byte[] rewrite(ClassNode type, Hierarchy hierarchy, Libraries libraries) {
         for (MethodNode method : type.methods) {
             rewrite(method, hierarchy);
+            HandlerGuards.addTo(method, libraries.onlyCaches(type.name));
         }
         if ((type.access & Opcodes.ACC_INTERFACE) == 0 && Hierarchy.isPlatform(type.superName)) {
             StableIdentity.addTo(type, hierarchy);
@@ -118,7 +120,6 @@ public final class Rewriter {
                 }
             }
         }
-        HandlerGuards.addTo(method);
     }
 
     /** See {@link idem.verifier.runtime.Products}. */

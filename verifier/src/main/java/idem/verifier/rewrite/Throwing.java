@@ -9,7 +9,7 @@ import org.objectweb.asm.tree.TypeInsnNode;
 
 /**
  * Code that throws a plain {@link Error}. That counts as the program's exception and not as the machine's failure, so a
- * run has one outcome; and a library's {@code catch (Exception e)} does not hide it.
+ * run has one outcome. Its message should be one of {@link idem.verifier.runtime.Unavailable}, so that no handler hides it.
  */
 public final class Throwing {
     /** What the code needs on the operand stack. */

@@ -39,17 +39,21 @@ public final class Constants {
      * Gives a new object's identity: 0, to be replaced when it is first hashed, unless it is a constant. Constants are
      * shared, so they can't be written later, and are numbered at once.
      */
-    @SuppressWarnings("ReferenceEquality")
     public static int identityAtBirth() {
-        return initializer == Thread.currentThread() ? --created : 0;
+        return areBeingInitialized() ? --created : 0;
+    }
+
+    @SuppressWarnings("ReferenceEquality")
+    static boolean areBeingInitialized() {
+        return initializer == Thread.currentThread();
     }
 
     /** {@return what to tell those who use a class whose initializer threw {@code failure}} */
     public static String describe(Throwable failure) {
         String message = Exceptions.message(failure);
-        return failure.getClass() == Error.class
+        return Unavailable.is(failure)
                 ? message
-                : "a library's static initializer threw " + failure.getClass().getName() + ": " + message;
+                : Unavailable.message("code that needs a library's static state", "its initializer threw " + failure.getClass().getName() + ": " + message);
     }
 
     /** Runs before each read of a library's static field. */

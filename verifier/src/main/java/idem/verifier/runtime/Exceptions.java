@@ -75,8 +75,24 @@ public final class Exceptions {
         return line > 0 && line != UNKNOWN_LINE ? file + ":" + line : "";
     }
 
-    /** Runs before each of the program's handlers: rethrows a machine's failure, and returns what the handler sees. */
+    /**
+     * Runs before each of the program's handlers. It rethrows a machine's failure and what is {@link Unavailable}, and
+     * otherwise returns what the handler sees.
+     */
     public static Throwable caught(Throwable thrown) {
+        MachineFailures.rethrowAnyIn(thrown);
+        Unavailable.rethrowIfOne(thrown);
+        return settle(thrown);
+    }
+
+    /**
+     * Does the same for a handler that may see what is unavailable, though only while the initializers run: one that keeps
+     * an initializer's failure, or with which a known library chooses between two ways to compute the same.
+     */
+    public static Throwable caughtByProbe(Throwable thrown) {
+        if (!Constants.areBeingInitialized()) {
+            return caught(thrown);
+        }
         MachineFailures.rethrowAnyIn(thrown);
         return settle(thrown);
     }
