@@ -120,7 +120,7 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [class-path-unlike-java](bug-class-path-unlike-java.md): A jar's Class-Path was followed otherwise than by Java.
 - [client-misses-the-leader-of-a-large-cluster](bug-client-misses-the-leader-of-a-large-cluster.md): `status` said at random that a large cluster had no leader.
 - [client-prints-a-trace-as-it-closes](bug-client-prints-a-trace-as-it-closes.md): A client could print a stack trace as it closed.
-- [cluster-runs-unchecked-program](bug-cluster-runs-unchecked-program.md): The nodes run a program that nobody checked.
+- [cluster-runs-unchecked-program](bug-cluster-runs-unchecked-program.md): The nodes ran a program that nobody checked.
 - [commit-too-large-for-the-log](bug-commit-too-large-for-the-log.md): A commit that was too large for the log.
 - [constructors-escape-static-state](bug-constructors-escape-static-state.md): A hand-made constructor could change a constant that all objects share.
 - [counted-loops-are-never-paused](bug-counted-loops-are-never-paused.md): A nested loop was not paused for minutes.
@@ -222,6 +222,7 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [repeated-recovery-loses-sight-of-nodes](bug-repeated-recovery-loses-sight-of-nodes.md): A recovery that was run again left running nodes out.
 - [replay-disagrees-unnoticed](bug-replay-disagrees-unnoticed.md): A replay could give a future another value, or a result another name, unnoticed.
 - [replay-loses-childs-credit](bug-replay-loses-childs-credit.md): A replayed parent has no credit for its child.
+- [replay-saves-a-renamed-result](bug-replay-saves-a-renamed-result.md): A result that a replay gave another name was saved.
 - [report-differs-without-line-numbers](bug-report-differs-without-line-numbers.md): The report differed between the executors for classes without line numbers.
 - [request-over-frame-limit-hangs](bug-request-over-frame-limit-hangs.md): A request of over half its receiver's heap was sent for ever.
 - [restore-changes-decoded-text](bug-restore-changes-decoded-text.md): A restored reader of Shift_JIS decoded the same bytes to other text.

@@ -1,13 +1,26 @@
-# The nodes run a program that nobody checked
-
-**This bug is open.** No fix has been tried, for lack of time.
+# The nodes ran a program that nobody checked
 
 **Found by** an independent review.
 
-**How it showed.** A client that skipped the check had a nondeterministic program run, and its results saved.
+**How it showed.** A client with another allow-list had a program run that reads the clock, and its results saved.
 
-**Cause.** Only the client checks. The leader records any plan from a holder of the key, and hosts load its classes.
+**Cause.** Only the client checked. The leader recorded any plan from a holder of the key, and hosts loaded its classes.
 
-**A way to fix it.** Have a node check the jar, and compare what that gives with the plan, before the run is placed.
+**Fix.** The client also stores the class files that its check read, as the last of the run's packs. Before the leader records a run, it checks
+and rewrites those itself, off its control thread, and requires every class of the plan, stubs included, to be what comes out (`Vetting`, `SecondCheck`).
+That runs none of the program. Checking on every host would have cost a thousand checks on a thousand nodes, and refused nothing at submission.
 
-**Test.** A case of `UncheckedProgramTest`, which is expected to fail.
+The graph can't be wired again without the input. So the plan lists what each object may publish, and the leader applies the rule on shared results to that.
+A host fails the run if an object publishes anything else, has a bad interface, or serves several senders in arrival order (`GraphRules`).
+A sender that the plan leaves out never raced: such an object serves only the one that is listed. A run that claims to be of another build is failed unchecked,
+and now no node is told to load it.
+
+This needs the check to give the same bytes in every JVM. It did for all 367 accepted programs of the examples, the corpus and the tests, in two JVMs with other identity
+hashes and locales.
+
+The objects' first states are still taken as they come, as the input is. And whoever has the key can join as a node. So this guards against a client that is broken or altered, and is no sandbox.
+
+**Test.** `UncheckedProgramTest`, which failed before, and `ForgedProgramsTest`.
+
+**Cost.** A submission waits for one more check of the code, on one core of the leader, whatever the size of the cluster. A leader remembers the plans that have passed.
+Its heap must have room for that check, or it refuses the program. One more blob is stored, and a plan has one more field.

@@ -8,11 +8,10 @@
 
 **Fix.** A second value is compared with the first. A shard also keeps a hash of each value that it takes from another, in its checkpoints too,
 until the home's committed checkpoint must have it. When the home starts again it is sent those hashes, and fails the run as it computes another value
-(`Sightings`). Names are caught by [the audit of the end](bug-results-lost-through-interim.md).
+(`Sightings`). Names are [caught before they are saved](bug-replay-saves-a-renamed-result.md).
 
 What the net still lets through, where a machine or the check has already gone wrong:
 
-- A result under a new name is saved, and the run fails only at its end.
 - A channel is compared only once the replay has caught up on it, so results may be saved before the run fails.
 - A shard keeps its latest 16,384 hashes, and a home waits 32 commits for its replay to reach one.
 

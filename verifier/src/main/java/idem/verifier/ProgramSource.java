@@ -1,11 +1,14 @@
 package idem.verifier;
 
 import idem.api.Program;
+import idem.verifier.program.Originals;
 import java.io.IOException;
 import java.io.InputStream;
 import java.net.URL;
 import java.nio.file.Path;
 import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Function;
 import java.util.function.Predicate;
@@ -16,6 +19,7 @@ public final class ProgramSource {
     private final String entryClass;
     private final Function<String, byte @Nullable []> classFilesByPath;
     private final Predicate<String> isLibraryByPath;
+    private final Map<String, byte[]> read = new ConcurrentHashMap<>();
     private final Map<String, Boolean> libraries = new ConcurrentHashMap<>();
 
     private ProgramSource(
@@ -67,6 +71,11 @@ public final class ProgramSource {
                 path -> !homeOf(path, program.getClassLoader()).equals(home));
     }
 
+    static ProgramSource of(Originals originals) {
+        return new ProgramSource(
+                originals.entryClass(), originals.classFiles()::get, Set.copyOf(originals.libraries())::contains);
+    }
+
     /** {@return the jar that holds a file, or else the kind of its location} */
     private static String homeOf(String path, ClassLoader loader) {
         URL location = loader.getResource(path);
@@ -91,7 +100,19 @@ public final class ProgramSource {
     public byte @Nullable [] classFile(String name) {
         return ProgramLoader.isProvided(name.replace('/', '.'))
                 ? null
-                : classFilesByPath.apply(name.replace('.', '/') + ".class");
+                : read.computeIfAbsent(name.replace('.', '/') + ".class", classFilesByPath);
+    }
+
+    /** {@return all that has been read so far} */
+    Originals originals() {
+        return new Originals(
+                entryClass,
+                new TreeMap<>(read),
+                libraries.entrySet().stream()
+                        .filter(Map.Entry::getValue)
+                        .map(Map.Entry::getKey)
+                        .sorted()
+                        .toList());
     }
 
     /** Tells whether a class, given by its internal name, came as part of a library. */

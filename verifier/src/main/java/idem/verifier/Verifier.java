@@ -11,7 +11,9 @@ import idem.verifier.graph.Publishers;
 import idem.verifier.graph.Senders;
 import idem.verifier.graph.Spawns;
 import idem.verifier.heap.StaticObjects;
+import idem.verifier.program.CheckedClasses;
 import idem.verifier.program.CheckedProgram;
+import idem.verifier.program.Originals;
 import idem.verifier.program.WiredObject;
 import idem.verifier.refusal.Refusal;
 import idem.verifier.refusal.RefusedException;
@@ -28,6 +30,7 @@ import java.util.SortedMap;
 /** The determinism check, from a program's class files to its wired objects. It has no off switch. */
 public final class Verifier {
     private static final Duration DEFAULT_LIMIT = Duration.ofSeconds(Long.getLong("idem.check.seconds", 60));
+    private static final Duration LIMIT_FOR_CODE = DEFAULT_LIMIT.multipliedBy(10);
 
     private final ProgramSource source;
     private final Input input;
@@ -66,12 +69,52 @@ public final class Verifier {
         }
     }
 
-    private CheckedProgram checkAll() {
+    /**
+     * Checks again the code that another check has read, and gives the same classes. It needs no input, and runs none of
+     * the program, so only the size of the code decides how long it takes.
+     *
+     * @throws RefusedException if the code can't be shown to be deterministic
+     * @throws BadProgramException if it is malformed, or the memory runs out
+     */
+    public static CheckedClasses checkCode(Originals originals) {
+        Confinement confinement = new Confinement(LIMIT_FOR_CODE);
+        Verifier verifier = new Verifier(ProgramSource.of(originals), MemoryInput.EMPTY, confinement);
+        return confinement.run(verifier::checkUnwired);
+    }
+
+    private CheckedClasses checkUnwired() {
+        CheckedCode code = readCode();
+        ProgramLoader loader = Polls.stoppableLoader(code.classes());
+        Interfaces interfaces = new Interfaces();
+        if (codeRefusals.isEmpty()) {
+            judgeSpawns(code, loader, interfaces);
+        }
+        List<Refusal> refusals = codeRefusals.isEmpty() ? interfaces.refusals() : codeRefusals;
+        if (!refusals.isEmpty()) {
+            throw new RefusedException(refusals);
+        }
+        return new CheckedClasses(code.classes(), Suspendable.transform(code.classes()), loader);
+    }
+
+    private CheckedCode readCode() {
         CheckedCode code = CodeCheck.check(source.entryClass(), source::classFile, source::isPackedAsLibrary);
         codeRefusals = code.refusals();
         if (!code.loadable()) {
             throw new RefusedException(codeRefusals);
         }
+        return code;
+    }
+
+    private void judgeSpawns(CheckedCode code, ProgramLoader loader, Interfaces interfaces) {
+        Spawns spawns = new Spawns(loader, interfaces);
+        code.classes().keySet().stream()
+                .map(source::classFile)
+                .filter(Objects::nonNull)
+                .forEach(classFile -> spawns.judge(classFile, code::reaches));
+    }
+
+    private CheckedProgram checkAll() {
+        CheckedCode code = readCode();
         try {
             return wire(code, false);
         } catch (RefusedException _) {
@@ -94,11 +137,7 @@ public final class Verifier {
         confinement.enter("checking the graph");
         Interfaces interfaces = new Interfaces();
         interfaces.judge(run.nodes());
-        Spawns spawns = new Spawns(loader, interfaces);
-        code.classes().keySet().stream()
-                .map(source::classFile)
-                .filter(Objects::nonNull)
-                .forEach(classFile -> spawns.judge(classFile, code::reaches));
+        judgeSpawns(code, loader, interfaces);
         Senders senders = new Senders(run.nodes());
         List<Refusal> refusals = new ArrayList<>(codeRefusals);
         refusals.addAll(run.refusals());
@@ -111,7 +150,14 @@ public final class Verifier {
         List<WiredObject> objects = new ArrayList<>(run.nodes().size());
         for (Node node : run.nodes()) {
             objects.add(new WiredObject(
-                    node.name(), node.type(), node.state(), node.statics(), senders.of(objects.size())));
+                    node.name(),
+                    node.type(),
+                    node.state(),
+                    node.statics(),
+                    senders.of(objects.size()),
+                    node.publishers().stream()
+                            .flatMap(publisher -> publisher.patterns().stream())
+                            .toList()));
         }
         confinement.enter("making the code suspendable");
         SortedMap<String, byte[]> suspendable = Suspendable.transform(code.classes());
@@ -119,7 +165,14 @@ public final class Verifier {
         ProgramLoader trial = new ProgramLoader(suspendable);
         suspendable.keySet().forEach(name -> verify(name, trial));
         return new CheckedProgram(
-                code.classes(), suspendable, loader, statics, objects, run.requests(), code.warnings());
+                code.classes(),
+                suspendable,
+                loader,
+                statics,
+                objects,
+                run.requests(),
+                code.warnings(),
+                source.originals());
     }
 
     /** Has the JVM verify a class now, so that no code runs in a program of which any part is malformed. */

@@ -148,7 +148,9 @@ public final class ClusterClient implements AutoCloseable {
         Submission submission =
                 Submission.of(program, cores.length, IntStream.of(cores).sum(), uploads::start);
         uploads.start(submission.plan());
-        List<byte[]> contents = Stream.concat(Stream.of(jar, inputs, submission.plan()), submission.packs().stream())
+        uploads.start(submission.originals());
+        List<byte[]> contents = Stream.concat(
+                        Stream.of(jar, inputs, submission.plan()), submission.packsAndOriginals().stream())
                 .toList();
         List<BlobRef> stored;
         try {

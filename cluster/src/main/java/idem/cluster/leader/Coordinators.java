@@ -150,7 +150,7 @@ final class Coordinators {
         List<Member> live = members(facts, Standing.LIVE);
         List<Member> suspected = members(facts, Standing.SUSPECTED);
         for (RunRecord run : running) {
-            if (!run.origin().build().equals(Build.describe())) {
+            if (!run.origin().isOfThisBuild()) {
                 stopForeign(run);
                 continue;
             }

@@ -72,7 +72,7 @@ public final class Leadership implements Catalogue {
         this.custody = new Custody(term, holders, calls.era().equals(Era.FIRST) ? firstVoters : 0);
         this.coordinators = new Coordinators(term, custody, ports, coordinating);
         health.preside(new Court(term, coordinators));
-        this.runs = new RunDesk(term, clock, coordinators, custody);
+        this.runs = new RunDesk(term, clock, coordinators, custody, ports);
         this.recovery = new RecoveryDesk(term, calls.era());
         this.audit = new DrainAudit(term, holders, custody, recovery);
         this.nodes = new NodeDesk(term, seats, audit);
@@ -108,7 +108,7 @@ public final class Leadership implements Catalogue {
             case Request.Seated report
             when !report.mark().isIn(term.ledger()) -> registrar.meetOtherHistory(report.node(), report.mark());
             case Request.Seated report -> CompletableFuture.completedFuture(seats.hear(report));
-            case Request.Submit submit -> term.read().thenCompose(_ -> runs.submit(submit));
+            case Request.Submit submit -> term.read().thenCompose(_ -> runs.submit(submit, () -> answer(submit)));
             case Request.GiveUp failed -> {
                 custody.giveUp(failed.hashes());
                 yield CompletableFuture.completedFuture(new Reply.Done());

@@ -6,6 +6,7 @@ import idem.cluster.ledger.Entry;
 import idem.cluster.ledger.Ledger;
 import idem.cluster.ledger.NodeRecord;
 import idem.cluster.ledger.Roster;
+import idem.cluster.ledger.RunRecord;
 import idem.cluster.ledger.Standing;
 import idem.cluster.protocol.Calls;
 import idem.cluster.protocol.Mark;
@@ -23,6 +24,7 @@ import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -156,7 +158,7 @@ final class Registrar {
         var stamp = new View.Stamp(
                 ledger.roster().history(), term.leader(), term.loop().nanoTime(), ledger.version());
         Map<Long, String> identities = new TreeMap<>();
-        ledger.running().forEach(run -> identities.put(run.id(), run.identity()));
+        hosted(ledger).forEach(run -> identities.put(run.id(), run.identity()));
         var view = new View(
                 stamp,
                 0,
@@ -175,8 +177,12 @@ final class Registrar {
 
     private static Map<Long, BlobRef> plansOf(Ledger ledger) {
         Map<Long, BlobRef> plans = new TreeMap<>();
-        ledger.running()
+        hosted(ledger)
                 .forEach(run -> plans.put(run.id(), ledger.locate(run.state().plan())));
         return plans;
+    }
+
+    private static Stream<RunRecord> hosted(Ledger ledger) {
+        return ledger.running().stream().filter(run -> run.origin().isOfThisBuild());
     }
 }

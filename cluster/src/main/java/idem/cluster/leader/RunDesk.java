@@ -11,6 +11,7 @@ import idem.cluster.protocol.Request;
 import idem.cluster.protocol.RunStatus;
 import idem.engine.ports.BlobRef;
 import idem.engine.ports.TooFewCopiesException;
+import idem.engine.run.Phase;
 import idem.engine.run.Progress;
 import idem.engine.run.RunCommand;
 import idem.engine.run.RunState;
@@ -20,6 +21,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -32,19 +34,22 @@ final class RunDesk {
     private final AwakeClock clock;
     private final Coordinators coordinators;
     private final Custody custody;
+    private final Vetting vetting;
     private final List<Watcher> watchers = new ArrayList<>();
 
     /** The submissions that are being looked into, by identity. A client asks again long before a large one has been. */
     private final Map<String, CompletableFuture<Reply>> submissions = new HashMap<>();
 
-    RunDesk(Term term, AwakeClock clock, Coordinators coordinators, Custody custody) {
+    RunDesk(Term term, AwakeClock clock, Coordinators coordinators, Custody custody, RunPorts ports) {
+        this.vetting = new Vetting(term, custody, ports);
         this.custody = custody;
         this.term = term;
         this.clock = clock;
         this.coordinators = coordinators;
     }
 
-    CompletableFuture<Reply> submit(Request.Submit submit) {
+    /** @param afresh answers the request from the start, as is done after the check, during which much may have changed */
+    CompletableFuture<Reply> submit(Request.Submit submit, Supplier<CompletableFuture<Reply>> afresh) {
         if (custody.awaitsMachines()) {
             return CompletableFuture.completedFuture(
                     new Reply.NotYet("too few of the cluster's first nodes have joined to keep a program safe"));
@@ -56,8 +61,18 @@ final class RunDesk {
         List<BlobRef> blobs = Stream.concat(submit.origin().blobs(), submit.state().lastingBlobs().stream())
                 .filter(Origin::isKnown)
                 .toList();
+        if (wouldRun(submit) && !vetting.hasPassed(submit.state())) {
+            return vetting.vet(submit.state(), blobs)
+                    .thenCompose(refusal ->
+                            refusal.map(CompletableFuture::completedFuture).orElseGet(afresh))
+                    .exceptionallyCompose(RunDesk::explain);
+        }
         submissions.values().removeIf(CompletableFuture::isDone);
         return submissions.computeIfAbsent(submit.identity(), _ -> accept(submit, blobs));
+    }
+
+    private static boolean wouldRun(Request.Submit submit) {
+        return submit.state().phase() == Phase.RUNNING && submit.origin().isOfThisBuild();
     }
 
     private CompletableFuture<Reply> accept(Request.Submit submit, List<BlobRef> blobs) {

@@ -1,5 +1,6 @@
 package idem.cluster.ledger;
 
+import idem.cluster.transport.Build;
 import idem.engine.ports.BlobRef;
 import java.util.List;
 import java.util.function.UnaryOperator;
@@ -29,6 +30,11 @@ public record Origin(
 
     public static boolean isKnown(BlobRef blob) {
         return !blob.sha256().equals(NO_BLOB.sha256());
+    }
+
+    /** Says whether this build can carry the run on. If not, no node loads it, and the leader fails it. */
+    public boolean isOfThisBuild() {
+        return build.equals(Build.describe());
     }
 
     public Origin withBlobs(UnaryOperator<BlobRef> change) {

@@ -20,6 +20,7 @@ import idem.cluster.transport.Label;
 import idem.cluster.transport.LinkListener;
 import idem.cluster.transport.Service;
 import idem.cluster.transport.Transport;
+import idem.engine.ports.BlobRef;
 import java.io.IOException;
 import java.util.Objects;
 import java.util.Optional;
@@ -244,6 +245,16 @@ public final class ClusterMember implements AutoCloseable {
         @Override
         public Optional<Ports> forRun(long run, String identity) {
             return hosts().map(joined -> joined.ports(run, identity));
+        }
+
+        @Override
+        public CompletableFuture<Optional<String>> check(BlobRef plan, BlobRef originals) {
+            BlobStore blobs = store;
+            return blobs == null
+                    ? CompletableFuture.failedFuture(new IllegalStateException("the leader has yet to join"))
+                    : blobs.get(plan)
+                            .thenCombine(blobs.get(originals), machine::check)
+                            .thenCompose(verdict -> verdict);
         }
     }
 }

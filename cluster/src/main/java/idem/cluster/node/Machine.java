@@ -11,6 +11,7 @@ import idem.engine.ports.BlobRef;
 import idem.engine.ports.Blobs;
 import idem.engine.ports.Network;
 import java.io.IOException;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 
 /** What a {@link ClusterMember} runs on: a real process and its data folder, or the simulator's models of them. */
@@ -45,6 +46,9 @@ public interface Machine {
     void leaveHistory();
 
     Volume openVolume() throws IOException;
+
+    /** Does the {@link idem.engine.plan.SecondCheck}, without blocking. */
+    CompletableFuture<Optional<String>> check(byte[] plan, byte[] originals);
 
     Hosted host(long run, int node, BlobRef plan, Network network, Blobs blobs);
 

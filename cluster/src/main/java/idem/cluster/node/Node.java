@@ -16,6 +16,7 @@ import idem.cluster.store.BlobFolder;
 import idem.cluster.store.Disk;
 import idem.cluster.store.Volume;
 import idem.cluster.time.Loop;
+import idem.cluster.time.Tasks;
 import idem.cluster.time.ThreadLoop;
 import idem.cluster.transport.Address;
 import idem.cluster.transport.ClusterConfig;
@@ -24,6 +25,7 @@ import idem.cluster.transport.LinkListener;
 import idem.cluster.transport.Transport;
 import idem.engine.host.HostSettings;
 import idem.engine.host.RunHost;
+import idem.engine.plan.SecondCheck;
 import idem.engine.ports.BlobRef;
 import idem.engine.ports.Blobs;
 import idem.engine.ports.Network;
@@ -204,6 +206,7 @@ public final class Node implements AutoCloseable {
     private final class RealMachine implements Machine, LinkListener {
         private final SeatDisk seats;
         private final ResultIndex index;
+        private final Object checking = new Object();
 
         RealMachine(SeatDisk seats) throws IOException {
             index = data.openIndex();
@@ -253,6 +256,19 @@ public final class Node implements AutoCloseable {
         @Override
         public Volume openVolume() throws IOException {
             return new BlobFolder(data.blobs(), System::nanoTime);
+        }
+
+        /** One at a time, since each may need much of a small heap. */
+        @Override
+        public CompletableFuture<Optional<String>> check(byte[] plan, byte[] originals) {
+            return Tasks.call(
+                    () -> {
+                        synchronized (checking) {
+                            warmUp.close();
+                            return SecondCheck.objectionTo(plan, originals);
+                        }
+                    },
+                    Thread.ofPlatform().name("second-check").daemon()::start);
         }
 
         @Override

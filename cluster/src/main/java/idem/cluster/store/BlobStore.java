@@ -71,6 +71,11 @@ public final class BlobStore implements AutoCloseable {
         runs.computeIfAbsent(run, RunBlobs::new).identity = identity;
     }
 
+    /** Fetches a blob that is not yet any run's, as {@link Blobs#get} does. */
+    public CompletableFuture<byte[]> get(BlobRef blob) {
+        return operations.start(get -> Get.start(get, disks, blob));
+    }
+
     /** Says that every node will want this blob, so that {@link Blobs#get} takes it from a neighbour. */
     public void spread(BlobRef blob) {
         var _ = spread.fetch(blob);

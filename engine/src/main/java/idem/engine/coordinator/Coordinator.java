@@ -65,6 +65,7 @@ public final class Coordinator {
     private final Lending lending;
     private final Standbys standbys;
     private final SaveReceipts receipts;
+    private final SavedNames savedNames = new SavedNames();
     private final OutcomeCollector outcomes = new OutcomeCollector();
     private final Outage outage = new Outage();
     private List<Member> live = List.of();
@@ -156,7 +157,7 @@ public final class Coordinator {
         }
         switch (Report.CODEC.decode(packet)) {
             case Report.Status status -> hear(known, node, status);
-            case Report.Published published -> save(node, published);
+            case Report.Published published -> saveIfInOrder(known, node, published);
             case Report.Standbys report -> standbys.hear(node, report, known.state.course());
             case Report.Prefetched prefetched -> handovers.hear(node, prefetched, nanoClock.getAsLong());
             case Report.Ended ended -> outcomes.hear(ended);
@@ -447,6 +448,19 @@ public final class Coordinator {
                 Level.DEBUG,
                 () -> "epoch " + course.epoch() + " moves " + moves.size() + " shards: " + command.cause());
         attempt(() -> propose.apply(command));
+    }
+
+    private void saveIfInOrder(Known now, int node, Report.Published published) {
+        // Until this coordinator has seen an incarnation begin, it may not know all that the earlier ones saved.
+        if (published.incarnation() > now.epoch.number()) {
+            return;
+        }
+        savedNames
+                .usurper(published.ordinals(), receipts.saved())
+                .map(name ->
+                        new RunCommand.Fail("a replay published " + name + " in place of one of the results that were"
+                                + " saved; those stand, but the program or a machine is not deterministic"))
+                .ifPresentOrElse(fail -> attempt(() -> propose.apply(fail)), () -> save(node, published));
     }
 
     private void save(int node, Report.Published published) {

@@ -1,6 +1,7 @@
 package idem.engine.host;
 
 import idem.engine.futures.ValueDivergence;
+import idem.engine.plan.GraphRules;
 import idem.verifier.runtime.Exceptions;
 import java.lang.System.Logger.Level;
 import java.util.Optional;
@@ -61,6 +62,9 @@ final class Breakdowns {
         }
         if (thrown instanceof StackOverflowError) {
             return "a node ran out of stack" + where + "; recurse less deeply, or hand the work to children";
+        }
+        if (thrown instanceof GraphRules.Breach) {
+            return String.valueOf(thrown.getMessage());
         }
         if (thrown instanceof ValueDivergence) {
             return thrown.getMessage()

@@ -25,6 +25,7 @@ public final class LoadedProgram implements Naming {
     private final StaticObjects statics;
     private final Protocols protocols;
     private final ResumePoints resumePoints;
+    private final GraphRules rules;
 
     public LoadedProgram(byte[] encodedPlan) {
         Plan plan = Plan.decode(encodedPlan);
@@ -39,6 +40,7 @@ public final class LoadedProgram implements Naming {
         statics = StaticObjects.of(new TreeMap<>(plan.checked()), loader);
         protocols = new Protocols(loader, plan.checked().keySet());
         resumePoints = new ResumePoints(loader);
+        rules = new GraphRules(plan);
     }
 
     /** Returns the shard of an object. The wiring counts as living on the first, which is home to its futures. */
@@ -88,6 +90,10 @@ public final class LoadedProgram implements Naming {
 
     public StaticObjects statics() {
         return statics;
+    }
+
+    public GraphRules rules() {
+        return rules;
     }
 
     public Values values() {

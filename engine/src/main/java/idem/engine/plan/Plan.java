@@ -2,7 +2,9 @@ package idem.engine.plan;
 
 import idem.engine.wire.Deflation;
 import idem.engine.wire.RecordCodec;
+import java.util.List;
 import java.util.Map;
+import java.util.SortedMap;
 
 /**
  * What every node needs to know about a run's program.
@@ -13,6 +15,7 @@ import java.util.Map;
  * @param childShards children are spread over the shards below this
  * @param firstPack by shard: the first of the packs that hold its initial state
  * @param lastPack by shard: the last of them
+ * @param patterns of the results that each object may publish, by id
  */
 public record Plan(
         Map<String, byte[]> checked,
@@ -21,7 +24,8 @@ public record Plan(
         int[] shardOf,
         int childShards,
         int[] firstPack,
-        int[] lastPack) {
+        int[] lastPack,
+        SortedMap<Integer, List<String>> patterns) {
     private static final RecordCodec<Plan> CODEC = RecordCodec.of(Plan.class);
 
     public static Plan decode(byte[] encoded) {

@@ -15,12 +15,15 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
  * A checked program as the blobs that a run starts from. Its input is not among them: whatever the wiring kept of it is
  * in the objects.
+ *
+ * @param originals what a leader needs for its {@link SecondCheck}
  */
-public record Submission(byte[] plan, List<byte[]> packs, int shards, Line line) {
+public record Submission(byte[] plan, List<byte[]> packs, byte[] originals, int shards, Line line) {
     /** Enough for a lost node's work to spread, and for a move to be a small step; each costs a checkpoint an epoch. */
     private static final int SHARDS_PER_CORE = 6;
 
@@ -74,13 +77,18 @@ public record Submission(byte[] plan, List<byte[]> packs, int shards, Line line)
                 _ -> {});
     }
 
+    /** Returns the {@link idem.engine.run.RunState#packs} of a run on a cluster. */
+    public List<byte[]> packsAndOriginals() {
+        return Stream.concat(packs.stream(), Stream.of(originals)).toList();
+    }
+
     private static Submission inShards(
             CheckedProgram program,
             int wantedShards,
             Supplier<Partition> cut,
             Together together,
             Consumer<byte[]> onPack) {
-        var runnable = CompletableFuture.supplyAsync(() -> runnableClasses(program));
+        var runnable = CompletableFuture.supplyAsync(() -> runnableClasses(program.suspendable(), program.loader()));
         Partition partition = cut.get();
         var writer = new InitialImages(program, partition);
         Packing packing = Packing.of(partition.shards(), writer::imageOf, onPack);
@@ -92,7 +100,8 @@ public record Submission(byte[] plan, List<byte[]> packs, int shards, Line line)
                 partition.shardOf(),
                 wantedShards,
                 packing.firstPack(),
-                packing.lastPack());
+                packing.lastPack(),
+                patternsIn(program));
         Line line = partition.line();
         if (together != Together.NONE
                 && packing.packs().stream().mapToLong(pack -> pack.length).sum() <= MOST_COLOCATED_BYTES) {
@@ -101,16 +110,28 @@ public record Submission(byte[] plan, List<byte[]> packs, int shards, Line line)
                     : IntStream.of(partition.shardOf()).distinct();
             line = line.withColocated(shards.toArray());
         }
-        return new Submission(plan.encode(), packing.packs(), partition.shards(), line);
+        return new Submission(
+                plan.encode(), packing.packs(), SecondCheck.encode(program.originals()), partition.shards(), line);
     }
 
     private static List<int[]> sendersIn(CheckedProgram program) {
         return program.objects().stream().map(WiredObject::senders).toList();
     }
 
-    private static SortedMap<String, byte[]> runnableClasses(CheckedProgram program) {
-        SortedMap<String, byte[]> classes = new TreeMap<>(program.suspendable());
-        classes.putAll(Stubs.generate(program.loader(), program.classes().keySet()));
+    private static SortedMap<Integer, List<String>> patternsIn(CheckedProgram program) {
+        SortedMap<Integer, List<String>> patterns = new TreeMap<>();
+        for (int id = 0; id < program.objects().size(); id++) {
+            List<String> own = program.objects().get(id).patterns();
+            if (!own.isEmpty()) {
+                patterns.put(id, own);
+            }
+        }
+        return patterns;
+    }
+
+    static SortedMap<String, byte[]> runnableClasses(SortedMap<String, byte[]> suspendable, ClassLoader loader) {
+        SortedMap<String, byte[]> classes = new TreeMap<>(suspendable);
+        classes.putAll(Stubs.generate(loader, suspendable.keySet()));
         return classes;
     }
 }

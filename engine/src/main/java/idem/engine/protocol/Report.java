@@ -8,6 +8,7 @@ import idem.engine.trace.ResultTrace;
 import idem.engine.wire.RecordCodec;
 import idem.verifier.outcome.Outcome;
 import java.util.List;
+import java.util.Map;
 
 /** What a host tells the coordinator. It repeats a report until it sees the effect. */
 public sealed interface Report {
@@ -49,8 +50,17 @@ public sealed interface Report {
             List<Checkpoint> checkpoints)
             implements Report {}
 
-    /** Results whose blobs are stored, in the order published. */
-    record Published(int shard, int incarnation, List<SavedResult> results, List<ResultTrace> traces)
+    /**
+     * Results whose blobs are stored, in the order published.
+     *
+     * @param ordinals by name; empty from a shard's first incarnation, which replays nothing
+     */
+    record Published(
+            int shard,
+            int incarnation,
+            List<SavedResult> results,
+            List<ResultTrace> traces,
+            Map<String, Ordinal> ordinals)
             implements Report {}
 
     /** A shard's part of the outcome, when it is asked for; {@code ids} are those of its histories. */

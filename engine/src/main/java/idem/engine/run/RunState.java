@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
  * Everything that the control group holds about one run. It is immutable, and a function of the log alone.
  *
  * @param plan the program's classes and layout
- * @param packs the shards as the wiring left them; like the shards' records, they are dropped when the run stops
+ * @param packs the shards as the wiring left them, and last what the plan was checked against; like the shards' records, they are dropped when the run stops
  * @param line how the shards should first be placed
  * @param results in the order saved; entries are only ever added
  * @param trace what the results waited for, which has no bearing on anything else

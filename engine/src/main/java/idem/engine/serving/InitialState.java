@@ -27,6 +27,14 @@ public final class InitialState {
             population.giveType(object, type);
             services.enter(object);
             ObjectHeap.restore(object, (Object[]) requireNonNull(in.readGraph(externals)));
+            population
+                    .program()
+                    .rules()
+                    .admit(
+                            object.name,
+                            requireNonNull(object.protocol).type(),
+                            requireNonNull(object.state),
+                            object.inboxes.length);
         }
         FutureTable futures = population.futures();
         for (int left = in.readInt(); left > 0; left--) {

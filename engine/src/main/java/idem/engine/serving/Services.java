@@ -16,12 +16,16 @@ import idem.engine.channels.Outbox;
 import idem.engine.frames.Strand;
 import idem.engine.futures.Cell;
 import idem.engine.futures.FutureName;
+import idem.engine.protocol.Ordinal;
 import idem.engine.tasks.TaskQueue;
 import idem.engine.trace.Traced;
 import idem.verifier.program.ObjectIds;
 import idem.verifier.program.WiredPublisher;
 import java.util.Arrays;
-import java.util.function.BiConsumer;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -31,7 +35,7 @@ public final class Services extends Activity {
 
     private final Population population;
     private final TaskQueue tasks;
-    private final BiConsumer<String, byte[]> results;
+    private final ResultSink results;
     private @Nullable ActiveObject running;
 
     /** Why the code that is running has just suspended. */
@@ -42,6 +46,11 @@ public final class Services extends Activity {
     /** Set only while it is safe to take. */
     @Nullable
     Shortcut shortcut;
+
+    /** Takes what objects publish. */
+    public interface ResultSink {
+        void add(String name, byte[] content, Ordinal ordinal);
+    }
 
     /** Serves a request that is already queued on top of the one that asks for it, which saves suspending that. */
     interface Shortcut {
@@ -73,7 +82,7 @@ public final class Services extends Activity {
         }
     }
 
-    public Services(Population population, TaskQueue tasks, BiConsumer<String, byte[]> results) {
+    public Services(Population population, TaskQueue tasks, ResultSink results) {
         this.population = population;
         this.tasks = tasks;
         this.results = results;
@@ -199,14 +208,40 @@ public final class Services extends Activity {
         return words;
     }
 
+    /** Finds the ordinals of the shard's latest results, which are given in the order published. */
+    public Map<String, Ordinal> ordinalsOf(List<String> latest) {
+        Map<String, Integer> places = new HashMap<>();
+        latest.forEach(name -> places.put(name, places.size()));
+        Map<String, Ordinal> ordinals = new HashMap<>();
+        for (ActiveObject object : population.objects()) {
+            if (object.published != null) {
+                List<String> own = object.published.stream()
+                        .filter(places::containsKey)
+                        .sorted(Comparator.comparingInt(name -> -requireNonNull(places.get(name))))
+                        .toList();
+                for (int later = 0; later < own.size(); later++) {
+                    ordinals.put(own.get(later), ordinal(object, later));
+                }
+            }
+        }
+        return ordinals;
+    }
+
+    private Ordinal ordinal(ActiveObject publisher, int later) {
+        return new Ordinal(
+                population.program().rules().patternsOf(publisher.id),
+                requireNonNull(publisher.published).size() - 1 - later);
+    }
+
     private void publish(String name, byte[] content) {
         ActiveObject object = running();
+        population.program().rules().requireOwn(object.id, name);
         if (!object.publishes(name)) {
             throw Misuse.alreadyPublished(name);
         }
         WordList words = encode(name);
         population.program().values().write(content, words);
         object.history = Fold.words(Fold.of(object.history, PUBLICATION), words.array(), 0, words.size());
-        results.accept(name, content);
+        results.add(name, content, ordinal(object, 0));
     }
 }

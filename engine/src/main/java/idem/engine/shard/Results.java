@@ -1,9 +1,12 @@
 package idem.engine.shard;
 
 import idem.engine.ports.BlobRef;
+import idem.engine.protocol.Ordinal;
 import idem.engine.protocol.Publications;
 import idem.engine.protocol.Report;
+import idem.engine.run.Course;
 import idem.engine.run.SavedResult;
+import idem.engine.serving.Services;
 import idem.engine.snapshot.ImageReader;
 import idem.engine.snapshot.ImageWriter;
 import idem.engine.trace.ResultTrace;
@@ -12,7 +15,10 @@ import java.lang.System.Logger.Level;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -39,6 +45,7 @@ final class Results {
     private static final class Result {
         final String name;
         final byte[] content;
+        final Ordinal ordinal;
         final ResultTrace trace;
 
         @Nullable
@@ -47,7 +54,8 @@ final class Results {
         @Nullable
         BlobRef blob;
 
-        Result(String name, byte[] content, ResultTrace trace) {
+        Result(String name, byte[] content, Ordinal ordinal, ResultTrace trace) {
+            this.ordinal = ordinal;
             this.name = name;
             this.content = content;
             this.trace = trace;
@@ -62,9 +70,9 @@ final class Results {
         this.tracer = tracer;
     }
 
-    void add(String name, byte[] content) {
+    void add(String name, byte[] content, Ordinal ordinal) {
         published = published.plus(Publications.of(name, content));
-        queue(name, content);
+        queue(name, content, ordinal);
     }
 
     Publications published() {
@@ -126,7 +134,12 @@ final class Results {
                     .limit(stored.size())
                     .map(result -> result.trace.offeredAt(nowUs))
                     .toList();
-            world.network().toCoordinator(new Report.Published(shard, incarnation, stored, traces).toPacket());
+            Map<String, Ordinal> ordinals = new LinkedHashMap<>();
+            if (incarnation != Course.FIRST_INCARNATION) {
+                unsaved.stream().limit(stored.size()).forEach(result -> ordinals.put(result.name, result.ordinal));
+            }
+            world.network()
+                    .toCoordinator(new Report.Published(shard, incarnation, stored, traces, ordinals).toPacket());
         }
     }
 
@@ -148,16 +161,20 @@ final class Results {
         }
     }
 
-    void read(ImageReader in) {
+    /** The shard's objects must have been restored. */
+    void read(ImageReader in, Services services) {
         published = new Publications(in.readLong(), in.readLong());
+        Map<String, byte[]> contents = new LinkedHashMap<>();
         for (int left = in.readInt(); left > 0; left--) {
-            queue(in.readString(), in.readBytes());
+            contents.put(in.readString(), in.readBytes());
         }
+        Map<String, Ordinal> ordinals = services.ordinalsOf(List.copyOf(contents.keySet()));
+        contents.forEach((name, content) -> queue(name, content, Objects.requireNonNull(ordinals.get(name))));
     }
 
-    private void queue(String name, byte[] content) {
+    private void queue(String name, byte[] content, Ordinal ordinal) {
         LOG.log(Level.DEBUG, () -> "shard " + shard + " has the result " + name);
-        unsaved.addLast(new Result(name, content, tracer.published(name)));
+        unsaved.addLast(new Result(name, content, ordinal, tracer.published(name)));
         bytes += content.length;
     }
 

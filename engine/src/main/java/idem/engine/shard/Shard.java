@@ -181,7 +181,7 @@ public final class Shard {
         TaskImage.read(tasks, world.program(), in);
         futures.restore(in);
         contents.stream().filter(DeferredValues::isLayer).forEach(layer -> DeferredValues.restore(layer, futures));
-        results.read(in);
+        results.read(in, services);
         links.resume(in.readLongs());
         checkpoints.startFrom(checkpoint, layers, in.chain());
         interims.observe(0, layers.get(in.chain().length() - 1).lengthBytes());

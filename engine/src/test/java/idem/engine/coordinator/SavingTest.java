@@ -17,6 +17,7 @@ import idem.engine.wire.PacketKind;
 import java.lang.reflect.Proxy;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -75,7 +76,7 @@ class SavingTest {
     }
 
     private void publish(int shard, int incarnation) {
-        coordinator.receive(0, new Report.Published(shard, incarnation, RESULTS, List.of()).toPacket());
+        coordinator.receive(0, new Report.Published(shard, incarnation, RESULTS, List.of(), Map.of()).toPacket());
         update();
     }
 

@@ -71,7 +71,7 @@ final class Client {
     void submit() {
         Submission submission = world.layout.submission();
         List<CompletableFuture<BlobRef>> uploads = Stream.concat(
-                        Stream.of(submission.plan()), submission.packs().stream())
+                        Stream.of(submission.plan()), submission.packsAndOriginals().stream())
                 .map(blobs::putLasting)
                 .toList();
         var _ = CompletableFuture.allOf(uploads.toArray(CompletableFuture<?>[]::new))

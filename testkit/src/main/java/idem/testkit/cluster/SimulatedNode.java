@@ -15,6 +15,7 @@ import idem.engine.ports.BlobRef;
 import idem.engine.ports.Blobs;
 import idem.engine.ports.Network;
 import java.time.Duration;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 
@@ -91,6 +92,11 @@ final class SimulatedNode implements Machine {
     @Override
     public Volume openVolume() {
         return new ModelVolume(disk, this::afterSync, core, sha256 -> world.synced(sha256, disk));
+    }
+
+    @Override
+    public CompletableFuture<Optional<String>> check(byte[] plan, byte[] originals) {
+        return core.offload(world.layout::objection);
     }
 
     @Override

@@ -1,9 +1,11 @@
 package idem.testkit.simulation;
 
 import idem.engine.plan.LoadedProgram;
+import idem.engine.plan.SecondCheck;
 import idem.engine.plan.Submission;
 import idem.engine.run.RunState;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
 
 /** A program cut into shards, as many schedules share it. */
@@ -14,6 +16,7 @@ public final class Layout {
     private final Submission submission;
     private final String planSha256;
     private final Map<Integer, LoadedProgram> loaded = new ConcurrentHashMap<>();
+    private final Map<String, Optional<String>> objections = new ConcurrentHashMap<>();
 
     Layout(Submission submission) {
         this.submission = submission;
@@ -32,6 +35,12 @@ public final class Layout {
                                 .toList(),
                         submission.shards())
                 .along(submission.line());
+    }
+
+    /** Returns what a leader's check says of the submission. */
+    public Optional<String> objection() {
+        return objections.computeIfAbsent(
+                planSha256, _ -> SecondCheck.objectionTo(submission.plan(), submission.originals()));
     }
 
     public LoadedProgram loadedOn(int node) {

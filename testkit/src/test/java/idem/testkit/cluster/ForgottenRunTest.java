@@ -10,6 +10,7 @@ import idem.engine.protocol.Report;
 import idem.engine.run.Course;
 import idem.engine.run.SavedResult;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 
 class ForgottenRunTest {
@@ -27,7 +28,7 @@ class ForgottenRunTest {
                             scene.world.leader().address,
                             Service.COORDINATOR,
                             new Label(RunTag.of(1, "a forgotten run"), 5, 0),
-                            new Report.Published(0, incarnation, foreign, List.of()).toPacket());
+                            new Report.Published(0, incarnation, foreign, List.of(), Map.of()).toPacket());
         }
         scene.finish();
         assertThat(scene.simulation.client.results)

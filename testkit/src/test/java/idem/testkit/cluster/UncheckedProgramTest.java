@@ -6,7 +6,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import idem.api.Program;
 import idem.api.Publisher;
 import idem.api.Wiring;
-import idem.bugs.OpenBug;
 import idem.cluster.transport.ClusterConfig;
 import idem.testkit.simulation.Conditions;
 import idem.testkit.simulation.Subject;
@@ -27,7 +26,6 @@ import org.objectweb.asm.commons.SimpleRemapper;
 /** A client that alters a program after the check. */
 class UncheckedProgramTest {
     @Test
-    @OpenBug(name = "cluster-runs-unchecked-program", symptom = "results of a program that reads the clock")
     void theNodesRefuseAProgramThatReadsTheClock() {
         var simulation = new ClusterSimulation(
                 new Subject(UncheckedProgramTest::forge), Conditions.standard(3), ClusterConfig.USUAL_DIRECT_UP_TO, 1);
@@ -56,7 +54,8 @@ class UncheckedProgramTest {
                 checked.statics(),
                 checked.objects(),
                 checked.requests(),
-                checked.warnings());
+                checked.warnings(),
+                checked.originals());
     }
 
     public static final class Now implements Program {

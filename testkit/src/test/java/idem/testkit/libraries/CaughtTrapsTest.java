@@ -31,7 +31,8 @@ class CaughtTrapsTest {
             class Late { static int w = 2; static { w /= w - 2; } } try { return Late.w; } catch (LinkageError e) { return 1; } catch (Error e) { return 0; }
             """)
     void aLibraryCannotHideOne(String body) throws Exception {
-        Compiled program = program("perils", "public static int weight() { " + body + " }", "return perils.Flood.weight();");
+        Compiled program =
+                program("perils", "public static int weight() { " + body + " }", "return perils.Flood.weight();");
 
         assertThat(program.onTheReference()).contains("halted", "can't run in Idem");
     }
@@ -42,7 +43,8 @@ class CaughtTrapsTest {
             try { return idem.api.Idem.task(n -> perils.Flood.weight(), 1).get(); } catch (RuntimeException e) { return 0; }
             """)
     void norCanTheProgram(String body) throws Exception {
-        Compiled program = program("perils", "public static int weight() { return Integer.getInteger(\"w\", 2); }", body);
+        Compiled program =
+                program("perils", "public static int weight() { return Integer.getInteger(\"w\", 2); }", body);
 
         assertThat(program.onTheReference()).contains("halted", "can't run in Idem");
     }
@@ -60,7 +62,8 @@ class CaughtTrapsTest {
 
     @Test
     void anErrorOfALibrarysOwnIsCaughtAsUsual() throws Exception {
-        String members = "public static int weight() { try { throw new Error(\"own\"); } catch (Error e) { return 2; } }";
+        String members =
+                "public static int weight() { try { throw new Error(\"own\"); } catch (Error e) { return 2; } }";
 
         program("perils", members, "return perils.Flood.weight();").assertRunsAsPlainJava();
     }
@@ -69,7 +72,8 @@ class CaughtTrapsTest {
         return new Compiled(
                         folder,
                         "package " + library + "; public class Flood { " + members + " }",
-                        "package model; public class Main extends idem.corpus.Scenario { public Object compute() { " + body + " } }")
+                        "package model; public class Main extends idem.corpus.Scenario { public Object compute() { "
+                                + body + " } }")
                 .withLibrary(library + "/");
     }
 }

@@ -7,7 +7,6 @@ import idem.api.Idem;
 import idem.api.Program;
 import idem.api.Publisher;
 import idem.api.Wiring;
-import idem.bugs.OpenBug;
 import idem.engine.run.RunState;
 import idem.engine.run.SavedResult;
 import java.util.List;
@@ -44,7 +43,6 @@ public class DivergenceTest {
     }
 
     @Test
-    @OpenBug(name = "replay-saves-a-renamed-result", symptom = "the saved results")
     void aResultThatAReplayGivesAnotherNameIsNotSaved() throws Exception {
         String ending = PatchedIdem.run(List.of(SKEWED_NAMES), DivergenceTest.class, "replay");
         assertThat(ending.substring(0, ending.indexOf(']')))

@@ -104,7 +104,8 @@ final class PlatformUse {
                 .ifPresent(inherited -> judge.refuse(
                         RefusalCode.NOT_ALLOWED,
                         creation,
-                        inherited + " clashes with a method of the linked table that Idem puts in the place of a hash table",
+                        inherited
+                                + " clashes with a method of the linked table that Idem puts in the place of a hash table",
                         "extend LinkedHashMap or LinkedHashSet."));
     }
 

@@ -61,7 +61,7 @@ public final class Interfaces {
      * @param behind the interface again if the class is unknown
      * @param location where the object is made, since an abstract method has no line of its own
      */
-    void judge(Class<?> type, Class<?> behind, String location) {
+    public void judge(Class<?> type, Class<?> behind, String location) {
         if (!judged.add(List.of(type, behind))) {
             return;
         }

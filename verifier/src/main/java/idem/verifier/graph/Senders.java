@@ -45,12 +45,16 @@ public final class Senders {
         List<Refusal> refusals = new ArrayList<>();
         for (int id = 0; id < senders.length; id++) {
             Node node = nodes.get(id);
-            boolean ordered = node.state() instanceof Selective || Merged.class.isAssignableFrom(node.type());
-            if (senders[id].length > 1 && !ordered && node.isDefined()) {
+            if (wouldRace(senders[id].length, node.type(), node.state()) && node.isDefined()) {
                 refusals.add(race(node, senders[id]));
             }
         }
         return refusals;
+    }
+
+    /** Tells whether the order of arrival would choose among an object's senders. */
+    public static boolean wouldRace(int senders, Class<?> type, Object state) {
+        return senders > 1 && !(state instanceof Selective) && !Merged.class.isAssignableFrom(type);
     }
 
     private Refusal race(Node node, int[] racers) {

@@ -16,6 +16,7 @@ import java.util.SortedMap;
  * @param objects in wiring order, so an object's id is its index
  * @param requests what the wiring sent, in the order sent
  * @param warnings the forbidden instructions in its libraries, each of which fails if it is reached
+ * @param originals what {@code classes} were made from
  */
 public record CheckedProgram(
         SortedMap<String, byte[]> classes,
@@ -24,4 +25,5 @@ public record CheckedProgram(
         StaticObjects statics,
         List<WiredObject> objects,
         List<WiringRequest> requests,
-        List<Refusal> warnings) {}
+        List<Refusal> warnings,
+        Originals originals) {}

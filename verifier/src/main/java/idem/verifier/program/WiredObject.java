@@ -1,5 +1,6 @@
 package idem.verifier.program;
 
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -12,6 +13,12 @@ import org.jspecify.annotations.Nullable;
  * @param statics its own copies of the static state that {@code state} holds part of, or null if it holds none: see
  *     {@link idem.api.spi.Activity#statics}
  * @param senders the ids of the other objects that hold a reference to this one, ascending
+ * @param patterns those of all the publishers that it holds
  */
 public record WiredObject(
-        String name, Class<?> type, Object state, @Nullable Object @Nullable [] statics, int[] senders) {}
+        String name,
+        Class<?> type,
+        Object state,
+        @Nullable Object @Nullable [] statics,
+        int[] senders,
+        List<String> patterns) {}

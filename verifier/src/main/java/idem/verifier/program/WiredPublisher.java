@@ -17,7 +17,7 @@ public record WiredPublisher(List<String> patterns) implements Publisher {
 
     /** Throws unless {@code name} is well formed and matches one of the patterns. */
     public void requirePublishable(String name) {
-        if (!isResultName(name) || patterns.stream().noneMatch(pattern -> matches(pattern, name))) {
+        if (!isResultName(name) || !matchesAny(patterns, name)) {
             throw Misuse.notPublishable(name);
         }
     }
@@ -30,6 +30,10 @@ public record WiredPublisher(List<String> patterns) implements Publisher {
     /** Tells whether {@code pattern} has at most one star, and is otherwise made like a result's name. */
     public static boolean isWellFormed(String pattern) {
         return FILE_NAME.matcher(pattern.replaceFirst("\\*", "_")).matches();
+    }
+
+    public static boolean matchesAny(List<String> patterns, String name) {
+        return patterns.stream().anyMatch(pattern -> matches(pattern, name));
     }
 
     /** Tells whether a result's name fits a pattern. */

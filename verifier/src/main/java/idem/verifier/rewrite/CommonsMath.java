@@ -93,8 +93,10 @@ public final class CommonsMath {
         code.add(new VarInsnNode(Opcodes.ALOAD, 0));
         code.add(new FieldInsnNode(Opcodes.GETFIELD, method.owner().name, "index", "I"));
         code.add(new JumpInsnNode(Opcodes.IFGE, seeded));
-        code.add(Throwing.error(Unavailable.message("a draw", Method.shortName(method.owner().name)
-                + " has no seed: give it one, or give the distribution a generator")));
+        code.add(Throwing.error(Unavailable.message(
+                "a draw",
+                Method.shortName(method.owner().name)
+                        + " has no seed: give it one, or give the distribution a generator")));
         code.add(seeded);
         code.add(
                 new FrameNode(Opcodes.F_NEW, 2, new Object[] {method.owner().name, Opcodes.INTEGER}, 0, new Object[0]));

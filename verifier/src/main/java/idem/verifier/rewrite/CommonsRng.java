@@ -2,10 +2,10 @@ package idem.verifier.rewrite;
 
 import idem.verifier.classes.Hierarchy;
 import idem.verifier.classes.Method;
+import idem.verifier.runtime.Unavailable;
 import java.util.Arrays;
 import java.util.LinkedHashSet;
 import java.util.Set;
-import idem.verifier.runtime.Unavailable;
 import org.objectweb.asm.Label;
 import org.objectweb.asm.Opcodes;
 import org.objectweb.asm.Type;
@@ -68,7 +68,8 @@ public final class CommonsRng {
                 }
             }
         }
-        code.instructions.add(Throwing.error(Unavailable.message("the generator", "it has no constructor for these arguments")));
+        code.instructions.add(
+                Throwing.error(Unavailable.message("the generator", "it has no constructor for these arguments")));
         return code;
     }
 

@@ -40,7 +40,8 @@ final class HandlerGuards {
         }
     }
 
-    private static LabelNode guard(MethodNode method, TryCatchBlockNode block, @Nullable FrameNode frame, String check) {
+    private static LabelNode guard(
+            MethodNode method, TryCatchBlockNode block, @Nullable FrameNode frame, String check) {
         LabelNode guard = new LabelNode();
         method.instructions.add(guard);
         String type = block.type;

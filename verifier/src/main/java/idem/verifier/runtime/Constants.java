@@ -53,7 +53,9 @@ public final class Constants {
         String message = Exceptions.message(failure);
         return Unavailable.is(failure)
                 ? message
-                : Unavailable.message("code that needs a library's static state", "its initializer threw " + failure.getClass().getName() + ": " + message);
+                : Unavailable.message(
+                        "code that needs a library's static state",
+                        "its initializer threw " + failure.getClass().getName() + ": " + message);
     }
 
     /** Runs before each read of a library's static field. */

@@ -1,0 +1,49 @@
+package idem.engine.coordinator;
+
+import idem.engine.protocol.Ordinal;
+import idem.engine.run.SavedResult;
+import idem.verifier.program.WiredPublisher;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableSet;
+import java.util.Optional;
+import java.util.TreeSet;
+import java.util.stream.Stream;
+
+/**
+ * Notices a replay that gives a result another name, before that is saved. An object's results are saved in the order that
+ * it publishes them, so a new one must come after all of that object's that are saved.
+ */
+final class SavedNames {
+    private final NavigableSet<String> names = new TreeSet<>();
+
+    /** Names a result that would take the place of one that is {@code saved}. That list may only grow between calls. */
+    Optional<String> usurper(Map<String, Ordinal> offered, List<SavedResult> saved) {
+        if (offered.isEmpty()) {
+            return Optional.empty();
+        }
+        saved.stream().skip(names.size()).map(SavedResult::name).forEach(names::add);
+        Map<List<String>, Long> counts = new HashMap<>();
+        return offered.entrySet().stream()
+                .filter(result -> !names.contains(result.getKey()))
+                .filter(result -> result.getValue().earlier()
+                        < counts.computeIfAbsent(result.getValue().patterns(), this::count))
+                .map(Map.Entry::getKey)
+                .findFirst();
+    }
+
+    private long count(List<String> patterns) {
+        return patterns.stream().flatMap(this::matching).distinct().count();
+    }
+
+    private Stream<String> matching(String pattern) {
+        int star = pattern.indexOf('*');
+        if (star < 0) {
+            return Stream.of(pattern).filter(names::contains);
+        }
+        String prefix = pattern.substring(0, star);
+        return names.subSet(prefix, prefix + Character.MAX_VALUE).stream()
+                .filter(name -> WiredPublisher.matches(pattern, name));
+    }
+}
