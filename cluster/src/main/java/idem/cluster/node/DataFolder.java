@@ -68,6 +68,7 @@ final class DataFolder implements AutoCloseable {
                 throw new IOException(root + " is in use by another node; stop that one, or choose another folder");
             }
             this.identity = identify(config.id().hashCode());
+            FolderFormat.takeOver(root);
         } catch (IOException e) {
             lock.close();
             throw e;

@@ -26,11 +26,11 @@ public record DiskReader(Path root) {
     /** Of a folder from before formats had numbers it reads only the index and the blobs, which have not changed since. */
     public DiskContents contents() throws IOException {
         int format = FolderFormat.of(root);
-        boolean current = format == FolderFormat.CURRENT;
-        if (!current && !(format == FolderFormat.UNNUMBERED && ResultIndex.isInThisFormat(DataFolder.indexIn(root)))) {
+        boolean known = FolderFormat.isKnown(format);
+        if (!known && !(format == FolderFormat.UNNUMBERED && ResultIndex.isInThisFormat(DataFolder.indexIn(root)))) {
             throw FolderFormat.refusal(root, format);
         }
-        List<SeatArchive> seats = current ? SeatArchive.readAll(DataFolder.controlIn(root)) : List.of();
+        List<SeatArchive> seats = known ? SeatArchive.readAll(DataFolder.controlIn(root)) : List.of();
         List<String> unreadable = new ArrayList<>();
         seats.forEach(seat -> unreadable.addAll(seat.unreadable()));
         return new DiskContents(

@@ -4,6 +4,7 @@ import idem.cluster.consensus.ratis.SealedFile;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Collections;
 import java.util.List;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -15,11 +16,12 @@ import org.slf4j.LoggerFactory;
  * Tells another build's data folder from a damaged one. Stored records carry no versions, so nothing else could.
  *
  * <p>The format's number is in the names of two empty files, {@code format-N} and {@code format-N.mirror}, where no
- * torn write or flipped bit reaches it.
+ * torn write or flipped bit reaches it. A folder is in the highest format that it names, and a build refuses one that names a
+ * format above its own. Each format only adds to the one before, so to take a folder over is just to mark it.
  */
 public final class FolderFormat {
     /** Goes up with any change to what a folder stores. */
-    static final int CURRENT = 1;
+    static final int CURRENT = 2;
 
     /** Of a folder from before formats had numbers. */
     static final int UNNUMBERED = 0;
@@ -33,9 +35,13 @@ public final class FolderFormat {
     /** Fails unless this build may run a node on a folder, which need not exist. It changes nothing. */
     public static void require(Path root) throws IOException {
         int format = of(root);
-        if (format != CURRENT) {
+        if (!isKnown(format)) {
             throw refusal(root, format);
         }
+    }
+
+    static boolean isKnown(int format) {
+        return format > UNNUMBERED && format <= CURRENT;
     }
 
     /** A folder that no node has used is in the current format. */
@@ -55,12 +61,12 @@ public final class FolderFormat {
         if (marks.isEmpty()) {
             return DataFolder.hasBeenUsed(root) ? UNNUMBERED : CURRENT;
         }
-        return marks.stream().filter(mark -> mark != CURRENT).findAny().orElse(CURRENT);
+        return Collections.max(marks);
     }
 
     /** Must come before anything else is stored. */
     static void mark(Path root) throws IOException {
-        for (Path mark : marksIn(root)) {
+        for (Path mark : marksIn(root, CURRENT)) {
             if (Files.notExists(mark)) {
                 Files.createFile(mark);
             }
@@ -68,10 +74,22 @@ public final class FolderFormat {
         SealedFile.sync(root);
     }
 
+    /** Must come before anything is stored in a folder of an earlier format. The old marks stay until the new are synced. */
+    static void takeOver(Path root) throws IOException {
+        for (int earlier = UNNUMBERED + 1; earlier < CURRENT; earlier++) {
+            for (Path old : marksIn(root, earlier)) {
+                if (!Files.notExists(old)) {
+                    mark(root);
+                    Files.deleteIfExists(old);
+                }
+            }
+        }
+    }
+
     /** Puts back a mark that has gone, if the disk allows. */
     static void mend(Path root) {
         try {
-            if (!marksIn(root).stream().allMatch(Files::exists)) {
+            if (!marksIn(root, CURRENT).stream().allMatch(Files::exists)) {
                 mark(root);
             }
         } catch (IOException e) {
@@ -86,7 +104,7 @@ public final class FolderFormat {
                 + " its results, or try `idem results --data`, and start a new cluster in other folders");
     }
 
-    private static List<Path> marksIn(Path root) {
-        return List.of(root.resolve("format-" + CURRENT), root.resolve("format-" + CURRENT + ".mirror"));
+    private static List<Path> marksIn(Path root, int format) {
+        return List.of(root.resolve("format-" + format), root.resolve("format-" + format + ".mirror"));
     }
 }

@@ -2,31 +2,36 @@ package idem.cluster.node;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import idem.cluster.store.Sha256;
 import idem.engine.wire.RecordCodec;
 import idem.verifier.outcome.Outcome;
+import java.io.IOException;
 import java.lang.reflect.Field;
 import java.lang.reflect.ParameterizedType;
 import java.lang.reflect.Type;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.List;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
-/** Stored records have no versions, so a change to any of them must be a new {@link FolderFormat}. */
+/** Stored records have no versions, so any change is a new {@link FolderFormat}, and may only add to the earlier ones. */
 class StoredShapesTest {
     /** The packages whose codecs write to a data folder. */
     private static final List<String> STORING = List.of("consensus", "index", "ledger", "node");
 
     private final SortedMap<String, String> shapes = new TreeMap<>();
 
-    @Test
-    void whatIsStoredHasTheShapesOfItsFormat() throws Exception {
+    /** The shapes of enums and sealed interfaces, which may grow at their ends. */
+    private final List<String> choices = new ArrayList<>();
+
+    @BeforeEach
+    void describeWhatIsStored() throws Exception {
         describe(Outcome.class);
         for (Class<?> type : storingClasses()) {
             for (Field field : type.getDeclaredFields()) {
@@ -35,17 +40,42 @@ class StoredShapesTest {
                 }
             }
         }
+    }
+
+    @Test
+    void whatIsStoredHasTheShapesOfItsFormat() throws IOException {
         List<String> lines = List.copyOf(shapes.values());
-        String name = "format-" + FolderFormat.CURRENT + ".txt";
-        Path found = Files.write(Path.of("target", name), lines);
-        Path kept = Path.of("src/test/resources/idem/cluster/node", name);
+        Path kept = listOf(FolderFormat.CURRENT);
+        Path found = Files.write(Path.of("target").resolve(kept.getFileName()), lines);
 
         assertThat(lines)
                 .as(
-                        "the stored records; if any folder has this format, raise FolderFormat.CURRENT, and see that"
-                                + " DiskReader still reads the older ones; then copy %s to %s",
+                        "the stored records; if any folder has this format, raise FolderFormat.CURRENT; then copy %s to %s",
                         found, kept)
                 .containsExactlyElementsOf(Files.readAllLines(kept));
+    }
+
+    @Test
+    void itOnlyAddsToEachEarlierFormat() throws IOException {
+        for (int format = 1; format < FolderFormat.CURRENT; format++) {
+            for (String old : Files.readAllLines(listOf(format))) {
+                String withMoreKinds = old.substring(0, old.length() - 1) + ", ";
+                assertThat(shapes.containsValue(old) || choices.stream().anyMatch(now -> now.startsWith(withMoreKinds)))
+                        .as(
+                                "format %d has %s; keep its fields, add constants last, and mark new kinds @Since",
+                                format, old)
+                        .isTrue();
+            }
+        }
+    }
+
+    @Test
+    void theListOfTheFirstFormatIsAsItWasReleased() throws IOException {
+        assertThat(Sha256.of(Files.readAllBytes(listOf(1)))).startsWith("a36dc80407a9b707");
+    }
+
+    private static Path listOf(int format) {
+        return Path.of("src/test/resources/idem/cluster/node", "format-" + format + ".txt");
     }
 
     private static List<Class<?>> storingClasses() throws Exception {
@@ -79,6 +109,9 @@ class StoredShapesTest {
         boolean shaped = plain.isRecord() || plain.isEnum() || plain.isSealed();
         if (shaped && shapes.putIfAbsent(plain.getName(), "") == null) {
             shapes.put(plain.getName(), name + partsOf(plain).collect(Collectors.joining(", ", "(", ")")));
+            if (!plain.isRecord()) {
+                choices.add(shapes.get(plain.getName()));
+            }
         }
         return name;
     }
@@ -90,8 +123,6 @@ class StoredShapesTest {
         return type.isRecord()
                 ? Stream.of(type.getRecordComponents())
                         .map(part -> describe(part.getGenericType()) + " " + part.getName())
-                : Stream.of(type.getPermittedSubclasses())
-                        .sorted(Comparator.comparing(Class::getName))
-                        .map(this::describe);
+                : RecordCodec.kindsOf(type).stream().map(this::describe);
     }
 }

@@ -1,5 +1,9 @@
 package idem.engine.wire;
 
+import java.util.Comparator;
+import java.util.List;
+import java.util.stream.Stream;
+
 /**
  * Encodes a record, or any record of a sealed interface, as its declared types dictate. No class name is sent, so bytes
  * can only ever build the types that the root declares. A codec is safe to share between threads.
@@ -12,7 +16,7 @@ package idem.engine.wire;
  * List, Set                size, elements in iteration order
  * Map, SortedMap           size, then each key and value (a SortedMap is in natural order)
  * record                   components in order
- * sealed interface         the class's place among all the permitted ones sorted by name, then the record or enum
+ * sealed interface         the class's place in {@link #kindsOf}, then the record or enum
  * </pre>
  *
  * A component, element, key or value of reference type starts with a byte: 0 if it is null, and otherwise 1.
@@ -31,6 +35,14 @@ public final class RecordCodec<T> {
         return new RecordCodec<>(type);
     }
 
+    /** {@return the records and enums of a sealed interface, in order of {@link Since}, and then of name} */
+    public static List<Class<?>> kindsOf(Class<?> sealed) {
+        return leavesOf(sealed)
+                .distinct()
+                .sorted(Comparator.<Class<?>>comparingInt(RecordCodec::since).thenComparing(Class::getName))
+                .toList();
+    }
+
     public byte[] encode(T value) {
         ByteSink out = new ByteSink();
         shape.write(value, out, 0);
@@ -47,5 +59,16 @@ public final class RecordCodec<T> {
         Object value = shape.read(in, 0);
         in.expectEnd();
         return type.cast(value);
+    }
+
+    private static Stream<Class<?>> leavesOf(Class<?> type) {
+        return type.isSealed() && !type.isEnum()
+                ? Stream.of(type.getPermittedSubclasses()).flatMap(RecordCodec::leavesOf)
+                : Stream.of(type);
+    }
+
+    private static int since(Class<?> kind) {
+        Since mark = kind.getAnnotation(Since.class);
+        return mark == null ? 1 : mark.value();
     }
 }

@@ -60,24 +60,8 @@ final class Shapes {
     }
 
     private static Shape alternatives(Class<?> sealed) {
-        // Sorted, because the order of getPermittedSubclasses is not specified.
-        SortedMap<String, Class<?>> byName = new TreeMap<>();
-        collectAlternatives(sealed, byName);
-        List<Shape> shapes = new ArrayList<>();
-        for (Class<?> alternative : byName.values()) {
-            shapes.add(of(alternative));
-        }
-        return new Alternatives(List.copyOf(byName.values()), shapes);
-    }
-
-    private static void collectAlternatives(Class<?> type, Map<String, Class<?>> byName) {
-        if (type.isSealed() && !type.isEnum()) {
-            for (Class<?> permitted : type.getPermittedSubclasses()) {
-                collectAlternatives(permitted, byName);
-            }
-        } else {
-            byName.put(type.getName(), type);
-        }
+        List<Class<?>> kinds = RecordCodec.kindsOf(sealed);
+        return new Alternatives(kinds, kinds.stream().map(Shapes::of).toList());
     }
 
     private record Deferred(Class<?> type) implements Shape {
