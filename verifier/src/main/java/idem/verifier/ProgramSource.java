@@ -73,7 +73,9 @@ public final class ProgramSource {
 
     static ProgramSource of(Originals originals) {
         return new ProgramSource(
-                originals.entryClass(), originals.classFiles()::get, Set.copyOf(originals.libraries())::contains);
+                originals.entryClass(),
+                Map.copyOf(originals.classFiles())::get,
+                Set.copyOf(originals.libraries())::contains);
     }
 
     /** {@return the jar that holds a file, or else the kind of its location} */

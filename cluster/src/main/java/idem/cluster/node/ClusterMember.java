@@ -253,8 +253,8 @@ public final class ClusterMember implements AutoCloseable {
             return blobs == null
                     ? CompletableFuture.failedFuture(new IllegalStateException("the leader has yet to join"))
                     : blobs.get(plan)
-                            .thenCombine(blobs.get(originals), machine::check)
-                            .thenCompose(verdict -> verdict);
+                            .thenCompose(planBytes -> blobs.get(originals)
+                                    .thenCompose(originalBytes -> machine.check(planBytes, originalBytes)));
         }
     }
 }
