@@ -19,9 +19,9 @@ static methods and constructors throw, as they would in plain Java. Each variant
 
 A handler could still turn the error into an answer: a library's `catch (Throwable e) { return 0; }` gave 0 where Java gives 2. Now the guard
 before each handler rethrows it, as it does a machine's failure (`Unavailable`). That covers `finally`, the program's own handlers, the read of
-a failed initializer's state, and the caller who reads the failed future. The initializers of the libraries in `caching.txt` may still catch it. We listed
+a failed initializer's state, and whoever reads a failed task. The initializers of the libraries in `caching.txt` may still catch it. We listed
 the handlers of `Throwable` and `Error` in the jars of those that are tested, and in Kotlin's. Going by their names, those that initializers reach probe for `Unsafe`, Android or a newer JDK.
-As after any exception, an object whose request fails into a future goes on to its next request.
+An object also halts at such an error in a request that has a future. Before, it went on to the next with its work half done, and nobody need read that future.
 
 **Test.** `CaughtTrapsTest`, and `InitializersTest`: seven ways to leave state half done, all of which gave an answer before, and two programs that
 must still run.

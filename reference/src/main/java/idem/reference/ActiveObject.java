@@ -18,6 +18,7 @@ import idem.verifier.program.WiredActivity;
 import idem.verifier.program.WiredReference;
 import idem.verifier.program.WiringFuture;
 import idem.verifier.runtime.Exceptions;
+import idem.verifier.runtime.Unavailable;
 import java.lang.reflect.InvocationTargetException;
 import java.lang.reflect.Method;
 import java.util.ArrayList;
@@ -178,7 +179,7 @@ final class ActiveObject extends WiredActivity {
             reply = Encoder.value(returned);
         } catch (Throwable e) {
             Throwable thrown = e instanceof InvocationTargetException wrapper ? wrapper.getTargetException() : e;
-            if (promise == null) {
+            if (promise == null || Unavailable.is(thrown)) {
                 throw halt(method.getName(), thrown);
             }
             RequestFailedException failed = Exceptions.summary(thrown);

@@ -17,6 +17,7 @@ import idem.verifier.heap.RawFields;
 import idem.verifier.outcome.Failure;
 import idem.verifier.outcome.Thrown;
 import idem.verifier.runtime.Exceptions;
+import idem.verifier.runtime.Unavailable;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -306,14 +307,16 @@ public final class Server {
         } else if (future >= 0) {
             WordList reply =
                     failure == null ? encodeResult(object, method, result) : encodeFailure(object, method, failure);
-            object.history = Fold.words(Fold.of(object.history, REPLY), reply.array(), 0, reply.size());
-            post.outbox(new Channel(object.id, sender, true)).reply(future, reply);
+            if (reply != null) {
+                object.history = Fold.words(Fold.of(object.history, REPLY), reply.array(), 0, reply.size());
+                post.outbox(new Channel(object.id, sender, true)).reply(future, reply);
+            }
         } else if (failure != null) {
             halt(object, requireNonNull(object.protocol).methodName(method), failure);
         }
     }
 
-    private WordList encodeResult(ActiveObject object, int method, @Nullable Object future) {
+    private @Nullable WordList encodeResult(ActiveObject object, int method, @Nullable Object future) {
         try {
             if (future == null) {
                 throw Misuse.nullFuture();
@@ -324,9 +327,14 @@ public final class Server {
         }
     }
 
-    private WordList encodeFailure(ActiveObject object, int method, Throwable thrown) {
-        RequestFailedException failure = describe(thrown);
+    /** Returns null if the object has halted instead. */
+    private @Nullable WordList encodeFailure(ActiveObject object, int method, Throwable thrown) {
         String during = requireNonNull(object.protocol).methodName(method);
+        if (Unavailable.is(thrown)) {
+            halt(object, during, thrown);
+            return null;
+        }
+        RequestFailedException failure = describe(thrown);
         population.thrown = population.thrown.plus(
                 Thrown.byRequest(object.id, object.name, during, requireNonNull(failure.getMessage()), locate(thrown)));
         var words = new WordList();

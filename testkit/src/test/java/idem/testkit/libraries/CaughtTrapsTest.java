@@ -2,6 +2,8 @@ package idem.testkit.libraries;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import idem.testkit.simulation.Simulation;
+import idem.testkit.simulation.Subject;
 import java.io.IOException;
 import java.nio.file.Path;
 import org.junit.jupiter.api.Test;
@@ -49,6 +51,26 @@ class CaughtTrapsTest {
         assertThat(program.onTheReference()).contains("halted", "can't run in Idem");
     }
 
+    /** Nobody reads the future, and the next request would find the sum half made. */
+    @Test
+    void anObjectDoesNotGoOnAfterOne() throws Exception {
+        Compiled program =
+                program("perils", "public static int weight() { return Integer.getInteger(\"w\", 2); }", """
+                interface Sum { idem.api.Future<Integer> add(); idem.api.Future<Integer> total(); }
+                class Adder implements Sum {
+                    int sum;
+                    public idem.api.Future<Integer> add() { sum += perils.Flood.weight(); return total(); }
+                    public idem.api.Future<Integer> total() { return idem.api.Future.of(sum); }
+                }
+                Sum sum = idem.api.Idem.spawn(Sum.class, (Integer n) -> new Adder(), 0);
+                sum.add();
+                return sum.total().get();""");
+
+        assertThat(program.onTheReference()).contains("halted in add", "can't run in Idem");
+        assertThat(Simulation.runWithRoundTrips(new Subject(program::check)).violations())
+                .isEmpty();
+    }
+
     @Test
     void aKnownLibraryMayProbeInItsInitializers() throws Exception {
         program("kotlin", PROBE, "return kotlin.Flood.weight();").assertRunsAsPlainJava();
@@ -72,7 +94,7 @@ class CaughtTrapsTest {
         return new Compiled(
                         folder,
                         "package " + library + "; public class Flood { " + members + " }",
-                        "package model; public class Main extends idem.corpus.Scenario { public Object compute() { "
+                        "package model; public class Main extends idem.corpus.Scenario { public Object compute() { return answer(); } static Object answer() { "
                                 + body + " } }")
                 .withLibrary(library + "/");
     }

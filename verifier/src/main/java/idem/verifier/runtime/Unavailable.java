@@ -18,7 +18,8 @@ public final class Unavailable {
         return what + CANNOT_RUN + why;
     }
 
-    static boolean is(Throwable thrown) {
+    /** {@return whether it is one} It halts its object even in a request that has a future, which it has left half done. */
+    public static boolean is(Throwable thrown) {
         if (thrown instanceof RequestFailedException failed) {
             return failed.type().equals(Error.class.getName()) && isMessage(failed.detail());
         }
