@@ -210,14 +210,6 @@ public final class Strand {
         }
     }
 
-    /** Returns a counted loop's bound. If the counter could wrap before it got past that, the loop must be abortable. */
-    public static int watchBound(int bound, int overshoot) {
-        if (overshoot > 0 ? bound > Integer.MAX_VALUE - overshoot : bound < Integer.MIN_VALUE - overshoot) {
-            current().pollInPlace();
-        }
-        return bound;
-    }
-
     /** Precedes a leaf in a method that the JDK or an initializer may have called. */
     public void doubt() {
         inDoubt = true;

@@ -2,7 +2,7 @@ package programs;
 
 import idem.engine.frames.Probe;
 
-/** Loops that are left without a poll. */
+/** Loops that end before their first poll. */
 class Bounded {
     static long mix(long x) {
         return (x ^ (x >>> 30)) * 0xBF58476D1CE4E5B9L;

@@ -7,7 +7,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import idem.api.Program;
 import idem.api.Publisher;
 import idem.api.Wiring;
-import idem.bugs.OpenBug;
 import idem.engine.host.HostSettings;
 import idem.engine.shard.Tuning;
 import idem.testkit.simulation.Floods.Source;
@@ -16,7 +15,6 @@ import org.junit.jupiter.api.Test;
 /** One long loop of plain arithmetic. Simulated time passes only at polls, so this has each of them take long. */
 class CountedLoopTest {
     @Test
-    @OpenBug(name = "one-counted-loop-is-never-paused", symptom = "between the two results")
     void aResultIsSavedWhileItRuns() {
         var settings = new HostSettings(1, 1 << 30, new Tuning(MS, 1, 1 << 20, false));
         var script = new Script(

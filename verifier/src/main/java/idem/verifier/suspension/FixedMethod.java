@@ -1,6 +1,5 @@
 package idem.verifier.suspension;
 
-import java.util.Set;
 import org.objectweb.asm.Opcodes;
 import org.objectweb.asm.tree.AbstractInsnNode;
 import org.objectweb.asm.tree.InsnList;
@@ -15,10 +14,19 @@ final class FixedMethod {
     private FixedMethod() {}
 
     /** Keeps it open to being aborted and its leaves from suspending, and returns whether that changed it. */
-    static boolean guard(ProgramMethod method, Set<AbstractInsnNode> polls) {
+    static boolean guard(ProgramMethod method, Plan plan) {
         InsnList code = method.code.instructions;
         int size = code.size();
-        polls.forEach(head -> code.insertBefore(head, tell("pollInPlace")));
+        for (AbstractInsnNode at : plan.polls(method)) {
+            InsnList poll = tell("pollInPlace");
+            Loops.Counter counter = plan.counterOf(method, at);
+            if (counter != null) {
+                var skip = new LabelNode();
+                poll.insert(counter.skipUnlessDue(skip));
+                poll.add(skip);
+            }
+            code.insertBefore(at, poll);
+        }
         for (MethodInsnNode call : method.calls) {
             if (Instructions.isLeaf(call)) {
                 code.insertBefore(call, tell("doubt"));

@@ -1,16 +1,18 @@
 package idem.verifier.suspension;
 
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.function.Predicate;
-import org.jspecify.annotations.Nullable;
 import org.objectweb.asm.Opcodes;
 import org.objectweb.asm.Type;
 import org.objectweb.asm.tree.AbstractInsnNode;
 import org.objectweb.asm.tree.IincInsnNode;
 import org.objectweb.asm.tree.InsnList;
+import org.objectweb.asm.tree.InsnNode;
 import org.objectweb.asm.tree.JumpInsnNode;
 import org.objectweb.asm.tree.LabelNode;
 import org.objectweb.asm.tree.LdcInsnNode;
@@ -27,31 +29,35 @@ import org.objectweb.asm.tree.VarInsnNode;
  * head: if (i &gt;= anything) goto out;  ...no other change to i...  i++;  goto head;
  * </pre>
  *
- * That ends within 2^32 turns even if the bound moves, since {@code i} rises and can never wrap. So does its mirror
- * image. With {@code i <= n} or a longer step, it does unless the bound is next to the end of {@code int}'s range. There
- * the bound passes through {@code Strand.watchBound}, a test that the JIT lifts out of the loop.
+ * or its mirror image, with any step. A poll in each of its turns would cost more than the turn, so its {@link Counter}
+ * chooses a few.
  */
 final class Loops {
     private record BackEdge(int from, int to) {}
 
-    /**
-     * The test that ends a counted loop.
-     *
-     * @param overshoot how far past the bound the counter can get, if that might wrap it; otherwise 0
-     */
-    record Exit(JumpInsnNode test, int overshoot) {
-        void watchBound(InsnList code) {
-            code.insertBefore(test, new LdcInsnNode(overshoot));
-            code.insertBefore(
-                    test, new MethodInsnNode(Opcodes.INVOKESTATIC, Instructions.STRAND, "watchBound", "(II)I"));
+    /** A loop's counter. The loop polls once in each stretch of the counter's range, so most loops never do. */
+    record Counter(int slot, int step) {
+        private static final int STRETCH = 1 << 18;
+
+        /** {@return code that jumps unless this turn polls} Loops tend to begin near 0, so that is far from a poll. */
+        InsnList skipUnlessDue(LabelNode skip) {
+            var code = new InsnList();
+            code.add(new VarInsnNode(Opcodes.ILOAD, slot));
+            code.add(new LdcInsnNode(STRETCH / 2));
+            code.add(new InsnNode(Opcodes.IADD));
+            code.add(new LdcInsnNode(STRETCH - 1));
+            code.add(new InsnNode(Opcodes.IAND));
+            code.add(new LdcInsnNode(Math.abs(step)));
+            code.add(new JumpInsnNode(Opcodes.IF_ICMPGE, skip));
+            return code;
         }
     }
 
     /**
      * @param polls the instructions that need a poll in front of them
-     * @param watched the exits whose bounds must be watched
+     * @param counters for those of them that poll only in some turns
      */
-    record Checks(Set<AbstractInsnNode> polls, List<Exit> watched) {}
+    record Checks(Set<AbstractInsnNode> polls, Map<AbstractInsnNode, Counter> counters) {}
 
     private final InsnList code;
     private final List<BackEdge> edges = new ArrayList<>();
@@ -74,13 +80,16 @@ final class Loops {
 
     /** @param brief whether an instruction surely ends soon, without a send or a suspension */
     Checks checks(Predicate<AbstractInsnNode> brief) {
-        var checks = new Checks(new HashSet<>(), new ArrayList<>());
+        var checks = new Checks(new HashSet<>(), new HashMap<>());
         for (BackEdge edge : edges) {
-            Exit exit = isInnermost(edge) ? countedExit(edge, brief) : null;
-            if (exit == null) {
+            if (isInnermost(edge) && isCounted(edge, brief)) {
+                // The JIT knows a counted loop by the test at its head, so this poll is in front of the jump back.
+                AbstractInsnNode back = code.get(edge.from());
+                var step = (IincInsnNode) back.getPrevious();
+                checks.polls().add(back);
+                checks.counters().put(back, new Counter(step.var, step.incr));
+            } else {
                 checks.polls().add(Instructions.executable(code.get(edge.to())));
-            } else if (exit.overshoot() != 0) {
-                checks.watched().add(exit);
             }
         }
         return checks;
@@ -105,7 +114,7 @@ final class Loops {
                 .allMatch(other -> other.equals(loop) || other.from() < loop.to() || other.from() > loop.from());
     }
 
-    private @Nullable Exit countedExit(BackEdge loop, Predicate<AbstractInsnNode> brief) {
+    private boolean isCounted(BackEdge loop, Predicate<AbstractInsnNode> brief) {
         AbstractInsnNode back = code.get(loop.from());
         // A label between the step and the jump would let some path skip the step.
         if (back.getOpcode() != Opcodes.GOTO
@@ -113,40 +122,36 @@ final class Loops {
                 || !(Instructions.executable(code.get(loop.to())) instanceof VarInsnNode counter)
                 || counter.getOpcode() != Opcodes.ILOAD
                 || counter.var != step.var) {
-            return null;
+            return false;
         }
         for (int at = loop.to(); at < loop.from() - 1; at++) {
             if (changes(code.get(at), step.var) || !brief.test(code.get(at))) {
-                return null;
+                return false;
             }
         }
-        return exitOf(counter, step.incr, loop);
+        return hasExit(counter, step.incr, loop);
     }
 
     /** Follows the bound's expression, counting the operands above the counter, to the test that compares the two. */
-    private @Nullable Exit exitOf(VarInsnNode counter, int step, BackEdge loop) {
+    private boolean hasExit(VarInsnNode counter, int step, BackEdge loop) {
         int above = 0;
         AbstractInsnNode next = Instructions.executable(counter.getNext());
         for (; !(next instanceof JumpInsnNode); next = Instructions.executable(next.getNext())) {
             int taken = operandsOf(next);
             if (taken < 0 || taken > above) {
-                return null;
+                return false;
             }
             above += 1 - taken;
         }
         var test = (JumpInsnNode) next;
         if (code.indexOf(test.label) <= loop.from()) {
-            return null;
+            return false;
         }
-        boolean rises = above == 1 && step > 0;
-        boolean falls = above == 1 && step < 0;
         return switch (test.getOpcode()) {
-            case Opcodes.IF_ICMPGE -> rises ? new Exit(test, step - 1) : null;
-            case Opcodes.IF_ICMPGT -> rises ? new Exit(test, step) : null;
-            case Opcodes.IF_ICMPLE -> falls ? new Exit(test, step + 1) : null;
-            case Opcodes.IF_ICMPLT -> falls ? new Exit(test, step) : null;
-            case Opcodes.IFLT, Opcodes.IFLE -> above == 0 && step < 0 ? new Exit(test, 0) : null;
-            default -> null;
+            case Opcodes.IF_ICMPGE, Opcodes.IF_ICMPGT -> above == 1 && step > 0;
+            case Opcodes.IF_ICMPLE, Opcodes.IF_ICMPLT -> above == 1 && step < 0;
+            case Opcodes.IFLT, Opcodes.IFLE -> above == 0 && step < 0;
+            default -> false;
         };
     }
 

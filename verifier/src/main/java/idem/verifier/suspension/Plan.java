@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 import org.objectweb.asm.Handle;
 import org.objectweb.asm.Opcodes;
 import org.objectweb.asm.Type;
@@ -79,8 +80,9 @@ final class Plan {
         return Objects.requireNonNull(checks.get(method)).polls();
     }
 
-    List<Loops.Exit> watchedExits(ProgramMethod method) {
-        return Objects.requireNonNull(checks.get(method)).watched();
+    /** {@return the counter that chooses when a poll happens, or null if it always does} */
+    Loops.@Nullable Counter counterOf(ProgramMethod method, AbstractInsnNode poll) {
+        return Objects.requireNonNull(checks.get(method)).counters().get(poll);
     }
 
     boolean isSuspendable(ProgramMethod method) {

@@ -1,6 +1,7 @@
 package idem.verifier.suspension;
 
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A place where a frame can be saved, and what it holds there.
@@ -10,8 +11,16 @@ import java.util.List;
  * @param line in the source file, or -1 if the class has no line numbers
  * @param stack bottom first
  * @param locals only the live ones
+ * @param counter for a poll that happens only in some turns of its loop
  */
-record Site(int number, Kind kind, int instruction, int line, List<Value> stack, List<Value> locals) {
+record Site(
+        int number,
+        Kind kind,
+        int instruction,
+        int line,
+        List<Value> stack,
+        List<Value> locals,
+        Loops.@Nullable Counter counter) {
     enum Kind {
         /** Stops in front of the instruction, and resumes there without polling again. */
         POLL,

@@ -49,6 +49,9 @@ final class SiteWriter {
         var before = new InsnList();
         method.instructions.add(save);
         if (site.kind() == Site.Kind.POLL) {
+            if (site.counter() != null) {
+                before.add(site.counter().skipUnlessDue(resume));
+            }
             before.add(test(doubtful ? "pollInDoubt" : "poll", save));
         } else {
             method.instructions.insert(at, test("suspending", save));
@@ -65,7 +68,8 @@ final class SiteWriter {
         method.instructions.insertBefore(at, before);
         method.instructions.add(frame.save());
         method.instructions.add(Boxing.returnDummy(Type.getReturnType(method.desc)));
-        return resume;
+        // A loop that is entered anywhere but at its head runs at half the speed.
+        return site.counter() != null ? ((JumpInsnNode) at).label : resume;
     }
 
     /**

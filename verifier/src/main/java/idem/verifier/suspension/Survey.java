@@ -6,6 +6,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 import org.objectweb.asm.Label;
 import org.objectweb.asm.Opcodes;
 import org.objectweb.asm.Type;
@@ -36,7 +37,7 @@ final class Survey {
             }
             boolean reachable = frame.stack != null;
             if (reachable && plan.polls(method).contains(instruction)) {
-                addSite(Site.Kind.POLL, at, 0);
+                addSite(Site.Kind.POLL, at, 0, plan.counterOf(method, instruction));
             }
             if (reachable && instruction instanceof MethodInsnNode call) {
                 addCall(call, at, plan);
@@ -71,17 +72,17 @@ final class Survey {
         if (call.name.equals("<init>")) {
             addConstruction(at, frame.stack.size() - operandSlots);
         } else if (Instructions.isLeaf(call)) {
-            addSite(Site.Kind.LEAF, at, 0);
+            addSite(Site.Kind.LEAF, at, 0, null);
         } else if (plan.maySuspend(call)) {
-            addSite(Site.Kind.CALL, at, operandSlots);
+            addSite(Site.Kind.CALL, at, operandSlots, null);
         }
     }
 
-    private void addSite(Site.Kind kind, int at, int consumedSlots) {
+    private void addSite(Site.Kind kind, int at, int consumedSlots, Loops.@Nullable Counter counter) {
         List<Value> stack = Value.of(frame.stack.subList(0, frame.stack.size() - consumedSlots));
         List<Value> locals = Value.of(frame.locals);
         locals.removeIf(local -> !liveness.isLiveBefore(at, local.slot()));
-        sites.add(new Site(sites.size(), kind, at, line, stack, locals));
+        sites.add(new Site(sites.size(), kind, at, line, stack, locals, counter));
         for (List<Value> values : List.of(stack, locals)) {
             for (Value value : values) {
                 if (value.verified() instanceof Label unconstructed) {

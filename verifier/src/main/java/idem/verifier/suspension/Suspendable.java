@@ -100,10 +100,6 @@ public final class Suspendable {
     }
 
     private void rewrite(ProgramMethod method) {
-        for (Loops.Exit exit : plan.watchedExits(method)) {
-            change(method);
-            exit.watchBound(method.code.instructions);
-        }
         if (plan.isSuspendable(method)) {
             change(method);
             for (MethodNode copy : new SuspendableMethod(method, plan, hierarchy).rewrite()) {
@@ -111,7 +107,7 @@ public final class Suspendable {
             }
             return;
         }
-        if (FixedMethod.guard(method, plan.polls(method))) {
+        if (FixedMethod.guard(method, plan)) {
             change(method);
         }
         if (oversized.contains(method.key())) {
