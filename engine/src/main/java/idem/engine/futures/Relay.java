@@ -301,11 +301,13 @@ public final class Relay {
     }
 
     private void hand(Parcel parcel, BitSet shards) {
-        surroundings.deliver(parcel.isLarge() ? large.keep(parcel, shards, isAtHome(parcel)) : parcel, shards);
+        surroundings.deliver(parcel.isLarge() ? large.keep(parcel, shards, isAtHome(parcel, shards)) : parcel, shards);
     }
 
-    private boolean isAtHome(Parcel parcel) {
-        return surroundings.nodeOf(surroundings.homeShard(parcel.names().getFirst())) == self;
+    /** A host with no shard that wants it may not have its program or a view yet, and so can't tell. */
+    private boolean isAtHome(Parcel parcel, BitSet wanting) {
+        return !wanting.isEmpty()
+                && surroundings.nodeOf(surroundings.homeShard(parcel.names().getFirst())) == self;
     }
 
     private void remember(Parcel parcel) {

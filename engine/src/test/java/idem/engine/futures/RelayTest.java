@@ -35,6 +35,8 @@ class RelayTest {
     /** If it is positive, the nodes form a grid with rows of this length, and packets go along a row first. */
     private int rowLength;
 
+    private boolean ownersAreKnown = true;
+
     private record Packet(int from, int to, byte[] bytes) {}
 
     private record Delivery(int shard, List<FutureName> names, int firstWord) {}
@@ -57,6 +59,17 @@ class RelayTest {
             assertThat(packet.from()).isLessThan(rowLength);
             assertThat(new Node(packet.from()).firstHop(packet.to())).isEqualTo(packet.to());
         });
+    }
+
+    @Test
+    void aHostThatKnowsNoOwnersYetTakesALargeValueThatNobodyWants() {
+        var large = new Parcel(List.of(NAME), Parcel.FOR_EVER, new int[] {42}, new int[] {1}, Arrival.NO_CHAIN);
+        relays.get(HOME).spread(large, List.of(MIDDLE));
+        ownersAreKnown = false;
+
+        carry(_ -> false);
+
+        assertThat(deliveries).isEmpty();
     }
 
     @Test
@@ -208,6 +221,7 @@ class RelayTest {
 
         @Override
         public int nodeOf(int shard) {
+            assertThat(ownersAreKnown).isTrue();
             return shard;
         }
 
