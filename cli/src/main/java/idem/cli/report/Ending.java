@@ -26,8 +26,12 @@ public record Ending(Outcome outcome) {
                                 outcome.failures().stream()
                                         .map(Failure::describe)
                                         .toList(),
+                                outcome.halted(),
                                 "halted"),
-                        firstFew(outcome.waits().stream().map(Wait::describe).toList(), "were left waiting"))
+                        firstFew(
+                                outcome.waits().stream().map(Wait::describe).toList(),
+                                outcome.leftWaiting(),
+                                "were left waiting"))
                 .toList();
     }
 
@@ -39,8 +43,8 @@ public record Ending(Outcome outcome) {
                 .put("troubles", troubles());
     }
 
-    private static Stream<String> firstFew(List<String> lines, String fate) {
-        int more = lines.size() - MOST_OF_A_KIND;
+    private static Stream<String> firstFew(List<String> lines, long count, String fate) {
+        long more = count - MOST_OF_A_KIND;
         return Stream.concat(
                 lines.stream().limit(MOST_OF_A_KIND),
                 more > 0 ? Stream.of(Units.count(more) + " more " + fate) : Stream.empty());

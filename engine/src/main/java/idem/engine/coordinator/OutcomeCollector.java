@@ -5,18 +5,17 @@ import idem.engine.protocol.Direction;
 import idem.engine.protocol.Report;
 import idem.engine.run.ShardRecord;
 import idem.verifier.outcome.Children;
-import idem.verifier.outcome.Failure;
 import idem.verifier.outcome.History;
 import idem.verifier.outcome.Outcome;
-import idem.verifier.outcome.Thrown;
-import idem.verifier.outcome.Wait;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.ToLongFunction;
+import java.util.stream.Stream;
 
 /** Gathers the shards' parts of the outcome. Every copy of a shard ends the same, so any copy's part will do. */
 final class OutcomeCollector {
@@ -24,21 +23,43 @@ final class OutcomeCollector {
     private static final int HOSTS_ASKED_AT_ONCE = 48;
 
     private static final long ASK_AGAIN_NS = 500_000_000;
+    private static final long LONGEST_GAP_NS = 10_000_000_000L;
 
-    private final Map<Integer, Report.Ended> parts = new HashMap<>();
+    private final BitSet parts = new BitSet();
+    private final Map<Integer, History> histories = new TreeMap<>();
+    /** All else, which is cut short as each part is added, and so stays small. */
+    private Outcome rest = new Outcome(List.of(), Children.NONE, Map.of(), List.of(), List.of());
+
     private final Map<Integer, Long> askedNs = new HashMap<>();
 
     private long firstAskedNs;
 
-    void hear(Report.Ended part) {
-        parts.put(part.shard(), part);
+    void hear(Report.Ended ended) {
+        if (parts.get(ended.shard())) {
+            return;
+        }
+        Outcome part = ended.part();
+        for (int i = 0; i < ended.ids().length; i++) {
+            histories.put(ended.ids()[i], part.histories().get(i));
+        }
+        Map<String, Long> requests = new HashMap<>(rest.requestsByMethod());
+        part.requestsByMethod().forEach((method, count) -> requests.merge(method, count, Long::sum));
+        rest = new Outcome(
+                List.of(),
+                rest.children().plus(part.children()),
+                requests,
+                Stream.concat(rest.failures().stream(), part.failures().stream())
+                        .toList(),
+                Stream.concat(rest.waits().stream(), part.waits().stream()).toList(),
+                rest.thrown().plus(part.thrown()));
+        parts.set(ended.shard());
     }
 
     /** Asks for the parts that are lacking, first from the hosts that have waited longest for their turn. */
     void ask(List<ShardRecord> shards, Network network, long nowNs) {
         Map<Integer, List<Integer>> lackingByNode = new TreeMap<>();
         for (int shard = 0; shard < shards.size(); shard++) {
-            if (!parts.containsKey(shard)) {
+            if (!parts.get(shard)) {
                 lackingByNode
                         .computeIfAbsent(shards.get(shard).owner().node(), _ -> new ArrayList<>())
                         .add(shard);
@@ -46,7 +67,7 @@ final class OutcomeCollector {
         }
         firstAskedNs = askedNs.isEmpty() ? nowNs : firstAskedNs;
         // A part may be slow only because it is large, and each question brings another copy.
-        long gapNs = Math.max(ASK_AGAIN_NS, (nowNs - firstAskedNs) / 4);
+        long gapNs = Math.clamp((nowNs - firstAskedNs) / 4, ASK_AGAIN_NS, LONGEST_GAP_NS);
         ToLongFunction<Integer> waitedNs = node -> nowNs - askedNs.getOrDefault(node, nowNs - Long.MAX_VALUE);
         List<Integer> due = lackingByNode.keySet().stream()
                 .filter(node -> waitedNs.applyAsLong(node) >= gapNs)
@@ -60,27 +81,16 @@ final class OutcomeCollector {
     }
 
     int parts() {
-        return parts.size();
+        return parts.cardinality();
     }
 
     Outcome outcome() {
-        Map<Integer, History> histories = new TreeMap<>();
-        Children children = Children.NONE;
-        Map<String, Long> requests = new HashMap<>();
-        List<Failure> failures = new ArrayList<>();
-        List<Wait> waits = new ArrayList<>();
-        Thrown thrown = Thrown.NONE;
-        for (Report.Ended ended : parts.values()) {
-            Outcome part = ended.part();
-            for (int i = 0; i < ended.ids().length; i++) {
-                histories.put(ended.ids()[i], part.histories().get(i));
-            }
-            children = children.plus(part.children());
-            part.requestsByMethod().forEach((method, count) -> requests.merge(method, count, Long::sum));
-            failures.addAll(part.failures());
-            waits.addAll(part.waits());
-            thrown = thrown.plus(part.thrown());
-        }
-        return new Outcome(List.copyOf(histories.values()), children, requests, failures, waits, thrown);
+        return new Outcome(
+                List.copyOf(histories.values()),
+                rest.children(),
+                rest.requestsByMethod(),
+                rest.failures(),
+                rest.waits(),
+                rest.thrown());
     }
 }

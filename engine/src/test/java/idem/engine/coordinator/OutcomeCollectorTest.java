@@ -9,11 +9,14 @@ import idem.engine.run.Owner;
 import idem.engine.run.ShardRecord;
 import idem.engine.wire.PacketKind;
 import idem.verifier.outcome.Children;
+import idem.verifier.outcome.Failure;
 import idem.verifier.outcome.Outcome;
+import idem.verifier.outcome.Wait;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
 class OutcomeCollectorTest {
@@ -45,6 +48,42 @@ class OutcomeCollectorTest {
         }
         assertThat(outcomes.parts()).isEqualTo(1100);
         assertThat(ask(11_000)).isNotEmpty().allMatch(shard -> shard < 100);
+    }
+
+    @Test
+    void aHostThatWasAwayForAnHourIsSoonAskedAgain() {
+        for (long nowMs = 0; nowMs <= 3_600_000; nowMs += 1_000) {
+            ask(nowMs).stream().filter(shard -> shard > 0).forEach(this::answer);
+        }
+        assertThat(LongStream.rangeClosed(3_601, 3_610).mapToObj(second -> ask(1_000 * second)))
+                .contains(List.of(0));
+    }
+
+    @Test
+    void millionsOfHaltsAndWaitsMakeAShortReport() {
+        for (int shard :
+                IntStream.concat(IntStream.range(0, 100), IntStream.of(7)).toArray()) {
+            List<Long> ids =
+                    LongStream.range(0, 20_000).mapToObj(k -> 100 * k + shard).toList();
+            var part = new Outcome(
+                    List.of(),
+                    Children.NONE,
+                    Map.of(),
+                    ids.stream()
+                            .map(id -> new Failure(id, "child", "check", "Bad", ""))
+                            .toList(),
+                    ids.stream().map(id -> new Wait(id, "child", "nobody", "")).toList());
+            outcomes.hear(new Report.Ended(shard, new int[0], part));
+        }
+
+        Outcome whole = outcomes.outcome();
+        assertThat(whole.report().size()).isEqualTo(20_002);
+        assertThat(whole.report()).contains("1,990,000 more halted", "1,990,000 more were left waiting");
+        assertThat(whole.failures().stream()
+                        .limit(10_000)
+                        .mapToLong(Failure::id)
+                        .toArray())
+                .isEqualTo(LongStream.range(0, 10_000).toArray());
     }
 
     private void answer(int shard) {

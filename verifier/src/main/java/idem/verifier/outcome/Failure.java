@@ -2,17 +2,32 @@ package idem.verifier.outcome;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import java.util.Locale;
+
 /**
  * An object that halted.
  *
+ * @param id if negative, it stands for so many objects that are not listed
  * @param during the name of the one-way request's method, or {@code nextSender}, or {@code constructor} for a child
  * @param exception its class name, then a colon and its message if it has one
  * @param location the innermost line of program code, as {@code Book.java:12}, or empty if unknown
  */
 public record Failure(long id, String object, String during, String exception, String location) {
+    private static final int MOST_CHARS = 10_000;
+
     /** A report travels as UTF-8, which can't spell half of a surrogate pair, so no executor's has one. */
     public Failure {
         exception = new String(exception.getBytes(UTF_8), UTF_8);
+    }
+
+    static Failure ofRest(long count) {
+        return new Failure(-count, "", "", "", "");
+    }
+
+    Failure shortened() {
+        return exception.length() <= MOST_CHARS
+                ? this
+                : new Failure(id, object, during, exception.substring(0, MOST_CHARS) + "...", location);
     }
 
     Failure withoutMessage() {
@@ -22,6 +37,9 @@ public record Failure(long id, String object, String during, String exception, S
 
     /** Says what happened, in one line. */
     public String describe() {
+        if (id < 0) {
+            return String.format(Locale.ROOT, "%,d more halted", -id);
+        }
         return object + " halted in " + during + (location.isEmpty() ? "" : " at " + location) + ": " + exception;
     }
 }

@@ -8,13 +8,17 @@ import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.LongFunction;
+import java.util.function.ToLongFunction;
 import java.util.stream.Stream;
 
 /**
  * The end of a run in which nothing can move any more. It is the same for every run of a program on an input.
  *
  * @param histories of the wired objects, in wiring order
- * @param failures in the order of their ids. Only the first thousand keep their messages, since one leader holds them all.
+ * @param failures in the order of their ids. One leader must hold them, so only the first thousand keep their messages, and
+ *     after ten thousand a last one stands for the rest.
+ * @param waits in the same order, and cut short in the same way
  * @param requestsByMethod how many requests were served, by {@code Interface.method}; none is zero
  */
 public record Outcome(
@@ -25,6 +29,7 @@ public record Outcome(
         List<Wait> waits,
         Thrown thrown) {
     private static final int MOST_MESSAGES = 1_000;
+    private static final int MOST_LISTED = 10_000;
 
     /** Makes an outcome in which nothing is known to have thrown into a future. */
     public Outcome(
@@ -38,17 +43,24 @@ public record Outcome(
 
     public Outcome {
         requestsByMethod = new TreeMap<>(requestsByMethod);
-        List<Failure> sorted =
-                failures.stream().sorted(Comparator.comparingLong(Failure::id)).toList();
+        List<Failure> sorted = firstOf(failures, Failure::id, Failure::ofRest);
         failures = Stream.concat(
-                        sorted.stream().limit(MOST_MESSAGES),
+                        sorted.stream().limit(MOST_MESSAGES).map(Failure::shortened),
                         sorted.stream().skip(MOST_MESSAGES).map(Failure::withoutMessage))
                 .toList();
-        waits = waits.stream().sorted(Comparator.comparingLong(Wait::id)).toList();
+        waits = firstOf(waits, Wait::id, Wait::ofRest);
     }
 
     public boolean succeeded() {
         return failures.isEmpty() && waits.isEmpty();
+    }
+
+    public long halted() {
+        return count(failures, Failure::id);
+    }
+
+    public long leftWaiting() {
+        return count(waits, Wait::id);
     }
 
     public long objects() {
@@ -76,5 +88,22 @@ public record Outcome(
         } catch (NoSuchAlgorithmException e) {
             throw new AssertionError("every JDK has SHA-256", e);
         }
+    }
+
+    /** It gives the same whether or not parts of {@code all} have been through it. */
+    private static <T> List<T> firstOf(List<T> all, ToLongFunction<T> id, LongFunction<T> ofRest) {
+        List<T> listed = all.stream()
+                .filter(one -> id.applyAsLong(one) >= 0)
+                .sorted(Comparator.comparingLong(id))
+                .limit(MOST_LISTED)
+                .toList();
+        long rest = count(all, id) - listed.size();
+        return rest == 0
+                ? listed
+                : Stream.concat(listed.stream(), Stream.of(ofRest.apply(rest))).toList();
+    }
+
+    private static <T> long count(List<T> all, ToLongFunction<T> id) {
+        return all.stream().mapToLong(one -> Math.max(1, -id.applyAsLong(one))).sum();
     }
 }

@@ -1,8 +1,11 @@
 package idem.verifier.outcome;
 
+import java.util.Locale;
+
 /**
  * An object that had work left when nothing could move: it was in the middle of a method, or had requests queued.
  *
+ * @param id if negative, it stands for so many objects that are not listed
  * @param location the innermost line of program code, as {@code Book.java:12}, or empty between requests
  */
 public record Wait(long id, String object, String awaited, String location) {
@@ -21,8 +24,15 @@ public record Wait(long id, String object, String awaited, String location) {
         return "nobody, with requests unserved";
     }
 
+    static Wait ofRest(long count) {
+        return new Wait(-count, "", "", "");
+    }
+
     /** Says who waits for what, in one line. */
     public String describe() {
+        if (id < 0) {
+            return String.format(Locale.ROOT, "%,d more were left waiting", -id);
+        }
         return object + " waits" + (location.isEmpty() ? "" : " at " + location) + " for " + awaited;
     }
 }
