@@ -10,11 +10,24 @@
 until the home's committed checkpoint must have it. When the home starts again it is sent those hashes, and fails the run as it computes another value
 (`Sightings`). Names are [caught before they are saved](bug-replay-saves-a-renamed-result.md).
 
-What the net still lets through, where a machine or the check has already gone wrong:
+A shard kept only its latest 16,384 hashes, and a home waited only 32 commits for its replay to reach one. Now none is dropped: past that many they count as
+backlog, so commits come sooner. And a home keeps a hash for as long as the future's caller has yet to make it, or it has no value. Only a child that is still
+unborn after 32 commits escapes that, since it can't be told from one that has gone.
 
-- A channel is compared only once the replay has caught up on it, so results may be saved before the run fails.
-- A shard keeps its latest 16,384 hashes, and a home waits 32 commits for its replay to reach one.
+A receiver compares a channel only once the replay has caught up on it, and one that sends less never does. Its results were saved until the run's end. Now
+each receiver tells a shard that has started again how far its channels had got, with their hashes. The shard compares those as it gets there, and
+reports no result until it has passed them all (`CatchUp`). Results that wait so keep the run from neither stalling nor ending, so one that never catches up fails at the audit of the end.
 
-**Test.** `DivergenceTest`, and two cases of `FutureTableTest`.
+**Still open,** as `replay-misleads-other-shards`, where a machine or the check has already gone wrong:
 
-**Cost.** Every value that comes from another shard is hashed, and takes 24 bytes in the next checkpoint; not measured. After a move or a recovery, each shard that has read a restored shard's futures sends it one more batch, with a new kind of note.
+- What the replay sends to other shards is not held back, so their results may be saved. Holding it at the source would deadlock two shards that replay
+  together and need each other's words. Holding every result of the run would make each wait for every host after every move. Both are reasoning: neither was built.
+- The shard does not wait to hear from all receivers, since it can't know who they are, and a child's channels are not told of, since their senders may have forgotten them.
+
+No fix can make a faulty machine's results right: what it computes the first time is saved uncompared.
+
+**Test.** `DivergenceTest`, of which one case is expected to fail, `CatchUpTest`, and three cases of `FutureTableTest`.
+
+**Cost.** Every value that comes from another shard is hashed, and takes 24 bytes in the next checkpoint. After a move or a recovery, each shard looks through its inboxes, and
+sends a restored shard one more batch, with two new kinds of note: 36 bytes for each channel, and a hash for each recent future. A restored shard's results wait until
+its replay has caught up. None of this was measured.

@@ -83,6 +83,7 @@ public final class Arrivals {
                 case Dispatch.FORGET -> post.forgetInbox(Channel.read(in));
                 case Dispatch.PIN -> pin(fromShard, in);
                 case Dispatch.SIGHTING -> post.futures().hear(Sightings.Sighting.read(in));
+                case Dispatch.MARK -> post.hear(CatchUp.Mark.read(in));
                 default -> throw new MalformedException("a batch holds an unknown note");
             }
         }

@@ -50,7 +50,7 @@ final class BatchWriter {
         out.putUnsigned(outbox.position);
         out.putUnsigned(outbox.positions());
         out.putLong(outbox.hash);
-        outbox.hash += StreamHash.of(outbox.array(), outbox.positions(), outbox.position);
+        outbox.hashLeaving();
         out.putLong(outbox.hash);
         out.putUnsigned(outbox.mentions());
         for (int i = 0; i < outbox.mentions(); i++) {

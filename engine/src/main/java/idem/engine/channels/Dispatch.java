@@ -22,6 +22,7 @@ import org.jspecify.annotations.Nullable;
  * FORGET   channel
  * PIN      as Pin writes it
  * SIGHTING name, hash
+ * MARK     channel, position, hash
  * </pre>
  *
  * {@link Arrivals} applies them. Applying any item twice is harmless.
@@ -31,6 +32,7 @@ public final class Dispatch {
     static final int FORGET = 2;
     static final int PIN = 3;
     static final int SIGHTING = 4;
+    static final int MARK = 5;
 
     private static final int BATCH_BYTES = 128 << 10;
 
@@ -187,6 +189,10 @@ public final class Dispatch {
         WordBuffer note = bundle.note(CREDIT);
         channel.write(note);
         note.putLong(limit);
+    }
+
+    void mark(int senderShard, CatchUp.Mark mark) {
+        mark.write(to(senderShard).note(MARK));
     }
 
     void forget(int receiverShard, Channel channel) {

@@ -256,6 +256,12 @@ public final class Outbox extends Outlet {
         }
     }
 
+    /** Adds to the hash the words that are about to leave the shard, which must be whole entries. */
+    void hashLeaving() {
+        post.catchUp().pass(this);
+        hash += StreamHash.of(words, positions(), position);
+    }
+
     /** Gives up the array, whose words have now left. */
     int[] detach() {
         closeRun();

@@ -7,6 +7,7 @@ import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.IntPredicate;
 import java.util.function.LongSupplier;
 import java.util.function.LongToIntFunction;
 import org.jspecify.annotations.Nullable;
@@ -31,6 +32,7 @@ public final class Post {
     final Map<Channel, Outbox> outboxes = new HashMap<>();
     final Inboxes inboxes = new Inboxes();
     final HeldBatches heldBatches;
+    private final CatchUp catchUp = new CatchUp();
     private final List<Outbox> writtenLocally = new ArrayList<>();
     private Buffers buffers = Buffers.ofThisThread();
     private long slackWords;
@@ -146,6 +148,31 @@ public final class Post {
             sum -= inbox.channel.digest(inbox.received, inbox.hash);
         }
         return sum;
+    }
+
+    public CatchUp catchUp() {
+        return catchUp;
+    }
+
+    /** Tells the shards that have started again what has come from them. A child's channels may have been forgotten there. */
+    public void tellOfArrivals(IntPredicate hasRestarted) {
+        for (Inbox inbox : inboxes.list()) {
+            Channel channel = inbox.channel;
+            if (inbox.received > 0
+                    && !ObjectIds.isChild(channel.sender())
+                    && !ObjectIds.isChild(channel.receiver())
+                    && !channel.isSorted()) {
+                int senderShard = shardOf.applyAsInt(channel.sender());
+                if (senderShard != shard && hasRestarted.test(senderShard)) {
+                    dispatch.mark(senderShard, new CatchUp.Mark(channel, inbox.received, inbox.hash));
+                }
+            }
+        }
+    }
+
+    void hear(CatchUp.Mark mark) {
+        Outbox outbox = outboxes.get(mark.channel());
+        catchUp.hear(mark, outbox == null ? 0 : outbox.position, outbox == null ? 0 : outbox.hash);
     }
 
     /** Returns the inbox for words that have come, and makes the receiver if it is a new child. */

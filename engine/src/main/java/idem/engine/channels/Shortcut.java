@@ -34,7 +34,7 @@ final class Shortcut {
         }
         outbox.closeRun();
         words.append(outbox.array(), 0, outbox.size());
-        outbox.hash += StreamHash.of(outbox.array(), outbox.positions(), outbox.position);
+        outbox.hashLeaving();
         inbox.hash = outbox.hash;
         inbox.takeFrom(outbox);
         return true;

@@ -13,6 +13,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.LongPredicate;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -169,6 +170,14 @@ public final class FutureTable {
     public void hear(Sightings.Sighting sighting) {
         sightings.hear(sighting);
         sightings.compare(settled(sighting.name()));
+    }
+
+    /** Hears of a commit. What others have seen is kept for as long as a replay may yet give that future a value. */
+    public void commitSightings(Predicate<FutureName> isYetToBeMade) {
+        sightings.commit(name -> {
+            Cell cell = cells.get(name);
+            return cell == null ? isYetToBeMade.test(name) : cell.end().words == null;
+        });
     }
 
     public boolean isWanted(FutureName name) {

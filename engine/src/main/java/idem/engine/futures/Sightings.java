@@ -14,6 +14,7 @@ import java.util.Map;
 import java.util.function.BiConsumer;
 import java.util.function.Function;
 import java.util.function.LongToIntFunction;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -25,10 +26,12 @@ import org.jspecify.annotations.Nullable;
  * as it gets those. So a run without faults or moves pays only for the hashing, and for 24 bytes a value in a checkpoint.
  */
 public final class Sightings {
-    /** Past this, a shard forgets the oldest, which are the least likely to be replayed. */
-    private static final int MOST_KEPT = 1 << 14;
+    /** Past this many, they count as backlog, so that commits come often enough to bound them. */
+    private static final int FEW = 1 << 14;
 
-    /** A replay lasts an epoch or two. What has found no future after so many commits is of one that is forgotten. */
+    private static final int BYTES_EACH = 64;
+
+    /** What is of no future that is known to be coming, after so many commits, is of one that is forgotten. */
     private static final int COMMITS_AWAITED = 32;
 
     /** What this shard has seen, oldest first. The four counts below are of all that it ever has. */
@@ -82,17 +85,21 @@ public final class Sightings {
     }
 
     /** A home's checkpoint has any value that was seen here before this shard's checkpoint of an earlier commit. */
-    public void commit() {
+    void commit(Predicate<FutureName> isComing) {
         dropUpTo(atCommitted);
         atCommitted = atLatest;
-        heard.replaceAll((_, awaited) -> new Awaited(awaited.hash, awaited.commitsLeft - 1));
+        heard.replaceAll(
+                (name, awaited) -> isComing.test(name) ? awaited : new Awaited(awaited.hash, awaited.commitsLeft - 1));
         heard.values().removeIf(awaited -> awaited.commitsLeft == 0);
+    }
+
+    public long backlogBytes() {
+        return (long) BYTES_EACH * Math.max(0, own.size() - FEW);
     }
 
     /** Notes the value of another shard's future. */
     void see(FutureName name, int[] words) {
         own.addLast(new Sighting(name, hash(words)));
-        dropUpTo(dropped + own.size() - MOST_KEPT);
     }
 
     /** Takes what another shard has seen of one of this shard's futures. Then {@link #compare} it, if it is settled. */

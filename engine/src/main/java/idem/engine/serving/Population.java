@@ -92,6 +92,12 @@ public final class Population implements Post.Nursery {
         return objects.containsKey(id);
     }
 
+    /** Says whether an object here has still to make a future, as one that replays may. */
+    public boolean isYetToMake(FutureName future) {
+        ActiveObject caller = objects.get(future.caller());
+        return caller != null && caller.futures <= future.number();
+    }
+
     /** Counts the objects that are waiting for a turn. */
     public int awake() {
         return turns.size();

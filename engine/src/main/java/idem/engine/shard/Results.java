@@ -1,5 +1,6 @@
 package idem.engine.shard;
 
+import idem.engine.channels.CatchUp;
 import idem.engine.ports.BlobRef;
 import idem.engine.protocol.Ordinal;
 import idem.engine.protocol.Publications;
@@ -24,7 +25,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The results that a shard has published and that are not yet saved. They are stored side by side, and then recorded in
- * order. Saving need not wait for a checkpoint: a replay publishes the same bytes, which is checked.
+ * order. Saving need not wait for a checkpoint: a replay publishes the same bytes, which is checked. It
+ * does wait for a replay to {@link CatchUp}.
  */
 final class Results {
     private static final int MOST_IN_FLIGHT = 64;
@@ -36,6 +38,7 @@ final class Results {
     private final Surroundings world;
     private final Driver driver;
     private final Tracer tracer;
+    private final CatchUp catchUp;
     private final Deque<Result> unsaved = new ArrayDeque<>();
     private Publications published = Publications.NONE;
     private long bytes;
@@ -62,7 +65,8 @@ final class Results {
         }
     }
 
-    Results(int shard, int incarnation, Surroundings world, Driver driver, Tracer tracer) {
+    Results(int shard, int incarnation, Surroundings world, Driver driver, Tracer tracer, CatchUp catchUp) {
+        this.catchUp = catchUp;
         this.shard = shard;
         this.incarnation = incarnation;
         this.world = world;
@@ -83,8 +87,14 @@ final class Results {
         return unsaved.size();
     }
 
+    /** Leaves out those that wait for the replay, since the run must be able to stall or end while they do. */
+    int beingSaved() {
+        return catchUp.isDone() ? unsaved.size() : 0;
+    }
+
+    /** Objects that were paused for the sake of those would never catch up. */
     long backlogBytes() {
-        return bytes;
+        return catchUp.isDone() ? bytes : 0;
     }
 
     void saved(String last) {
@@ -126,7 +136,7 @@ final class Results {
             }
         }
         long nowNs = world.nanoClock().getAsLong();
-        if (!stored.isEmpty() && (!reported || nowNs - reportedNs >= RETRY_NS)) {
+        if (!stored.isEmpty() && catchUp.isDone() && (!reported || nowNs - reportedNs >= RETRY_NS)) {
             reported = true;
             reportedNs = nowNs;
             long nowUs = world.trace().clock().toUs(nowNs);

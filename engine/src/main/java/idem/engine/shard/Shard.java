@@ -143,7 +143,7 @@ public final class Shard {
         population = new Population(program, post, futures, tracer);
         post.tell(population);
         int incarnation = outlook.owners().get(index).incarnation();
-        results = new Results(index, incarnation, world, driver, tracer);
+        results = new Results(index, incarnation, world, driver, tracer, post.catchUp());
         tasks = new TaskQueue(futures, population::taskThrew);
         taskRunner = world.newTaskRunner(tasks, this::isSliceOver);
         services = new Services(population, tasks, results::add);
@@ -233,7 +233,7 @@ public final class Shard {
             if (checkpoints.close(next.committed())) {
                 links.commit();
                 subscriptions.commit(next.committed(), futures);
-                futures.sightings().commit();
+                futures.commitSightings(population::isYetToMake);
                 sweeper.commit();
                 population.commit();
                 meter.commit();
@@ -242,7 +242,10 @@ public final class Shard {
             links.follow(outlook.owners());
             post.allowSlack(next.slackWords());
             if (!outlook.owners().equals(owners)) {
-                tellOfSightings(home -> !outlook.owners().get(home).equals(owners.get(home)));
+                IntPredicate hasRestarted =
+                        shard -> !outlook.owners().get(shard).equals(owners.get(shard));
+                tellOfSightings(hasRestarted);
+                post.tellOfArrivals(hasRestarted);
                 owners = outlook.owners();
             }
         }
@@ -428,7 +431,7 @@ public final class Shard {
     }
 
     public boolean isIdle() {
-        return !isRunnable() && results.unsaved() == 0;
+        return !isRunnable() && results.beingSaved() == 0;
     }
 
     /** Returns a count that grows whenever anything happens. */
@@ -443,7 +446,11 @@ public final class Shard {
 
     /** Estimates the memory that only a commit, or the saving of results, can free. */
     public long backlogBytes() {
-        return links.logBytes() + subscriptions.backlogBytes() + population.backlogBytes() + results.backlogBytes();
+        return links.logBytes()
+                + subscriptions.backlogBytes()
+                + futures.sightings().backlogBytes()
+                + population.backlogBytes()
+                + results.backlogBytes();
     }
 
     /** Estimates how long a replay from the latest checkpoint that another node has would take. */
@@ -566,7 +573,7 @@ public final class Shard {
 
         var census = new Census(
                 activity(),
-                population.awake() + tasks.size() + results.unsaved(),
+                population.awake() + tasks.size() + results.beingSaved(),
                 population.held(),
                 post.imbalance(),
                 results.published());

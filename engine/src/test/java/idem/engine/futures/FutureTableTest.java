@@ -87,6 +87,24 @@ class FutureTableTest {
     }
 
     @Test
+    void aValueIsComparedHoweverManyFollowedItAndHoweverLongTheReplayTakes() {
+        FutureTable reader = table(false);
+        var _ = take(reader, filled(table(true), 1));
+        for (int number = 1; number <= 100_000; number++) {
+            reader.sightings().see(new FutureName(7, number), new int[] {number});
+        }
+        assertThat(reader.sightings().backlogBytes()).isPositive();
+
+        FutureTable faulty = table(true);
+        reader.sightings().tell(BitSet.valueOf(new long[] {1}), _ -> 0, (_, sighting) -> faulty.hear(sighting));
+        for (int commit = 0; commit < 40; commit++) {
+            faulty.commitSightings(NAME::equals);
+        }
+
+        assertThatThrownBy(() -> filled(faulty, 2)).isInstanceOf(ValueDivergence.class);
+    }
+
+    @Test
     void aSecondValueForOneFutureIsCompared() {
         FutureTable reader = table(false);
         var _ = take(reader, filled(table(true), 1));

@@ -7,6 +7,7 @@ import idem.api.Idem;
 import idem.api.Program;
 import idem.api.Publisher;
 import idem.api.Wiring;
+import idem.bugs.OpenBug;
 import idem.engine.run.RunState;
 import idem.engine.run.SavedResult;
 import java.util.List;
@@ -14,7 +15,7 @@ import org.junit.jupiter.api.Test;
 import org.objectweb.asm.Opcodes;
 import org.objectweb.asm.tree.VarInsnNode;
 
-/** Divergence is planted in what no channel's hash covers: the value of a future, and the name of a result. */
+/** Divergence is planted where a receiver can't see it: in a future's value, a result's name, or a request that is left out. */
 public class DivergenceTest {
     private static final Patch SKEWED_VALUES = Patch.argument("idem/engine/calls/Words", "setLong", 2, "skewedMark");
     private static final Patch SKEWED_NAMES = Patch.prologue(
@@ -50,10 +51,38 @@ public class DivergenceTest {
                 .doesNotContain("own-firstx");
     }
 
-    /** Kills the source's node once its number has been read, and from then on has the hooks skew it. */
+    @Test
+    void aReplayThatAgreesCatchesUpAndSavesItsResults() throws Exception {
+        String ending = PatchedIdem.run(List.of(), DivergenceTest.class, "replayOfRequests");
+        assertThat(ending).startsWith("FINISHED").contains("own-late", "told");
+    }
+
+    @Test
+    void aReplayThatLeavesARequestOutSavesNothingOfItsOwn() throws Exception {
+        String ending = PatchedIdem.run(List.of(SKEWED_VALUES), DivergenceTest.class, "replayOfRequests");
+        assertThat(ending).startsWith("FAILED").contains("not deterministic").doesNotContain("own-late");
+    }
+
+    @Test
+    @OpenBug(name = "replay-misleads-other-shards", symptom = "the saved results")
+    void norDoTheObjectsThatItGoesOnToCall() throws Exception {
+        String ending = PatchedIdem.run(List.of(SKEWED_VALUES), DivergenceTest.class, "replayOfRequests");
+        assertThat(ending.substring(0, ending.indexOf(']')))
+                .as("the saved results")
+                .doesNotContain("told");
+    }
+
     public static String replay() {
-        var script = new Script(Workload.sized(Mirror.class), 5, 2);
-        script.runUntilSaved(2);
+        return replay(new Script(Workload.sized(Mirror.class), 5, 2), 2);
+    }
+
+    public static String replayOfRequests() {
+        return replay(new Script(Workload.sized(Fickle.class), 5, 3), 1);
+    }
+
+    /** Kills the source's node once its number has been read, and from then on has the hooks skew it. */
+    private static String replay(Script script, int savedByThen) {
+        script.runUntilSaved(savedByThen);
         assertThat(script.machineOf("source")).isNotSameAs(script.machineOf("reader"));
         assertThat(script.state().committedEpoch()).isZero();
         script.cluster.crash(script.machineOf("source"));
@@ -62,6 +91,35 @@ public class DivergenceTest {
         RunState last = script.state();
         return last.phase() + " "
                 + last.results().stream().map(SavedResult::name).toList() + " " + last.error();
+    }
+
+    /** A source calls one reader at once if its number is right, and long afterwards another in any case. */
+    public static final class Fickle implements Program {
+        public interface Reader {
+            void read(long number);
+        }
+
+        @Override
+        public void wire(Wiring wiring) {
+            Reader early = reader(wiring, "reader", "read-early");
+            Reader late = reader(wiring, "teller", "told");
+            Publisher own = wiring.publisher("own-late");
+            wiring.create("source", Mirror.Job.class, () -> {
+                        long number =
+                                Idem.task(seed -> seed + Hooks.MARK - 1, 1L).get();
+                        if (number == Hooks.MARK) {
+                            early.read(1);
+                        }
+                        own.publish("own-late", number + " " + Mirror.grind());
+                        late.read(number);
+                    })
+                    .run();
+        }
+
+        private static Reader reader(Wiring wiring, String name, String result) {
+            Publisher results = wiring.publisher(result);
+            return wiring.create(name, Reader.class, number -> results.publish(result, "" + number));
+        }
     }
 
     /** A source shows the result of a task to a reader, and long afterwards publishes it itself. */
