@@ -1,5 +1,7 @@
 package idem.cli;
 
+import idem.cluster.ledger.Account;
+import idem.cluster.ledger.Standing;
 import idem.cluster.protocol.ClusterStatus;
 import idem.cluster.protocol.RunStatus;
 import java.io.IOException;
@@ -86,6 +88,11 @@ final class SubmissionLog {
                     + cluster.behind().size() + " of its runs, such as "
                     + cluster.behind().getFirst() + "; run `idem cluster recover`");
         }
+        cluster.nodes().stream()
+                .filter(node -> node.standing() == Standing.SUSPECTED && node.account() == Account.AHEAD)
+                .forEach(node ->
+                        err.println("warning: " + node.address() + " is down, and its disk may have results that"
+                                + " the cluster has forgotten; start it, and run `idem cluster recover`"));
     }
 
     /** A folder that can't be written is no reason to fail a run. */

@@ -2,23 +2,35 @@ package idem.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import idem.bugs.OpenBug;
 import idem.cluster.client.ClusterClient;
+import idem.cluster.ledger.Applicant;
+import idem.cluster.ledger.Extent;
+import idem.cluster.ledger.RunListing;
 import idem.cluster.local.Folders;
+import idem.cluster.node.DiskReader;
 import idem.cluster.node.NodeRunner;
 import idem.cluster.node.NodeSettings;
+import idem.cluster.protocol.Calls;
+import idem.cluster.protocol.IndexSummary;
+import idem.cluster.protocol.Mark;
+import idem.cluster.protocol.Request;
+import idem.cluster.recovery.Findings;
 import idem.cluster.store.Sha256;
 import idem.cluster.transport.Address;
 import idem.cluster.transport.ClusterConfig;
 import idem.cluster.transport.FreePorts;
+import idem.cluster.transport.Transport;
+import idem.engine.ports.BlobRef;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.StringWriter;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.Comparator;
+import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -45,15 +57,16 @@ class RecoverCommandTest {
         succeed("cluster", "down");
         Path result = onlyFileIn("first");
         String sha256 = Sha256.of(Files.readAllBytes(result));
-        List<Path> disks = IntStream.range(0, 5)
-                .mapToObj(this::data)
-                .sorted(Comparator.comparing(data -> Files.exists(data.resolve("blobs/copies/" + sha256))))
-                .toList();
-        for (Path lost : disks.subList(0, 3)) {
-            Folders.delete(lost);
+        List<Path> survivors = twoDisksWithACopyOfEverything();
+        for (int node = 0; node < 5; node++) {
+            if (!survivors.contains(data(node))) {
+                Folders.delete(data(node));
+            }
         }
+        Path holder =
+                survivors.stream().filter(disk -> holds(disk, sha256)).findAny().orElseThrow();
 
-        assertThat(succeed("results", "--data", disks.getLast(), "--out", folder.resolve("offline"))
+        assertThat(succeed("results", "--data", holder, "--out", folder.resolve("offline"))
                         .out())
                 .contains(sha256, result.getFileName().toString());
         assertThat(onlyFileIn("offline")).hasSameBinaryContentAs(result);
@@ -63,10 +76,9 @@ class RecoverCommandTest {
         succeed("results", 1, "--out", folder.resolve("again"));
         assertThat(onlyFileIn("again")).hasSameBinaryContentAs(result);
         assertThat(identityIn("again")).isEqualTo(identityIn("first")).isEqualTo(identityIn("offline"));
-        // The disks that were lost may have had every copy of the receipt, and then the record is incomplete.
         assertThat(Invocation.of("verify", "hello", "--out", folder.resolve("again"))
                         .out())
-                .containsAnyOf("identical", "the reference confirms the program, the input and the results");
+                .contains("identical");
 
         succeed("cluster", "down");
         for (int node = 0; node < 5; node++) {
@@ -153,7 +165,6 @@ class RecoverCommandTest {
     }
 
     @Test
-    @OpenBug(name = "original-disk-turned-away-by-its-backup", symptom = "copies of one", sometimes = true)
     void aDiskJoinsBesideItsOwnOlderBackup() throws Exception {
         try (NodeRunner original = startOn(runTheBackupInPlaceOfTheOriginal())) {
             assertThat(original.refusal()
@@ -164,16 +175,8 @@ class RecoverCommandTest {
     }
 
     @Test
-    void aDiskThatItsBackupTurnsAwayBringsItsResultsAsANewOne() throws Exception {
+    void aDiskThatReturnsBesideItsBackupBringsItsResultsAsANewOne() throws Exception {
         Path original = runTheBackupInPlaceOfTheOriginal();
-        try (NodeRunner twin = startOn(original)) {
-            assertThat(twin.refusal().get(60, TimeUnit.SECONDS))
-                    .contains("delete only")
-                    .doesNotContain("empty");
-        }
-        Files.delete(original.resolve("identity"));
-        Files.delete(original.resolve("identity.mirror"));
-        Folders.delete(original.resolve("control"));
 
         try (NodeRunner _ = startOn(original);
                 ClusterClient client = ClusterClient.connect(ClusterConfig.load(folder.resolve("cluster")))) {
@@ -182,6 +185,28 @@ class RecoverCommandTest {
             succeed("results", identityIn("later"), "--out", folder.resolve("again"));
         }
         assertThat(onlyFileIn("again")).hasSameBinaryContentAs(onlyFileIn("later"));
+    }
+
+    @Test
+    void aStoppedDiskThatIsAheadIsWarnedOfUnderEveryLeader() throws Exception {
+        succeed("cluster", "up", "--nodes", 3, "--heap", "256m", "--cores", 1);
+        Address ahead = FreePorts.onLoopback(1).getFirst();
+        var index = new IndexSummary(Map.of("forgotten", new Extent(1, true, Set.of())), true);
+        var join = new Request.Join(new Applicant(1, "ahead", ahead, "ahead", 1), 0, Mark.NONE, index);
+        ClusterConfig config = ClusterConfig.load(folder.resolve("cluster"));
+        try (Transport transport = Transport.client(config);
+                ClusterClient client = ClusterClient.connect(config)) {
+            new Calls(transport)
+                    .send(client.status().leader().address(), join, Duration.ofMinutes(1))
+                    .join();
+            succeed("cluster", "down");
+            succeed("cluster", "up");
+            while (client.status().live().size() > 3) {
+                Thread.sleep(100);
+            }
+        }
+
+        assertThat(succeed("status").err()).contains(ahead + " is down", "idem cluster recover");
     }
 
     /** Returns the original, which alone has a run. */
@@ -222,6 +247,30 @@ class RecoverCommandTest {
         Folders.delete(data(0));
         Folders.copy(folder.resolve("backup"), data(0));
         succeed("cluster", "up");
+    }
+
+    /** Each blob is on two or three of the five disks, and the receipt need not be on those that the result is on. */
+    private List<Path> twoDisksWithACopyOfEverything() throws IOException {
+        Findings findings = new Findings();
+        for (int node = 0; node < 5; node++) {
+            findings.add(node, new DiskReader(data(node)).contents());
+        }
+        RunListing run = findings.runs().getFirst().listing();
+        List<BlobRef> needed = List.of(
+                run.results().getFirst().blob(),
+                run.stop().outcome(),
+                run.origin().inputs());
+        return IntStream.range(0, 25)
+                .mapToObj(pair -> List.of(data(pair / 5), data(pair % 5)))
+                .filter(pair -> !pair.getFirst().equals(pair.getLast()))
+                .filter(pair ->
+                        needed.stream().allMatch(blob -> pair.stream().anyMatch(disk -> holds(disk, blob.sha256()))))
+                .findFirst()
+                .orElseThrow();
+    }
+
+    private static boolean holds(Path disk, String sha256) {
+        return Files.exists(disk.resolve("blobs/copies/" + sha256));
     }
 
     private Path data(int node) {

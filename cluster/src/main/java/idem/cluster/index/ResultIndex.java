@@ -3,6 +3,7 @@ package idem.cluster.index;
 import idem.cluster.ledger.Extent;
 import idem.cluster.ledger.IndexUpdate;
 import idem.cluster.ledger.RunListing;
+import idem.cluster.protocol.IndexSummary;
 import idem.cluster.protocol.Request;
 import idem.cluster.store.LastingFiles;
 import idem.cluster.store.ResultLabel;
@@ -195,9 +196,14 @@ public final class ResultIndex implements ResultNames {
             reading.updates().forEach(update -> learn(update.listing()));
             unreadable = reading.unreadable();
         }
+        IndexSummary summary = summary();
+        return new Request.UpdateIndex(node, positions(), summary.known(), summary.whole());
+    }
+
+    public IndexSummary summary() {
         Map<String, Extent> known = new TreeMap<>();
         knowledge.forEach((identity, run) -> known.put(identity, run.extent(hasCopy)));
-        return new Request.UpdateIndex(node, positions(), known, !unreadable);
+        return new IndexSummary(known, !unreadable);
     }
 
     boolean isUnreadable() {

@@ -2,15 +2,14 @@ package idem.cluster.leader;
 
 import idem.cluster.ledger.Account;
 import idem.cluster.ledger.Entry;
-import idem.cluster.ledger.Extent;
 import idem.cluster.ledger.IndexUpdate;
 import idem.cluster.ledger.Ledger;
 import idem.cluster.ledger.NodeRecord;
+import idem.cluster.protocol.IndexSummary;
 import idem.cluster.protocol.Reply;
 import idem.cluster.protocol.Request;
 import idem.cluster.transport.Address;
 import idem.cluster.transport.Era;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -27,14 +26,8 @@ final class RecoveryDesk {
     private final Term term;
     private final Era era;
 
-    /**
-     * What a process last said of its index.
-     *
-     * @param ahead how much it knew of each run of which the ledger knew less, by identity
-     */
-    private record Report(Map<String, Extent> ahead, boolean whole) {}
-
-    private final Map<Integer, Report> reportsByNode = new ConcurrentHashMap<>();
+    /** What each process last said of its index, as far as that went beyond the ledger. */
+    private final Map<Integer, IndexSummary> reportsByNode = new ConcurrentHashMap<>();
 
     RecoveryDesk(Term term, Era era) {
         this.term = term;
@@ -87,11 +80,7 @@ final class RecoveryDesk {
     CompletableFuture<Reply> updateIndex(Request.UpdateIndex request) {
         Ledger ledger = term.ledger();
         return term.loop().offload(() -> {
-            Map<String, Extent> ahead = new HashMap<>(request.known());
-            ledger.runs()
-                    .forEach(run ->
-                            ahead.computeIfPresent(run.identity(), (_, known) -> known.exceeds(run) ? known : null));
-            reportsByNode.put(request.node(), new Report(ahead, request.whole()));
+            reportsByNode.put(request.node(), new IndexSummary(request.known(), request.whole()).beyond(ledger));
             return new Reply.IndexUpdates(IndexUpdate.between(request.held(), ledger));
         });
     }
@@ -102,7 +91,7 @@ final class RecoveryDesk {
                 .filter(which)
                 .flatMap(node ->
                         Stream.ofNullable(reportsByNode.getOrDefault(node.node(), reportsByNode.get(node.former()))))
-                .flatMap(report -> report.ahead().entrySet().stream())
+                .flatMap(report -> report.known().entrySet().stream())
                 .filter(known -> ledger.runWithIdentity(known.getKey())
                         .map(run -> known.getValue().exceeds(run))
                         .orElse(true))
@@ -117,13 +106,13 @@ final class RecoveryDesk {
         if (!forgottenOn(ledger, node::equals).isEmpty()) {
             return Account.AHEAD;
         }
-        Report report = reportsByNode.get(node.node());
+        IndexSummary report = reportsByNode.get(node.node());
         return report != null && report.whole() ? Account.SETTLED : Account.OPEN;
     }
 
     /** Says why a node that is leaving may hold results that the ledger does not name, if it may. */
     Optional<String> obstacle(NodeRecord leaving, Ledger ledger) {
-        Report report = reportsByNode.get(leaving.node());
+        IndexSummary report = reportsByNode.get(leaving.node());
         if (leaving.isLive() && report == null) {
             return Optional.of("it has not yet said which runs its disk knows");
         }

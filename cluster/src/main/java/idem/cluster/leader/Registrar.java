@@ -36,6 +36,10 @@ final class Registrar {
     /** A node that has missed more leaders than a view names must join again. */
     private static final int LEADERS_NAMED = 4;
 
+    private static final String KEEP_THE_FOLDER =
+            "keep its data folder, which may have results that the cluster lacks, or delete only"
+                    + " `identity`, `identity.mirror` and `control` there, so that it joins as a new disk";
+
     private static final Logger LOG = LoggerFactory.getLogger(Registrar.class);
 
     private final Term term;
@@ -98,16 +102,21 @@ final class Registrar {
         Optional<NodeRecord> twin = roster.withFolder(join.who().folder())
                 .filter(node ->
                         node.isLive() && !node.address().equals(join.who().address()));
+        boolean ahead = join.index().mayExceed(term.ledger());
+        // Every disk is ahead of a ledger that is still being filled, and is in doubt afterwards anyway.
+        boolean filling = calls.era().isAfter(term.ledger().era());
         if (twin.isPresent()) {
-            return copiedOrMoved(twin.get());
+            return copiedOrMoved(twin.get(), ahead || filling);
         }
         boolean member = roster.at(join.who().address())
                 .filter(node -> node.who().equals(join.who()))
                 .isPresent();
-        return (member ? term.read() : term.commit(new Entry.Join(join.who()))).thenApply(ledger -> {
+        Entry entry = ahead && !filling ? new Entry.JoinAhead(join.who()) : new Entry.Join(join.who());
+        return (member ? term.read() : term.commit(entry)).thenApply(ledger -> {
             NodeRecord node = ledger.roster().withFolder(join.who().folder()).orElseThrow();
             if (node.standing() == Standing.REMOVED) {
-                return new Reply.Refused("it was removed from the cluster; give it an empty data folder to join again");
+                return new Reply.Refused("it was removed from the cluster; "
+                        + (ahead ? KEEP_THE_FOLDER : "give it an empty data folder to join again"));
             }
             tick(ledger);
             return new Reply.Joined(node, issued, term.mark());
@@ -130,14 +139,15 @@ final class Registrar {
     }
 
     /** Two nodes on one folder's identity would evict each other for ever. A folder that moved waits for the verdict. */
-    private CompletableFuture<Reply> copiedOrMoved(NodeRecord twin) {
+    private CompletableFuture<Reply> copiedOrMoved(NodeRecord twin, boolean wanted) {
         return calls.send(twin.address(), new Request.Identify(), Timeouts.ANSWER)
                 .handle((reply, _) -> reply instanceof Reply.Identified(Applicant there)
-                                && there.folder().equals(twin.who().folder())
-                        ? new Reply.Refused("its data folder and that of the live node at " + twin.address()
-                                + " are copies of one; stop that one first, or delete only `identity`, `identity.mirror` and `control` here,"
-                                + " so that this node joins as a new disk with all the results that it holds")
-                        : new Reply.NotYet("its data folder was at " + twin.address() + " a moment ago"));
+                        && there.folder().equals(twin.who().folder()))
+                .thenCompose(answers -> answers
+                        // The node may give up its seats on this word, so it must be that of a leader in office.
+                        ? term.read().thenApply(_ -> new Reply.Copied(twin.address(), wanted))
+                        : CompletableFuture.completedFuture(
+                                new Reply.NotYet("its data folder was at " + twin.address() + " a moment ago")));
     }
 
     private void review(Ledger ledger) {

@@ -5,6 +5,6 @@ public enum Account {
     /** None has said since the disk's node joined, or since a recovery. In a cluster that was never recovered, only a fault is recorded. */
     OPEN,
     SETTLED,
-    /** The disk knew more of some run than the ledger did. */
+    /** The disk knew more of some run than the ledger did, or joined with an index that could not be read. */
     AHEAD
 }

@@ -4,6 +4,7 @@ import idem.cluster.transport.Address;
 import idem.cluster.transport.Era;
 import idem.engine.run.RunCommand;
 import idem.engine.run.RunState;
+import idem.engine.wire.Since;
 import java.util.List;
 
 /** A change to the {@link Ledger}. Each may be committed twice without harm. */
@@ -54,4 +55,8 @@ public sealed interface Entry {
 
     /** Sets {@link NodeRecord#account}, unless another process has joined with the disk since. */
     record Accounted(int node, Account account) implements Entry {}
+
+    /** Does as {@link Join} does, for a disk that is {@link Account#AHEAD}. As two entries, the second might be lost. */
+    @Since(2)
+    record JoinAhead(Applicant who) implements Entry {}
 }

@@ -40,6 +40,7 @@ public record Ledger(
         long next = version + 1;
         return switch (entry) {
             case Entry.Join join -> with(roster.join(join.who(), next));
+            case Entry.JoinAhead join -> with(roster.joinAhead(join.who(), next));
             case Entry.Suspect suspect -> with(roster.move(suspect.nodes(), Standing.LIVE, Standing.SUSPECTED, next));
             case Entry.Revive revive -> with(roster.move(revive.nodes(), Standing.SUSPECTED, Standing.LIVE, next));
             case Entry.Drain drain -> with(roster.drain(drain.disk(), drain.draining(), next));

@@ -74,6 +74,10 @@ public record Roster(long history, Lineage lineage, int lives, List<NodeRecord> 
         return new Roster(lives == 0 ? who.life() : history, lineage, lives + 1, next, missed);
     }
 
+    Roster joinAhead(Applicant who, long version) {
+        return join(who, version).change(disk -> disk.who().equals(who), disk -> disk.with(Account.AHEAD, version));
+    }
+
     Roster with(Lineage next) {
         return new Roster(history, next, lives, disks, missed);
     }

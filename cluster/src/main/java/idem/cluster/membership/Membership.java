@@ -6,6 +6,7 @@ import idem.cluster.health.Health;
 import idem.cluster.ledger.Applicant;
 import idem.cluster.ledger.NodeRecord;
 import idem.cluster.protocol.Calls;
+import idem.cluster.protocol.IndexSummary;
 import idem.cluster.protocol.Leader;
 import idem.cluster.protocol.Mark;
 import idem.cluster.protocol.Reply;
@@ -27,8 +28,10 @@ import org.slf4j.LoggerFactory;
 
 /** A node's place in the cluster: who it is there, and the latest view that it has. Any thread may call it. */
 public final class Membership {
-    /** What the node does about the news. It is called on the loop. */
+    /** What the node tells the leader, and does about the news. It is called on the loop. */
     public interface Listener {
+        IndexSummary index();
+
         /** The node may have a new number, and then whatever it did under an old one is void. */
         void joined(NodeRecord self, long history) throws IOException;
 
@@ -37,6 +40,9 @@ public final class Membership {
 
         /** The cluster will not have this node. No call follows. */
         void refused(String why);
+
+        /** The cluster has this node's folder at another address. No call follows. */
+        void copied(Reply.Copied verdict);
 
         /** The disk's seats and mark are of a history that a recovery has ended. It may be called on any thread. */
         void superseded();
@@ -230,7 +236,8 @@ public final class Membership {
     private final class Events implements Joiner.Candidate, Gossip.Holder, Health.Listener {
         @Override
         public Request.Join application() {
-            return new Request.Join(who, history, seats.mark().get());
+            return new Request.Join(
+                    who, history, seats.mark().get(), admitted == null ? listener.index() : IndexSummary.EMPTY);
         }
 
         @Override
@@ -238,6 +245,9 @@ public final class Membership {
             if (reply instanceof Reply.Refused(String why) && !refused) {
                 refused = true;
                 listener.refused(why);
+            } else if (reply instanceof Reply.Copied verdict && !refused) {
+                refused = true;
+                listener.copied(verdict);
             } else if (reply instanceof Reply.Superseded) {
                 listener.superseded();
             } else if (reply instanceof Reply.Joined(NodeRecord self, View whole, Mark mark) && !refused) {

@@ -9,6 +9,7 @@ import idem.cluster.ledger.NodeRecord;
 import idem.cluster.membership.Directory;
 import idem.cluster.membership.Membership;
 import idem.cluster.protocol.Calls;
+import idem.cluster.protocol.IndexSummary;
 import idem.cluster.protocol.Reply;
 import idem.cluster.protocol.Request;
 import idem.cluster.protocol.View;
@@ -21,6 +22,7 @@ import idem.cluster.transport.LinkListener;
 import idem.cluster.transport.Service;
 import idem.cluster.transport.Transport;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -33,6 +35,7 @@ import org.slf4j.LoggerFactory;
  * store, and the hosts of runs. It is handed its network and its machine, so the simulator runs just what a real node does.
  */
 public final class ClusterMember implements AutoCloseable {
+    private static final Duration TIME_TO_READ_A_DISK = Duration.ofSeconds(30);
     private static final Logger LOG = LoggerFactory.getLogger(ClusterMember.class);
 
     private final Applicant who;
@@ -157,6 +160,16 @@ public final class ClusterMember implements AutoCloseable {
         };
     }
 
+    private CompletableFuture<Boolean> mayHoldMoreThan(Address twin) {
+        return machine.answer(new Request.Inventory())
+                .thenCombine(
+                        new Calls(transport).send(twin, new Request.Inventory(), TIME_TO_READ_A_DISK),
+                        (here, there) -> here instanceof Reply.Inventory own
+                                && there instanceof Reply.Inventory other
+                                && own.contents().mayHoldMoreThan(other.contents()))
+                .exceptionally(_ -> true);
+    }
+
     private void toHost(Label label, byte[] packet) {
         Hosts now = hosts;
         if (now != null) {
@@ -185,6 +198,11 @@ public final class ClusterMember implements AutoCloseable {
 
     /** Connects the parts, which know each other only by these interfaces. */
     private final class Events implements Membership.Listener, LinkListener, RunPorts {
+        @Override
+        public IndexSummary index() {
+            return machine.index().summary();
+        }
+
         @Override
         public void joined(NodeRecord self, long history) throws IOException {
             machine.joined(history);
@@ -218,6 +236,25 @@ public final class ClusterMember implements AutoCloseable {
             LOG.error("the node at {} can't join: {}", who.address(), why);
             stopHosting();
             refusal.complete(why);
+        }
+
+        /** Which of the two started first says nothing of which has more. */
+        @Override
+        public void copied(Reply.Copied verdict) {
+            stopHosting();
+            var _ = (verdict.wanted() ? CompletableFuture.completedFuture(true) : mayHoldMoreThan(verdict.twin()))
+                    .thenAcceptAsync(
+                            wanted -> {
+                                if (wanted) {
+                                    machine.becomeAnotherDisk();
+                                } else {
+                                    refused(
+                                            "its data folder and that of the live node at " + verdict.twin()
+                                                    + " are copies of one, and it has no result that the other lacks; stop that one first, or"
+                                                    + " delete only `identity`, `identity.mirror` and `control` here, so that it joins as a new disk");
+                                }
+                            },
+                            loop);
         }
 
         @Override

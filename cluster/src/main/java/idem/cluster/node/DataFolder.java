@@ -35,7 +35,7 @@ import org.slf4j.LoggerFactory;
  * mark       how far it was told that the control group had committed; mirrored
  * index      the runs, and their results' names and hashes
  * control/   a folder for each seat, and the reserve
- * fenced-N/  the seats of an earlier era, which never open again
+ * fenced-N/  the seats of an earlier era or identity, which never open again
  * blobs/
  * </pre>
  */
@@ -57,7 +57,7 @@ final class DataFolder implements AutoCloseable {
 
     private final Path root;
     private final FileChannel lock;
-    private Identity identity;
+    private volatile Identity identity;
 
     DataFolder(Path root, ClusterConfig config) throws IOException {
         FolderFormat.require(root);
@@ -134,19 +134,16 @@ final class DataFolder implements AutoCloseable {
      * short of that has only lost its seats, and goes through this again.
      */
     void enter(Era later) throws IOException {
-        SeatFolders.giveUpReserve(control());
-        ResultIndex index = openIndex();
-        for (SeatArchive seat : SeatArchive.readAll(control())) {
-            index.keep(seat.runs());
-            index.keepLastRun(seat.lastRun());
-        }
-        if (Files.exists(control())) {
-            Files.move(control(), root.resolve("fenced-" + Secrets.draw()), StandardCopyOption.ATOMIC_MOVE);
-            SealedFile.sync(root);
-        }
+        setSeatsAside();
         MirroredFile.delete(mark());
         joined(0);
         MirroredFile.write(root.resolve("era"), ERAS.encode(later));
+    }
+
+    /** Parts from a copy of this folder. The seats go first, since the copy has seats of the same names. */
+    void becomeAnotherDisk() throws IOException {
+        setSeatsAside();
+        identity = write(new Identity(Secrets.draw(), identity.cluster(), identity.history()));
     }
 
     void joined(long history) throws IOException {
@@ -158,6 +155,19 @@ final class DataFolder implements AutoCloseable {
     @Override
     public void close() throws IOException {
         lock.close();
+    }
+
+    private void setSeatsAside() throws IOException {
+        SeatFolders.giveUpReserve(control());
+        ResultIndex index = openIndex();
+        for (SeatArchive seat : SeatArchive.readAll(control())) {
+            index.keep(seat.runs());
+            index.keepLastRun(seat.lastRun());
+        }
+        if (Files.exists(control())) {
+            Files.move(control(), root.resolve("fenced-" + Secrets.draw()), StandardCopyOption.ATOMIC_MOVE);
+            SealedFile.sync(root);
+        }
     }
 
     private boolean tryLock() throws IOException {

@@ -44,6 +44,9 @@ public interface Machine {
     /** Has the node stop, set its seats and its mark aside as it would for a later era, and start again. It does not block. */
     void leaveHistory();
 
+    /** Has the node stop, set its seats aside, and start again as a new disk with all that it holds. It does not block. */
+    void becomeAnotherDisk();
+
     Volume openVolume() throws IOException;
 
     Hosted host(long run, int node, BlobRef plan, Network network, Blobs blobs);

@@ -53,6 +53,7 @@ public final class Node implements AutoCloseable {
     private final Watchdog watchdog;
     private final WarmUp warmUp;
     private final CompletableFuture<Era> laterEra = new CompletableFuture<>();
+    private final CompletableFuture<Void> copied = new CompletableFuture<>();
     private volatile @Nullable String disabledClass;
 
     /**
@@ -140,6 +141,11 @@ public final class Node implements AutoCloseable {
     /** Completes when the node hears that the cluster has been recovered without it. It should then be closed. */
     CompletableFuture<Era> laterEra() {
         return laterEra;
+    }
+
+    /** Completes when the node is to join as a new disk, beside a copy of its folder. It should then be closed. */
+    CompletableFuture<Void> copied() {
+        return copied;
     }
 
     @Override
@@ -248,6 +254,11 @@ public final class Node implements AutoCloseable {
         @Override
         public void leaveHistory() {
             var _ = transport.loop().offload(() -> laterEra.complete(transport.era()));
+        }
+
+        @Override
+        public void becomeAnotherDisk() {
+            var _ = transport.loop().offload(() -> copied.complete(null));
         }
 
         @Override

@@ -12,10 +12,15 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Keeps a node running through the cluster's recoveries. A node that learns of a later era stops, its folder leaves the
- * old one, and it starts again as if its process were new. So nothing that it held in memory crosses over.
+ * old one, and it starts again as if its process were new. So nothing that it held in memory crosses over. One that must part from a copy of its
+ * folder does likewise.
  */
 public final class NodeRunner implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(NodeRunner.class);
+
+    private interface Change {
+        void apply(DataFolder data) throws IOException;
+    }
 
     private final NodeSettings settings;
     private final CompletableFuture<String> refusal = new CompletableFuture<>();
@@ -68,26 +73,38 @@ public final class NodeRunner implements AutoCloseable {
         Node started = Node.start(settings);
         node = started;
         var _ = started.refusal().thenAccept(refusal::complete);
-        var _ = started.laterEra().thenAccept(this::enter);
+        var _ = started.laterEra()
+                .thenAccept(era -> restart(
+                        started,
+                        "the cluster has been recovered, so this node joins its era " + era,
+                        data -> enter(era, data)));
+        var _ = started.copied()
+                .thenRun(() -> restart(
+                        started,
+                        "a copy of this node's data folder is in the cluster, and may lack some of its results, so it joins as a new disk",
+                        DataFolder::becomeAnotherDisk));
     }
 
-    private synchronized void enter(Era era) {
-        if (node == null) {
+    private synchronized void restart(Node stopping, String why, Change change) {
+        if (!stopping.equals(node)) {
             return;
         }
-        LOG.info("{}: the cluster has been recovered, so this node joins its era {}", settings.address(), era);
+        LOG.info("{}: {}", settings.address(), why);
         try {
             close();
             try (DataFolder data = new DataFolder(settings.data(), settings.config())) {
-                // The era may be the one that it was in, if the recovery kept a group that had been restored.
-                new GrowthFile(NodeSettings.clusterFolder(settings.config(), settings.data()), settings.address(), era)
-                        .delete();
-                data.enter(era);
+                change.apply(data);
             }
             startNode();
         } catch (IOException | RuntimeException e) {
-            refusal.complete("the cluster has been recovered, and this node could not follow it (" + e.getMessage()
-                    + "); mend that, and start it again");
+            refusal.complete(why + ", but it could not (" + e.getMessage() + "); mend that, and start it again");
         }
+    }
+
+    private void enter(Era era, DataFolder data) throws IOException {
+        // The era may be the one that it was in, if the recovery kept a group that had been restored.
+        new GrowthFile(NodeSettings.clusterFolder(settings.config(), settings.data()), settings.address(), era)
+                .delete();
+        data.enter(era);
     }
 }

@@ -2,6 +2,7 @@ package idem.cluster.protocol;
 
 import idem.cluster.ledger.RunListing;
 import idem.cluster.transport.Address;
+import idem.engine.ports.BlobRef;
 import java.util.List;
 import java.util.Set;
 
@@ -17,5 +18,14 @@ public record DiskContents(
         List<RunListing> runs, Set<String> copies, List<Address> nodes, long lastRun, List<String> unreadable) {
     public DiskContents(List<RunListing> runs, Set<String> copies, List<Address> nodes) {
         this(runs, copies, nodes, 0, List.of());
+    }
+
+    /** Says whether this disk may have a copy of a run's blob that another has not. */
+    public boolean mayHoldMoreThan(DiskContents other) {
+        return !unreadable.isEmpty()
+                || runs.stream()
+                        .flatMap(RunListing::blobs)
+                        .map(BlobRef::sha256)
+                        .anyMatch(sha256 -> copies.contains(sha256) && !other.copies.contains(sha256));
     }
 }

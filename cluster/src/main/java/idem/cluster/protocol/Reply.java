@@ -4,6 +4,7 @@ import idem.cluster.ledger.Applicant;
 import idem.cluster.ledger.IndexUpdate;
 import idem.cluster.ledger.NodeRecord;
 import idem.cluster.ledger.RunListing;
+import idem.cluster.transport.Address;
 import idem.cluster.transport.Era;
 import idem.engine.insight.HostView;
 import idem.engine.ports.BlobRef;
@@ -55,6 +56,13 @@ public sealed interface Reply {
 
     /** The node's mark is of a history that a recovery has ended. It must set its seats aside, and join again. */
     record Superseded() implements Reply {}
+
+    /**
+     * The node's folder and that of a live node are copies of one, so it can join only as a new disk.
+     *
+     * @param wanted whether it knows what the ledger may lack
+     */
+    record Copied(Address twin, boolean wanted) implements Reply {}
 
     record Submitted(long run) implements Admission {}
 

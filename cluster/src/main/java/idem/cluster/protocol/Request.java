@@ -70,8 +70,17 @@ public sealed interface Request {
     /** A request that only the leader answers. Any other node replies with a {@link Reply.Redirect}. */
     sealed interface ForLeader extends Request {}
 
-    /** Names the {@link idem.cluster.ledger.Roster#history} that the disk has been part of, or 0 if none. */
-    record Join(Applicant who, long history, Mark mark) implements ForLeader {}
+    /**
+     * Asks to be admitted.
+     *
+     * @param history the {@link idem.cluster.ledger.Roster#history} that the disk has been part of, or 0 if none
+     * @param index is empty once the process has been admitted
+     */
+    record Join(Applicant who, long history, Mark mark, IndexSummary index) implements ForLeader {
+        public Join(Applicant who, long history, Mark mark) {
+            this(who, history, mark, IndexSummary.EMPTY);
+        }
+    }
 
     /**
      * Is sent regularly by each node that has a seat, or is said to.

@@ -5,7 +5,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import idem.cluster.ledger.NodeRecord;
 import idem.cluster.protocol.ClusterStatus;
 import idem.cluster.transport.Address;
+import idem.engine.run.SavedResult;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -35,6 +37,29 @@ class CopiedFolderTest {
                     .map(NodeRecord::node)
                     .containsExactlyElementsOf(
                             before.live().stream().map(NodeRecord::node).toList());
+        }
+    }
+
+    /** The ledger names the results, so only the disks can tell that no other has them. */
+    @Test
+    void aCopyThatHasTheLastCopiesOfResultsJoinsAsANewDisk() throws IOException {
+        try (var cluster = new InProcessCluster(root, 1)) {
+            List<Address> first = cluster.addresses();
+            List<SavedResult> results = LeavingDisksTest.squares(cluster);
+            cluster.kill(first);
+            Address copy = cluster.newAddress();
+            cluster.restore(copy, cluster.backUp(first.getFirst()));
+            for (SavedResult result : results) {
+                Files.delete(LeavingDisksTest.copyOf(result, cluster, first.getFirst()));
+            }
+            cluster.start(first);
+            cluster.awaitSettled(1);
+
+            cluster.start(List.of(copy));
+
+            assertThat(cluster.awaitSettled(2).nodes()).hasSize(2);
+            InProcessCluster.await(() -> results.stream()
+                    .allMatch(result -> Files.exists(LeavingDisksTest.copyOf(result, cluster, first.getFirst()))));
         }
     }
 

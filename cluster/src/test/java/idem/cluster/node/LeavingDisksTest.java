@@ -182,6 +182,28 @@ class LeavingDisksTest {
     }
 
     @Test
+    void aDiskWithAForgottenRunIsOnRecordAsAheadFromWhenItJoins() throws IOException {
+        try (var cluster = new InProcessCluster(root, 5)) {
+            List<Address> voters = cluster.addresses();
+            Address returned =
+                    diskWithTheOnlyCopy(cluster, new RunListing(1, "forgotten", null, null, List.of(ONLY), List.of()));
+            cluster.start(List.of(returned));
+            assertThat(cluster.awaitStatus(status -> status.nodes().size() == 6)
+                            .nodes()
+                            .getLast()
+                            .account())
+                    .isEqualTo(Account.AHEAD);
+            cluster.kill(cluster.addresses());
+            cluster.start(voters);
+            cluster.awaitSettled(5);
+
+            cluster.client.drain(returned, true);
+
+            awaitObstacle(cluster, returned, "--lost");
+        }
+    }
+
+    @Test
     void afterARecoveryAStoppedDiskLeavesOnlyIfItsCopiesWereSeen() throws Exception {
         try (var cluster = new InProcessCluster(root, 5)) {
             cluster.kill(cluster.addresses());

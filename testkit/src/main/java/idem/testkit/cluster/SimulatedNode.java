@@ -89,6 +89,11 @@ final class SimulatedNode implements Machine {
     }
 
     @Override
+    public void becomeAnotherDisk() {
+        throw new IllegalStateException("no simulated disk runs beside its copy");
+    }
+
+    @Override
     public Volume openVolume() {
         return new ModelVolume(disk, this::afterSync, core, sha256 -> world.synced(sha256, disk));
     }

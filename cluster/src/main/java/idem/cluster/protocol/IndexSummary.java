@@ -1,0 +1,27 @@
+package idem.cluster.protocol;
+
+import idem.cluster.ledger.Extent;
+import idem.cluster.ledger.Ledger;
+import java.util.HashMap;
+import java.util.Map;
+
+/**
+ * What a disk's index knows.
+ *
+ * @param known the most that it knows of each run, from whichever history, by identity
+ * @param whole whether it could all be read
+ */
+public record IndexSummary(Map<String, Extent> known, boolean whole) {
+    public static final IndexSummary EMPTY = new IndexSummary(Map.of(), true);
+
+    /** Keeps only the runs of which a ledger knows less. */
+    public IndexSummary beyond(Ledger ledger) {
+        Map<String, Extent> ahead = new HashMap<>(known);
+        ledger.runs().forEach(run -> ahead.computeIfPresent(run.identity(), (_, own) -> own.exceeds(run) ? own : null));
+        return new IndexSummary(ahead, whole);
+    }
+
+    public boolean mayExceed(Ledger ledger) {
+        return !beyond(ledger).equals(EMPTY);
+    }
+}
