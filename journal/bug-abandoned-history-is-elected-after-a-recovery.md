@@ -7,14 +7,22 @@
 **Cause.** The two histories shared their seats' names and their terms, and surveys compared marks by position alone. The leader served before it had seen any voter's mark.
 
 **Fix.** A survey gets whole marks. One that has gone past another's latest recovery without knowing of it is of an abandoned history: its disk counts as empty, and gets no floor itself.
-Apart from that, a leader confirms each read and submission only with voters whose marks its ledger includes. So without a recovery, or within a second of one, the wrong history may still be elected, but it halts without answering.
-Left: it has then overwritten the voters' logs, so the next recovery takes their runs from the indexes, and ends those that were running.
-If both histories have been recovered, the one whose recovery ended at the higher version passes for the later. By reasoning, the other's voters then stay closed while that disk runs, and make no seat again.
-It is elected only by a majority of its own disks, and halts when the others ask to join, which keep their seats.
+Apart from that, a leader confirms each read and submission only with voters whose marks its ledger includes.
 
-**Test.** `SecondHistoryTest.aDiskOfAHistoryThatWasLeftAtARestoreNeverAnswersForTheCluster`.
+That still let the wrong history be elected if there had been no recovery, or the marks had yet to hear of it. It answered nobody, but it overwrote the voters' logs.
+So a seat now says which leaders its log has (`Replica.draws`), in surveys and when it stands:
 
-**Cost.** A submission takes one more round trip among the voters. Answers to surveys carry the mark.
+- A node gives no vote to a log that lacks the leader of its mark. In one history such a log could not win anyway.
+- A log that has got as far as a mark, and lacks its leader, is of another history. Each of the two disks counts the other as empty, so only a history with a majority of its own is elected.
+- That leader judges the marks that its node passed over by its ledger, before it answers anybody. It halts, with its log whole, unless a recovery has given those up.
+- A recovery at a higher version no longer passes for the later if its log lacks the other recovery. The two then halt like any two histories.
+
+Versions alone still decide if the disk with the higher one has no seat, and so no log to compare. By reasoning, that matters only at a voter's address, and keeps the others closed until it is stopped or they are recovered, where they would otherwise halt.
+
+**Test.** `SecondHistoryTest.aDiskOfAHistoryThatWasLeftAtARestoreNeverAnswersForTheCluster`, and there also `aDiskOfAHistoryThatWasLeftAtARestoreIsNotElectedThoughThereWasNoRecovery`,
+`norIsItWhenTheMarksHadYetToHearOfTheRecovery` and `aCandidateThatLacksTheLeaderOfANodesMarkIsNotHeard`. `SurveyTest.aHistoryIsNotGivenUpForOneThatWasRecoveredAtAHigherVersionButLacksItsRecovery`.
+
+**Cost.** A submission takes one more round trip among the voters. Answers to surveys carry the mark. They and requests for votes grow by about ten bytes for each leader that the cluster has had, and a reopened seat reads its log once more.
 
 The tester's script was run with the cluster's folder restored too, since [the mark of growth](bug-two-old-founders-of-a-grown-cluster.md) otherwise keeps the restored three closed:
 

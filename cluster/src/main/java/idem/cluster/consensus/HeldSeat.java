@@ -98,7 +98,8 @@ final class HeldSeat {
         }
         Replica open = voter;
         if (open != null) {
-            var held = new NodeReport.Held(id(), open.report(), open.isElected(), remade);
+            // The draws are read last, so that they cover the log that is reported.
+            var held = new NodeReport.Held(id(), open.report(), open.isElected(), remade, open.draws());
             if (open.diskFailure().isEmpty()) {
                 return Optional.of(held);
             }

@@ -11,6 +11,7 @@ import idem.cluster.protocol.Seating;
 import java.io.IOException;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -52,6 +53,9 @@ public interface Replica extends AutoCloseable {
     CompletableFuture<?> handOver(@Nullable Seat heir);
 
     SeatReport report();
+
+    /** Returns the draws of the leaders in its whole log, committed or not, or none if it can't tell. It may block. */
+    Set<Long> draws();
 
     /** Returns the leader that this seat follows, if any. */
     Optional<Leader> followed();

@@ -15,6 +15,7 @@ import idem.cluster.transport.DistinctLog;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -24,6 +25,7 @@ import java.util.Set;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
@@ -56,6 +58,8 @@ public final class Seats implements AutoCloseable {
     private final Calls calls;
     private final Runnable onChange;
     private final Map<String, HeldSeat> held = new ConcurrentHashMap<>();
+    private final Map<Address, Mark> foreignMarks =
+            new ConcurrentSkipListMap<>(Comparator.comparing(Address::toString));
     private final List<Address> firstVoters;
     private final DiskMark mark;
     private final Reopening reopening;
@@ -97,6 +101,11 @@ public final class Seats implements AutoCloseable {
         return mark;
     }
 
+    /** Returns the marks of the disks of other histories that surveys have met since there was last a leader. */
+    public Map<Address, Mark> foreignMarks() {
+        return new LinkedHashMap<>(foreignMarks);
+    }
+
     /** Says why the group has no leader, if this node's surveys have shown that. */
     public Optional<String> stalemate() {
         return stalemate.explanation();
@@ -125,6 +134,7 @@ public final class Seats implements AutoCloseable {
     public void heardFromLeader(List<String> retired, Mark committed) {
         mark.raise(committed);
         stalemate.end();
+        foreignMarks.clear();
         ledAtNs = loop.nanoTime();
         everLed = true;
         retired.stream().map(held::get).filter(Objects::nonNull).forEach(HeldSeat::retire);
@@ -139,6 +149,10 @@ public final class Seats implements AutoCloseable {
 
     public CompletableFuture<Reply> deliver(Request.Raft call) {
         return later(() -> {
+            // Raft would compare only the logs' lengths, which says nothing once they are of two histories.
+            if (Mark.isLacking(mark.get().draw(), call.draws())) {
+                throw new IOException("the candidate lacks entries that " + address + " knows to be committed");
+            }
             Replica voter = Optional.ofNullable(held.get(call.seat()))
                     .flatMap(HeldSeat::voter)
                     .orElseThrow(() -> new IOException("seat " + call.seat() + " is not open at " + address));
@@ -290,6 +304,7 @@ public final class Seats implements AutoCloseable {
     }
 
     private void conclude(Survey survey, Map<HeldSeat, Fence> fences) {
+        foreignMarks.putAll(survey.foreignMarks());
         Optional<Fence.Floor> found = survey.floor();
         found.ifPresent(floor -> fences.forEach((seat, fence) -> seat.lower(fence, floor, survey.electorate())));
         boolean overdue = isLeaderlessFor(PATIENCE);

@@ -41,14 +41,14 @@ final class Survey {
         add(self, own);
     }
 
-    /** A disk of a history that a recovery has given up counts as an empty one, however advanced its log may look. */
+    /** A disk of another history, or of one that a recovery has given up, counts as an empty one, however advanced its log may look. */
     void add(Address node, NodeReport answer) {
         answers.put(node, answer);
         reports.clear();
         answers.forEach((at, report) -> {
-            boolean superseded = isSuperseded(at);
-            marks.put(at, superseded ? LogPosition.EMPTY : report.committed());
-            if (!superseded) {
+            boolean foreign = isSuperseded(at) || hasParted(at);
+            marks.put(at, foreign ? LogPosition.EMPTY : report.committed());
+            if (!foreign) {
                 report.seats().forEach(held -> reports.put(new Seat(held.id(), at), held));
             }
         });
@@ -110,9 +110,24 @@ final class Survey {
                 .toList();
     }
 
+    /** Returns the marks of the other disks that counted as empty, which a leader must compare with its ledger. */
+    Map<Address, Mark> foreignMarks() {
+        Map<Address, Mark> foreign = new LinkedHashMap<>();
+        answers.forEach((node, report) -> {
+            if (!node.equals(self) && (isSuperseded(node) || hasParted(node))) {
+                foreign.put(node, report.mark());
+            }
+        });
+        return foreign;
+    }
+
     private boolean isSuperseded(Address node) {
-        Mark mark = Objects.requireNonNull(answers.get(node)).mark();
-        return answers.values().stream().anyMatch(other -> mark.isSupersededBy(other.mark()));
+        return answers.values().stream().anyMatch(Objects.requireNonNull(answers.get(node))::isSupersededBy);
+    }
+
+    private boolean hasParted(Address node) {
+        return !node.equals(self)
+                && Objects.requireNonNull(answers.get(node)).hasPartedFrom(Objects.requireNonNull(answers.get(self)));
     }
 
     /** A disk from when its node voted alone can't tell whether the group has grown since. */

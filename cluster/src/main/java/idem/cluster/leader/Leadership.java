@@ -13,6 +13,7 @@ import idem.cluster.membership.Membership;
 import idem.cluster.protocol.Calls;
 import idem.cluster.protocol.ClusterStatus;
 import idem.cluster.protocol.Leader;
+import idem.cluster.protocol.Mark;
 import idem.cluster.protocol.Reply;
 import idem.cluster.protocol.Request;
 import idem.cluster.store.Catalogue;
@@ -21,6 +22,7 @@ import idem.cluster.time.Loop;
 import idem.cluster.transport.Address;
 import idem.cluster.transport.Era;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
@@ -48,6 +50,7 @@ public final class Leadership implements Catalogue {
     public Leadership(
             Leader self,
             Replica voter,
+            Map<Address, Mark> foreignMarks,
             SeatDisk disk,
             Calls calls,
             RunPorts ports,
@@ -74,6 +77,7 @@ public final class Leadership implements Catalogue {
         health.preside(new Court(term, coordinators));
         this.runs = new RunDesk(term, clock, coordinators, custody);
         this.recovery = new RecoveryDesk(term, calls.era());
+        foreignMarks.forEach(recovery::haltUnlessReconciled);
         this.audit = new DrainAudit(term, holders, custody, recovery);
         this.nodes = new NodeDesk(term, seats, audit);
         this.latecomers = new Latecomers(self, calls);

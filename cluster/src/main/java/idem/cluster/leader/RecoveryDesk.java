@@ -6,6 +6,7 @@ import idem.cluster.ledger.IndexUpdate;
 import idem.cluster.ledger.Ledger;
 import idem.cluster.ledger.NodeRecord;
 import idem.cluster.protocol.IndexSummary;
+import idem.cluster.protocol.Mark;
 import idem.cluster.protocol.Reply;
 import idem.cluster.protocol.Request;
 import idem.cluster.transport.Address;
@@ -17,6 +18,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Keeps the disks' indexes supplied with the ledger's runs, and takes the runs back from them in a recovery. */
 final class RecoveryDesk {
@@ -28,6 +30,9 @@ final class RecoveryDesk {
 
     /** What each process last said of its index, as far as that went beyond the ledger. */
     private final Map<Integer, IndexSummary> reportsByNode = new ConcurrentHashMap<>();
+
+    /** The node for which a halt is on its way into the ledger. */
+    private volatile @Nullable Address halting;
 
     RecoveryDesk(Term term, Era era) {
         this.term = term;
@@ -41,9 +46,17 @@ final class RecoveryDesk {
                         + "` to keep the runs of both");
     }
 
+    /** Halts the group from this moment, for a disk that its election passed over, unless a recovery has given that up. */
+    void haltUnlessReconciled(Address node, Mark mark) {
+        if (forkedAt() == null && !mark.isIn(term.ledger()) && !mark.isSupersededBy(term.ledger())) {
+            halting = node;
+            var _ = term.commit(new Entry.TwoHistories(node));
+        }
+    }
+
     /** A halted group will never serve a run again, so its clients are not left waiting for one. */
     Reply excuse(Request.ForLeader heldBack) {
-        boolean halted = term.ledger().roster().lineage().forkedAt() != null;
+        boolean halted = forkedAt() != null;
         return halted && (heldBack instanceof Request.Submit || heldBack instanceof Request.Watch)
                 ? new Reply.Refused(delay().why())
                 : delay();
@@ -51,14 +64,13 @@ final class RecoveryDesk {
 
     /** Says why requests are held back. May be called from any thread. */
     Reply.NotYet delay() {
-        Address forkedAt = term.ledger().roster().lineage().forkedAt();
+        Address forkedAt = forkedAt();
         return forkedAt == null ? UNFINISHED : haltedBy(forkedAt);
     }
 
     /** Says whether the ledger may still lack runs that the disks hold. May be called from any thread. */
     boolean isUnderWay() {
-        return era.isAfter(term.ledger().era())
-                || term.ledger().roster().lineage().forkedAt() != null;
+        return era.isAfter(term.ledger().era()) || forkedAt() != null;
     }
 
     boolean holdsBack(Request.ForLeader request) {
@@ -140,5 +152,10 @@ final class RecoveryDesk {
 
     CompletableFuture<Reply> commit(Entry entry) {
         return term.commitLarge(entry).thenApply(_ -> new Reply.Done());
+    }
+
+    private @Nullable Address forkedAt() {
+        Address recorded = term.ledger().roster().lineage().forkedAt();
+        return recorded != null ? recorded : halting;
     }
 }

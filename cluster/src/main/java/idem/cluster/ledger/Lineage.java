@@ -2,6 +2,8 @@ package idem.cluster.ledger;
 
 import idem.cluster.transport.Address;
 import java.util.List;
+import java.util.Set;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -31,6 +33,10 @@ public record Lineage(
     /** Returns the draw of the latest leader, or 0 if there has been none. */
     public long latestDraw() {
         return reigns.isEmpty() ? 0 : reigns.getLast().draw();
+    }
+
+    public Set<Long> draws() {
+        return reigns.stream().map(Reign::draw).collect(Collectors.toSet());
     }
 
     /** Says whether the ledger, which is now at {@code latestVersion}, passed through a version under that leader. */

@@ -2,6 +2,7 @@ package idem.cluster.protocol;
 
 import idem.cluster.ledger.Ledger;
 import idem.cluster.ledger.Lineage;
+import java.util.Set;
 
 /**
  * How far a disk has been told that the control group has committed. It outlives the disk's seats, and never goes back.
@@ -15,6 +16,11 @@ public record Mark(LogPosition log, long draw, long version, Lineage.Point recov
     public static Mark of(LogPosition applied, Ledger ledger) {
         Lineage lineage = ledger.roster().lineage();
         return new Mark(applied, lineage.latestDraw(), ledger.version(), lineage.recovered());
+    }
+
+    /** Says whether a log is known to lack a leader, given its {@link idem.cluster.consensus.Replica#draws}. */
+    public static boolean isLacking(long draw, Set<Long> draws) {
+        return draw != 0 && !draws.isEmpty() && !draws.contains(draw);
     }
 
     public boolean isIn(Ledger ledger) {

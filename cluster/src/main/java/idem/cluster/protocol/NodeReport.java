@@ -1,6 +1,7 @@
 package idem.cluster.protocol;
 
 import java.util.List;
+import java.util.Set;
 
 /**
  * All that a node's disk knows of the control group.
@@ -15,6 +16,27 @@ public record NodeReport(List<Held> seats, Mark mark, LogPosition committed) {
      *
      * @param elected whether it leads just now, even if it has yet to commit
      * @param remade whether it was lost, and made again empty
+     * @param draws see {@link idem.cluster.consensus.Replica#draws}
      */
-    public record Held(String id, SeatReport report, boolean elected, boolean remade) {}
+    public record Held(String id, SeatReport report, boolean elected, boolean remade, Set<Long> draws) {
+        public Held(String id, SeatReport report, boolean elected, boolean remade) {
+            this(id, report, elected, remade, Set.of());
+        }
+    }
+
+    /** Says whether the two disks are sure to be of different histories. */
+    public boolean hasPartedFrom(NodeReport other) {
+        return lacks(other.mark.draw(), other.mark.log()) || other.lacks(mark.draw(), mark.log());
+    }
+
+    /** Says whether this disk's history was given up by a recovery of the other's, which had all of its own recoveries. */
+    public boolean isSupersededBy(NodeReport other) {
+        return mark.isSupersededBy(other.mark) && !other.lacks(mark.recovered().draw(), other.mark.log());
+    }
+
+    /** In one history, a log that has got as far as a committed position has every leader that came before that. */
+    private boolean lacks(long draw, LogPosition committed) {
+        return seats.stream()
+                .anyMatch(seat -> !seat.report().log().isBefore(committed) && Mark.isLacking(draw, seat.draws()));
+    }
 }

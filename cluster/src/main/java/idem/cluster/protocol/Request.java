@@ -10,12 +10,21 @@ import idem.cluster.transport.Era;
 import idem.engine.run.RunState;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** Everything that can be asked of a node. Each may be sent again if its reply is lost. */
 public sealed interface Request {
-    /** One of Ratis's own calls, as a protocol buffer. */
-    record Raft(String seat, Kind kind, byte[] body) implements Request {
+    /**
+     * One of Ratis's own calls, as a protocol buffer.
+     *
+     * @param draws a candidate's {@link idem.cluster.consensus.Replica#draws}, and otherwise none
+     */
+    record Raft(String seat, Kind kind, byte[] body, Set<Long> draws) implements Request {
+        public Raft(String seat, Kind kind, byte[] body) {
+            this(seat, kind, body, Set.of());
+        }
+
         public enum Kind {
             VOTE,
             /** Is from a candidate that is {@link Seating#established} by its own log. */

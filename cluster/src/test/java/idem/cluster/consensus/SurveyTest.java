@@ -2,6 +2,7 @@ package idem.cluster.consensus;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import idem.cluster.ledger.Lineage;
 import idem.cluster.protocol.LogPosition;
 import idem.cluster.protocol.Mark;
 import idem.cluster.protocol.NodeReport;
@@ -11,6 +12,7 @@ import idem.cluster.protocol.Seating;
 import idem.cluster.transport.Address;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -143,6 +145,26 @@ class SurveyTest {
         assertThat(fence.admitsCandidate(3, COMMITTED, false)).isTrue();
         assertThat(fence.isCurrent(COMMITTED)).isFalse();
         assertThat(fence.isCurrent(new LogPosition(3, 12))).isTrue();
+    }
+
+    @Test
+    void aHistoryIsNotGivenUpForOneThatWasRecoveredAtAHigherVersionButLacksItsRecovery() {
+        Seating seating = new Seating(seats(0, 3), List.of());
+        List<Seat> seats = seating.all();
+        Survey survey = new Survey(seats.get(0).address(), recovered(seats.get(0), seating, 3, 20), null);
+        survey.add(seats.get(1).address(), recovered(seats.get(1), seating, 3, 20));
+        survey.add(seats.get(2).address(), recovered(seats.get(2), seating, 5, 25));
+
+        assertThat(survey.floor()).map(Fence.Floor::log).contains(new LogPosition(3, 30));
+        assertThat(survey.foreignMarks()).containsOnlyKeys(seats.get(2).address());
+    }
+
+    /** The history's second leader, whose term is also its draw, ended a recovery at that version. */
+    private static NodeReport recovered(Seat seat, Seating seating, long draw, long version) {
+        var log = new LogPosition(draw, 30);
+        var held = new NodeReport.Held(
+                seat.id(), new SeatReport(draw, log, seating, false), false, false, Set.of(1L, draw));
+        return new NodeReport(List.of(held), new Mark(log, draw, 30, new Lineage.Point(draw, version)), log);
     }
 
     private static Optional<Fence.Floor> floorWithOneLostSeatAndAnEmpty(String id, long term, boolean remade) {

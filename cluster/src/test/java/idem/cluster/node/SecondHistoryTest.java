@@ -3,10 +3,12 @@ package idem.cluster.node;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import idem.bugs.OpenBug;
 import idem.cluster.client.ClusterClient;
 import idem.cluster.consensus.ratis.MirroredFile;
 import idem.cluster.ledger.Lineage;
 import idem.cluster.local.Folders;
+import idem.cluster.protocol.Calls;
 import idem.cluster.protocol.Mark;
 import idem.cluster.protocol.Reply;
 import idem.cluster.protocol.Request;
@@ -15,6 +17,7 @@ import idem.cluster.recovery.Recovery;
 import idem.cluster.transport.Address;
 import idem.cluster.transport.Era;
 import idem.cluster.transport.Faults;
+import idem.cluster.transport.Transport;
 import idem.engine.wire.RecordCodec;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -166,27 +169,7 @@ class SecondHistoryTest {
     @ValueSource(booleans = {true, false})
     void aDiskOfAHistoryThatWasLeftAtARestoreNeverAnswersForTheCluster(boolean recovered) throws Exception {
         try (var cluster = new InProcessCluster(root, 3)) {
-            List<Address> founders = cluster.addresses();
-            List<Path> backups = new ArrayList<>();
-            for (Address node : founders) {
-                backups.add(cluster.backUp(node));
-            }
-            cluster.start(List.of(cluster.newAddress()));
-            // Each restart adds a term, which makes the later disk's log look the most advanced.
-            for (int restarts = 0; restarts < 4; restarts++) {
-                cluster.awaitSettled(4);
-                cluster.record("abandoned " + restarts);
-                cluster.kill(cluster.addresses());
-                if (restarts < 3) {
-                    cluster.start(cluster.addresses());
-                }
-            }
-            for (int i = 0; i < founders.size(); i++) {
-                cluster.restore(founders.get(i), backups.get(i));
-            }
-            restoreTheClustersFolder();
-            cluster.start(founders);
-            cluster.awaitSettled(3);
+            List<Address> founders = abandonAHistory(cluster);
             if (recovered) {
                 recover(cluster, List.of());
                 // Marks trail by a second. Until then the group halts, as if there had been no recovery.
@@ -216,6 +199,59 @@ class SecondHistoryTest {
                                         .contains("saved"));
             }
             cluster.addresses().forEach(node -> cluster.kill(List.of(node)));
+        }
+    }
+
+    @Test
+    void aDiskOfAHistoryThatWasLeftAtARestoreIsNotElectedThoughThereWasNoRecovery() throws Exception {
+        try (var cluster = new InProcessCluster(root, 3)) {
+            List<Address> founders = abandonAHistory(cluster);
+            cluster.record("saved");
+            cluster.kill(founders);
+
+            startBesideTheAbandonedDisk(cluster, founders);
+
+            InProcessCluster.await(() ->
+                    cluster.ask(new Request.Status()) instanceof Reply.NotYet(String why) && why.contains("halted"));
+            InProcessCluster.await(() -> cluster.ask(new Request.Listing("saved", 0)) instanceof Reply.Listed);
+        }
+    }
+
+    @Test
+    void norIsItWhenTheMarksHadYetToHearOfTheRecovery() throws Exception {
+        try (var cluster = new InProcessCluster(root, 3)) {
+            List<Address> founders = abandonAHistory(cluster);
+            List<byte[]> marks = founders.stream()
+                    .map(node -> MirroredFile.read(cluster.data(node).resolve("mark"))
+                            .orElseThrow())
+                    .toList();
+            recover(cluster, List.of());
+            cluster.record("saved");
+            cluster.kill(founders);
+            for (int i = 0; i < founders.size(); i++) {
+                MirroredFile.write(cluster.data(founders.get(i)).resolve("mark"), marks.get(i));
+            }
+
+            startBesideTheAbandonedDisk(cluster, founders);
+
+            assertThat(cluster.awaitSettled(4).runs())
+                    .extracting(RunStatus::identity)
+                    .containsExactly("saved");
+        }
+    }
+
+    @Test
+    void aCandidateThatLacksTheLeaderOfANodesMarkIsNotHeard() throws IOException {
+        try (var cluster = new InProcessCluster(root, 1);
+                Transport transport = Transport.client(cluster.config)) {
+            InProcessCluster.await(() ->
+                    Files.exists(cluster.data(cluster.addresses().getFirst()).resolve("mark")));
+            var vote = new Request.Raft("0-0", Request.Raft.Kind.VOTE, new byte[0], Set.of(2L));
+
+            assertThatThrownBy(() -> new Calls(transport)
+                            .send(cluster.addresses().getFirst(), vote, Duration.ofMinutes(1))
+                            .join())
+                    .hasMessageContaining("the candidate lacks entries");
         }
     }
 
@@ -300,6 +336,27 @@ class SecondHistoryTest {
         }
     }
 
+    /** To the old voter and the client, this is just a restart. */
+    @Test
+    @OpenBug(name = "old-group-serves-after-a-recovery-elsewhere", symptom = "the old group answers")
+    void anOldVoterThatNoRecoveredNodeReachesServesNobody() throws Exception {
+        try (var cluster = new InProcessCluster(root, 1)) {
+            Address old = cluster.addresses().getFirst();
+            Address other = cluster.newAddress();
+            cluster.kill(List.of(old));
+            Folders.copy(cluster.data(old), cluster.data(other));
+            cluster.start(List.of(other));
+            recover(cluster, List.of(other));
+            cluster.kill(List.of(other));
+
+            cluster.start(List.of(old));
+
+            assertThat(cluster.answersWithin(Duration.ofSeconds(60)))
+                    .as("the old group answers")
+                    .isFalse();
+        }
+    }
+
     @Test
     void aClientThatKnowsOfARecoveryIsNotServedByANodeThatDoesNot() throws IOException {
         try (var cluster = new InProcessCluster(root, 1);
@@ -308,11 +365,46 @@ class SecondHistoryTest {
         }
     }
 
+    /** Restores the three founders, and returns them. The disk of a fourth node, which is down, is from after their backup. */
+    private List<Address> abandonAHistory(InProcessCluster cluster) throws IOException {
+        List<Address> founders = cluster.addresses();
+        List<Path> backups = new ArrayList<>();
+        for (Address node : founders) {
+            backups.add(cluster.backUp(node));
+        }
+        cluster.start(List.of(cluster.newAddress()));
+        // Each restart adds a term, which makes the later disk's log look the most advanced.
+        for (int restarts = 0; restarts < 4; restarts++) {
+            cluster.awaitSettled(4);
+            cluster.record("abandoned " + restarts);
+            cluster.kill(cluster.addresses());
+            if (restarts < 3) {
+                cluster.start(cluster.addresses());
+            }
+        }
+        for (int i = 0; i < founders.size(); i++) {
+            cluster.restore(founders.get(i), backups.get(i));
+        }
+        restoreTheClustersFolder();
+        cluster.start(founders);
+        cluster.awaitSettled(3);
+        return founders;
+    }
+
     private void restoreTheClustersFolder() throws IOException {
         try (Stream<Path> files = Files.list(root)) {
             files.filter(file -> file.getFileName().toString().matches("(partner|growth)-.*"))
                     .forEach(file -> file.toFile().delete());
         }
+    }
+
+    /** The last founder comes last, so that no survey can end without the abandoned disk's having asked. */
+    private static void startBesideTheAbandonedDisk(InProcessCluster cluster, List<Address> founders)
+            throws IOException {
+        cluster.start(founders.subList(0, 2));
+        cluster.start(cluster.addresses().subList(3, 4));
+        assertThat(cluster.answersWithin(Duration.ofSeconds(3))).isFalse();
+        cluster.start(founders.subList(2, 3));
     }
 
     private static void recover(InProcessCluster cluster, List<Address> others) throws Exception {

@@ -152,6 +152,12 @@ final class ModelReplica implements Replica {
     }
 
     @Override
+    public Set<Long> draws() {
+        LogEntry last = state().last();
+        return last == null ? Set.of() : last.ledger.roster().lineage().draws();
+    }
+
+    @Override
     public Optional<Leader> followed() {
         return Optional.ofNullable(followed);
     }
@@ -227,7 +233,11 @@ final class ModelReplica implements Replica {
 
     /** Yields whether the call was granted. It does so on the loop, having heeded any later term. */
     CompletableFuture<Boolean> call(Seat to, RaftCall call) {
-        var request = new Request.Raft(to.id(), Request.Raft.Kind.APPEND, RaftCall.CALLS.encode(call));
+        var request = new Request.Raft(
+                to.id(),
+                Request.Raft.Kind.APPEND,
+                RaftCall.CALLS.encode(call),
+                call instanceof RaftCall.Vote ? draws() : Set.of());
         return calls.send(to.address(), request, Timeouts.ANSWER)
                 .handleAsync(
                         (reply, _) -> {

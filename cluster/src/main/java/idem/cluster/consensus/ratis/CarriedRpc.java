@@ -15,6 +15,7 @@ import java.net.InetSocketAddress;
 import java.util.Collection;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutionException;
@@ -64,6 +65,7 @@ final class CarriedRpc implements RaftServerRpc, ServerFactory {
     private final SeatStorage files;
     private final VoteFile vote;
     private final Supplier<SeatReport> own;
+    private final Supplier<Set<Long>> draws;
     private final Strangers strangers;
     private final Intake intake = new Intake();
     private final Function<RaftPeerId, Optional<Address>> configured;
@@ -76,6 +78,7 @@ final class CarriedRpc implements RaftServerRpc, ServerFactory {
             Fence fence,
             SeatStorage files,
             Supplier<SeatReport> own,
+            Supplier<Set<Long>> draws,
             Strangers strangers,
             Function<RaftPeerId, Optional<Address>> configured) {
         this.seat = seat;
@@ -84,6 +87,7 @@ final class CarriedRpc implements RaftServerRpc, ServerFactory {
         this.files = files;
         this.vote = files.vote();
         this.own = own;
+        this.draws = draws;
         this.strangers = strangers;
         this.configured = configured;
     }
@@ -236,7 +240,8 @@ final class CarriedRpc implements RaftServerRpc, ServerFactory {
         Address address = Optional.ofNullable(introduced.get(peer))
                 .or(() -> configured.apply(peer))
                 .orElseThrow(() -> new IOException("seat " + peer + " has left the group"));
-        Request request = new Request.Raft(peer.toString(), kind, body.toByteArray());
+        Set<Long> shown = body instanceof RequestVoteRequestProto ? draws.get() : Set.of();
+        Request request = new Request.Raft(peer.toString(), kind, body.toByteArray(), shown);
         CompletableFuture<Reply> reply = calls.send(address, request, Timeouts.ANSWER);
         try {
             // Ratis tries a snapshot again with no pause, which would spin for as long as a follower is down.

@@ -72,6 +72,7 @@ final class Voter implements Replica {
     private final Duration allowance;
 
     private final WatchedThreads threads = new WatchedThreads();
+    private final LoggedDraws draws = new LoggedDraws();
     private final CarriedRpc rpc;
     private final SeatStorage files;
     private final LedgerMachine machine;
@@ -103,6 +104,7 @@ final class Voter implements Replica {
                 fence,
                 files,
                 this::report,
+                this::draws,
                 new Strangers(files.vote(), this::report, System::nanoTime),
                 this::addressOf);
         this.machine = new LedgerMachine(files, () -> fence.admitsLog(report().log()), onChange);
@@ -280,6 +282,11 @@ final class Voter implements Replica {
     public SeatReport report() {
         LogPosition log = positionOf(lastEntry());
         return new SeatReport(division.getInfo().getCurrentTerm(), log, seating(), fence.isCurrent(log));
+    }
+
+    @Override
+    public Set<Long> draws() {
+        return draws.of(division.getRaftLog(), machine);
     }
 
     @Override
