@@ -19,7 +19,8 @@ Two neighbours, found by reading:
 - The leader may ask for a program again after it has recorded the run. If that upload failed, the client said only "could not store
   the program". It now looks for the run first, and unless that is surely absent, says that it may yet run, and as what.
 
-Left: if disks take writes and then keep denying that they hold the blob, it is still stored again without a word in `status`.
+If disks take writes and then keep denying that they hold the blob, it is stored again for as long as they do. From the third time, the run's status says so
+and names the disks (`Denials`), as `CustodyTest.aRunWhoseDisksDenyHavingItsResultsSaysSoForAsLongAsTheyDo` shows.
 
 **Test.** In `BlobStoreTest`: `aDrainingDiskDoesNotStandInForOneThatStaysAndIsUnwritable`,
 `aLastingBlobWaitsForADiskThatStaysUntilThatIsDown` and `drainingDisksDoNotCrowdOutOneThatStaysAndWasShunned`. Also

@@ -13,6 +13,7 @@ import idem.cluster.transport.RunTag;
 import idem.engine.coordinator.Coordinator;
 import idem.engine.ports.BlobRef;
 import idem.engine.ports.Member;
+import idem.engine.ports.TooFewCopiesException;
 import idem.engine.run.Holdup;
 import idem.engine.run.Progress;
 import idem.engine.run.RunCommand;
@@ -61,6 +62,7 @@ final class Coordinators {
 
     private final Map<Long, Progress> progress = new ConcurrentHashMap<>();
     private final Map<Long, String> holdups = new ConcurrentHashMap<>();
+    private final Denials denials = new Denials();
     private final Map<Long, Tagged> byRun = new HashMap<>();
     private final Set<Long> stopping = new HashSet<>();
     private final Map<Long, Integer> starvations = new HashMap<>();
@@ -143,6 +145,7 @@ final class Coordinators {
                 .removeIf(id -> ledger.run(id).filter(RunRecord::isRunning).isEmpty());
         progress.keySet().retainAll(byRun.keySet());
         holdups.keySet().retainAll(byRun.keySet());
+        denials.retain(byRun.keySet());
         List<RunRecord> running = ledger.running();
         if (running.isEmpty()) {
             return;
@@ -165,6 +168,7 @@ final class Coordinators {
                             coordinator
                                     .holdup()
                                     .map(holdup -> describe(holdup, ledger.roster()))
+                                    .or(() -> denials.explain(run.id(), ledger.roster()))
                                     .orElse(""));
                 }
             });
@@ -268,7 +272,14 @@ final class Coordinators {
         return blobs.isEmpty()
                 ? commit.get()
                 : CompletableFuture.completedFuture(blobs)
-                        .thenComposeAsync(_ -> custody.name(blobs, commit), term.loop());
+                        .thenComposeAsync(_ -> custody.name(blobs, commit), term.loop())
+                        .whenComplete((_, failure) -> {
+                            if (failure == null) {
+                                denials.named(run, blobs);
+                            } else {
+                                denials.denied(run, TooFewCopiesException.blobsOf(failure));
+                            }
+                        });
     }
 
     /** Proposing such a command again could not help. */

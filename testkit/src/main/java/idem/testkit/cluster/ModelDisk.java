@@ -23,6 +23,9 @@ final class ModelDisk implements RecordLog {
     long history;
     Mark mark = Mark.NONE;
 
+    /** Whether it takes blobs, and then can't read them back. */
+    boolean denying;
+
     ModelDisk(String folder) {
         this.folder = folder;
     }

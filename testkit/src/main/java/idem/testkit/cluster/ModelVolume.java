@@ -79,7 +79,7 @@ final class ModelVolume implements Volume {
         if (disk.hasLasting(sha256)) {
             writtenMs.put(sha256, Math.max(stamped(sha256).writtenMs() + 1, nowMs()));
         }
-        return disk.hasLasting(sha256);
+        return disk.hasLasting(sha256) && !disk.denying;
     }
 
     @Override

@@ -2,6 +2,8 @@ package idem.testkit.cluster;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import idem.cluster.protocol.Reply;
+import idem.cluster.protocol.Request;
 import idem.cluster.store.Shelf;
 import idem.cluster.transport.ClusterConfig;
 import idem.engine.run.Phase;
@@ -65,6 +67,28 @@ class CustodyTest {
 
         assertThat(robbed).hasSize(3);
         assertThat(copies).isGreaterThanOrEqualTo(2);
+    }
+
+    @Test
+    void aRunWhoseDisksDenyHavingItsResultsSaysSoForAsLongAsTheyDo() {
+        var scene = new Scene(Periods.on(2, 400), 3, 1);
+
+        scene.followers().forEach(server -> server.disk.denying = true);
+        scene.pass(5);
+        assertThat(holdup(scene))
+                .contains(
+                        "keeps storing a result",
+                        scene.followers().getFirst().address.toString());
+
+        scene.followers().forEach(server -> server.disk.denying = false);
+        scene.pass(5);
+        assertThat(holdup(scene)).isEmpty();
+    }
+
+    private static String holdup(Scene scene) {
+        var status = scene.simulation.client.ask(new Request.Status(), Reply.Status.class);
+        scene.await("the status", 10, status::isDone);
+        return status.join().status().runs().getFirst().holdup();
     }
 
     private static long fewestCopiesWhenNamed(long seed, int liveAtFirst, Consumer<World> afterEachStep) {
