@@ -17,6 +17,7 @@ record Call(Kind kind, Path path, long end) {
         SYNC,
         RENAME,
         DELETE,
-        MEASURE
+        MEASURE,
+        READ
     }
 }

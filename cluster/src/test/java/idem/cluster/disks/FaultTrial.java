@@ -33,6 +33,9 @@ final class FaultTrial {
         /** What a power cut leaves changes only at a sync, unless names are kept. */
         boolean appliesTo(Step step) {
             Call.Kind kind = step.kind();
+            if (kind == Call.Kind.READ) {
+                return this == IO_ERROR || (this == IO_ERROR_ON_ONE && step.founders() > 1);
+            }
             boolean writes = kind == Call.Kind.WRITE || kind == Call.Kind.SYNC || kind == Call.Kind.RENAME;
             return switch (this) {
                 case IO_ERROR -> true;

@@ -95,6 +95,9 @@ final class FaultyDisk implements AutoCloseable {
             return freeBytes();
         }
         int error = errors.applyAsInt(this, call);
+        if (call.kind() == Call.Kind.READ) {
+            return -error;
+        }
         synchronized (this) {
             if (error != 0 || unplugged || !powered.get()) {
                 return error != 0 ? -error : -Shim.EIO;

@@ -10,14 +10,16 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 
-/** The life of a cluster, in which its nodes come to write every kind of file. */
+/** The life of a cluster, in which its nodes come to write and read every kind of file. */
 enum Stage {
     FOUNDING,
     RUN,
     ELECTION,
     CHANGE_OF_VOTERS,
     SNAPSHOT,
-    CATCHING_UP;
+    CATCHING_UP,
+    /** Only its reads are swept. It writes as the others do. */
+    RESTART;
 
     /** Enough for a snapshot, after which the log is trimmed. */
     private static final int PADDING_ENTRIES = 1100;
@@ -53,6 +55,11 @@ enum Stage {
                 site.stop(follower);
                 site.start(follower);
                 site.await(status -> site.lifeOf(follower, status) > life);
+                site.awaitSettled();
+            }
+            case RESTART -> {
+                site.cutPower();
+                site.restorePower(false, () -> {});
                 site.awaitSettled();
             }
         }

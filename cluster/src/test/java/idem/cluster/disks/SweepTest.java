@@ -16,6 +16,7 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.condition.EnabledOnOs;
@@ -31,6 +32,7 @@ import org.junit.jupiter.api.io.TempDir;
 @EnabledOnOs(OS.LINUX)
 public class SweepTest {
     private static final int SAMPLE = 8;
+    private static final int SAMPLE_OF_READS = 2;
     private static final int MOST_MINUTES = 4;
 
     /** A step that depends on a race may not come in every trial. One that came and did harm is never tried again. */
@@ -39,10 +41,17 @@ public class SweepTest {
     /** Of calls that only repeat each other, such as the thousand that pad the log, this many are failed. */
     private static final int REPEATS = 2;
 
+    /** A file takes two or three calls to read, and some are read by several parts of a node. */
+    private static final int READS_OF_A_FILE = 12;
+
     /** The body says whether it came to inflict its fault. */
     private record Trial(String kind, String where, Callable<Boolean> body) {
         String name() {
             return kind + " " + where;
+        }
+
+        boolean failsARead() {
+            return where.contains(" " + Call.Kind.READ + " ");
         }
     }
 
@@ -81,7 +90,7 @@ public class SweepTest {
 
     private static List<Trial> allTrials() throws Exception {
         List<Trial> trials = new ArrayList<>();
-        List<Step> steps = new ArrayList<>(FaultTrial.steps(3, Stage.CATCHING_UP));
+        List<Step> steps = new ArrayList<>(FaultTrial.steps(3, Stage.RESTART));
         // A lone node has no other to make up for its mistakes.
         steps.addAll(FaultTrial.steps(1, Stage.CHANGE_OF_VOTERS));
         for (Step step : steps) {
@@ -103,8 +112,12 @@ public class SweepTest {
     }
 
     private static boolean isRepeat(Step step) {
+        if (step.kind() == Call.Kind.READ) {
+            return step.nth() > READS_OF_A_FILE;
+        }
         boolean pads = step.stage() == Stage.SNAPSHOT && step.file().contains("log_");
-        return step.nth() > REPEATS && (pads || step.file().matches(".*/(reserve|probe)"));
+        return step.stage() == Stage.RESTART
+                || (step.nth() > REPEATS && (pads || step.file().matches(".*/(reserve|probe)")));
     }
 
     private static List<Trial> choose(List<Trial> trials, String pattern, long seed) {
@@ -112,7 +125,12 @@ public class SweepTest {
         trials.sort(Comparator.comparingLong(
                 trial -> new SplittableRandom(31 * seed + trial.name().hashCode()).nextLong()));
         return pattern.isEmpty()
-                ? trials.subList(0, SAMPLE)
+                ? Stream.concat(
+                                trials.stream()
+                                        .filter(trial -> !trial.failsARead())
+                                        .limit(SAMPLE),
+                                trials.stream().filter(Trial::failsARead).limit(SAMPLE_OF_READS))
+                        .toList()
                 : trials.stream()
                         .filter(trial -> trial.name().matches(".*(" + pattern + ").*"))
                         .toList();

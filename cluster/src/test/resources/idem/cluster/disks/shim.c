@@ -1,4 +1,4 @@
-// Shows Java each call by which the JDK changes a file under one folder, before the call is made, and lets Java fail it.
+// Shows Java each call by which the JDK reads or changes a file under one folder, before the call is made, and lets Java fail it.
 #define _GNU_SOURCE
 #include <dlfcn.h>
 #include <errno.h>
@@ -13,7 +13,7 @@
 #include <unistd.h>
 
 // In the order of Call.Kind.
-enum kind { CREATE, MKDIR, WRITE, TRUNCATE, SYNC, RENAME, DELETE, MEASURE };
+enum kind { CREATE, MKDIR, WRITE, TRUNCATE, SYNC, RENAME, DELETE, MEASURE, READ };
 
 // Returns a negated errno to fail the call. For MEASURE it returns the free bytes.
 typedef long (*hook_t)(int kind, const char *path, long end);
@@ -76,6 +76,21 @@ int open64(const char *path, int flags, ...) {
         return -1;
     }
     return REAL(open64)(path, flags, mode);
+}
+
+static int read_fails(int fd) {
+    char path[PATH_MAX];
+    return names_watched(fd, path) && ask(READ, path, 0) < 0;
+}
+
+ssize_t read(int fd, void *bytes, size_t count) {
+    static __typeof__(&read) real;
+    real = real ? real : REAL(read);
+    return read_fails(fd) ? -1 : real(fd, bytes, count);
+}
+
+ssize_t pread64(int fd, void *bytes, size_t count, off64_t offset) {
+    return read_fails(fd) ? -1 : REAL(pread64)(fd, bytes, count, offset);
 }
 
 ssize_t write(int fd, const void *bytes, size_t count) {
