@@ -1,4 +1,4 @@
-# No command reached a grown cluster whose founder was down
+# No command reached a grown cluster whose founder was down (open in part)
 
 **Found by.** An independent review.
 
@@ -8,9 +8,12 @@ said that no node answers.
 **Cause.** A command began with the founders alone, and nothing kept what an earlier one had learnt.
 
 **Fix.** Commands note the other nodes in the cluster's folder (`KnownNodes`), and ask them after the founders. The note is passed
-over once a recovery has changed the founders. A folder that is read-only, or that has not been used since the cluster grew, still
-knows only the founders, until the file is copied there.
+over once a recovery has changed the founders. Nodes note the voters there too (`ClusterNotes`), so a folder that any of them uses is current though no command has run, or its user may not write there.
+A neighbour: a node that started while the founders were down did not find the cluster either. It now asks the noted nodes in turn.
 
-**Test.** `FindingTheClusterTest.aGrownClusterIsFoundWithoutItsFounder`.
+**No fix is possible for the rest:** a copy of the folder that nothing has written to since the cluster grew. It names no address at which anybody listens, and a client has no port at which the cluster could call it.
+
+**Test.** `FindingTheClusterTest.aGrownClusterIsFoundWithoutItsFounder` and `itIsFoundByCommandsAndNewNodesThoughNoCommandSawItGrow`.
+`itIsFoundWithACopyOfItsFolderFromBeforeItGrew` is expected to fail.
 
 **Cost.** One more file in the cluster's folder.

@@ -1,13 +1,20 @@
-# A disk of a later era stops a restored cluster
-
-**This bug is open.** No fix has been tried, for lack of time.
+# A disk of a later era stopped a restored cluster (open in part)
 
 **Found by** a tester of the operator's tools.
 
-**How it showed.** A backup from before a recovery was restored. When a node that had followed that recovery returned, every node gave up its seat.
+**How it showed.** A backup from before a recovery was restored, and recovered. When a node that had followed the first recovery returned, every node gave up its seat.
 
-**Cause.** A node follows any later era, even one that has no group left.
+**Cause.** A node followed any later era, even one that had no group. And the recovery after the restore kept the backup's era, unless the operator's own copy of the cluster's folder named the later one.
 
-**A way to fix it.** Leave a working group only for an era that has a leader, or a recovery under way.
+**Fix.** A node that has not joined a group in its era says so in its greeting, and nobody follows it. That covers a recovery that was given up.
+Each node that does join notes the era in its machine's `cluster.properties`, and a node enters the era that is named there as it starts. So a disk that is restored from before a recovery
+does not go back to the old era, the next recovery passes the lost one, and the returning node follows that.
 
-**Test.** A case of `ReturningDiskTest`, which is expected to fail.
+**What is left** is a restore of the cluster's folder too, on every machine that followed the recovery and at the operator's, or folders that can't be written. We weighed leaving a working group only for an era that has a leader.
+But the restored nodes then hold just what an old group does that missed a recovery, and the returning node just what a recovered one does whose fellows are down or electing. In that case the later era may have
+saved runs that the old group would go on denying. So the old group ends, which costs a recovery and the running runs, and no saved result.
+
+**Test.** `ReturningDiskTest.aDiskOfAnEraThatHasNoGroupDoesNotStopAWorkingCluster` and `aDiskThatIsRestoredFromBeforeARecoveryStaysInTheLaterEra`.
+`norDoesOneOfAnEraWhoseGroupHasGone` is expected to fail.
+
+**Cost.** A greeting may have one more line. Nodes append to `cluster.properties`. After a restore from before a recovery there is no leader until the next recovery, which ends the runs that were running in the backup.

@@ -8,7 +8,7 @@
 
 **Fix.** Each probe of a voter's disk now first waits for a turn of the control thread, and until the seats have synced what their logs held
 then, and applied what is committed of it (`ControlLoop.caughtUp`). So a hang of any of those cuts the node off after 5 s, as a hung probe does, and the
-others elect a leader. Left: a node on which only the syncs of blobs hang still shows as sound. Writers pass over its disk.
+others elect a leader. A hang of only the syncs of blobs has [its own entry](bug-hung-blob-syncs-go-unseen.md).
 
 **Test.** `HungSyncsTest`.
 

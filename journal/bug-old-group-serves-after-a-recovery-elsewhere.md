@@ -1,4 +1,4 @@
-# After a recovery at new addresses, the old machines served a second history
+# After a recovery at new addresses, the old machines served a second history (open in part)
 
 **Found by** an independent review.
 
@@ -8,8 +8,12 @@
 
 **Fix.** The ledger keeps the addresses that did not answer the recovery, and the leader greets them in turn (`Latecomers`). The recovery writes its era into `cluster.properties`.
 A node turns away a client of a later era, and the next recovery begins an era after that one. A client with the old file can still be served by the old group until the greeting comes, which matters only if that takes longer than their election: with many such addresses, or a cut.
-Left: an old node whose backup has joined in its place is turned away as a copy, with whatever it saved after the backup.
+A node that starts with a file that names a later era enters that era before it opens its port. So the old group never forms where the file is shared, or has been copied to the old machines.
+
+**No fix is possible for the rest:** old voters and a client that all have the old file, before any recovered node has reached them. The recovery changed no byte that they can read,
+and no message of it has come. So they are in the very state of a cluster that has only restarted, whose majority must serve. Only waiting for every machine on which a recovery might have been made would tell the two apart, and any machine may be that.
 
 **Test.** `SecondHistoryTest.theOldVotersAreToldOfARecoveryAtNewAddresses` and `aClientThatKnowsOfARecoveryIsNotServedByANodeThatDoesNot`.
+`ReturningDiskTest.aDiskThatIsRestoredFromBeforeARecoveryStaysInTheLaterEra` has the node's file. `SecondHistoryTest.anOldVoterThatNoRecoveredNodeReachesServesNobody` is expected to fail.
 
 **Cost.** A new entry, and a list in the ledger. The leader of a recovered cluster dials four of those addresses a second, for good. Founding a cluster afresh with the same file means deleting its line `era=`.

@@ -1,6 +1,7 @@
 package idem.cli;
 
 import idem.cluster.client.ClusterClient;
+import idem.cluster.client.KnownNodes;
 import idem.cluster.protocol.ClusterStatus;
 import idem.cluster.transport.ClusterConfig;
 import idem.cluster.transport.Reach;

@@ -2,7 +2,10 @@ package idem.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import idem.bugs.OpenBug;
 import idem.cluster.client.ClusterClient;
+import idem.cluster.client.KnownNodes;
+import idem.cluster.local.Folders;
 import idem.cluster.node.Node;
 import idem.cluster.node.NodeRunner;
 import idem.cluster.node.NodeSettings;
@@ -48,6 +51,43 @@ class FindingTheClusterTest {
         nodes.get(addresses.getFirst()).close();
         Invocation submit = Invocation.of("submit", "hello", "--cluster", cluster());
         assertThat(submit.exitCode()).as(submit.err()).isZero();
+    }
+
+    @Test
+    void itIsFoundByCommandsAndNewNodesThoughNoCommandSawItGrow() throws Exception {
+        List<Address> addresses = FreePorts.onLoopback(4);
+        ClusterConfig config = ClusterConfig.create(cluster(), addresses.subList(0, 1), false);
+        start(
+                config,
+                addresses.subList(0, 3),
+                status -> status.settled() && status.voters().size() == 3);
+        while (new KnownNodes(cluster(), config).all().size() < 2) {
+            Thread.sleep(50);
+        }
+        nodes.get(addresses.getFirst()).close();
+
+        Invocation submit = Invocation.of("submit", "hello", "--cluster", cluster());
+        assertThat(submit.exitCode()).as(submit.err()).isZero();
+        Address late = addresses.getLast();
+        nodes.put(late, NodeRunner.start(new NodeSettings(config, late, "late", data(late), 1, false, false)));
+        while (!nodes.get(late).hasEverJoined()) {
+            Thread.sleep(50);
+        }
+    }
+
+    /** Its copy of the folder names no address at which anybody listens. */
+    @Test
+    @OpenBug(name = "grown-cluster-unreachable-without-founder", symptom = "no node of the cluster answers")
+    void itIsFoundWithACopyOfItsFolderFromBeforeItGrew() throws Exception {
+        List<Address> addresses = FreePorts.onLoopback(3);
+        ClusterConfig config = ClusterConfig.create(cluster(), addresses.subList(0, 1), false);
+        Folders.copy(cluster(), folder.resolve("copy"));
+        start(config, addresses, status -> status.settled() && status.voters().size() == 3);
+        nodes.get(addresses.getFirst()).close();
+
+        Invocation status = Invocation.of("status", "--cluster", folder.resolve("copy"));
+
+        assertThat(status.exitCode()).as(status.err()).isZero();
     }
 
     @Test

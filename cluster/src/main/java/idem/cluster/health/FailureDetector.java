@@ -149,6 +149,16 @@ final class FailureDetector {
         }
     }
 
+    /** A leader is left to the other voters, since it could not pass on its own verdict. */
+    void accuseSelf() {
+        int self = duties.self().node();
+        Address leader = duties.leader().address();
+        if (!leader.equals(duties.self().address())) {
+            transport.sendEveryWay(
+                    leader, Service.HEALTH, new Signal.Accusation(self, List.of(self), List.of()).encode());
+        }
+    }
+
     void seconded(Address voter, long term) {
         if (term == duties.leader().term()) {
             secondedMs.put(voter, nowMs);

@@ -45,6 +45,7 @@ public final class Health implements LinkListener {
     private @Nullable FailureDetector detector;
     private @Nullable CutDetector verdicts;
     private int self = -1;
+    private boolean withdrawn;
 
     /** @param comingPauseMs see {@link idem.cluster.node.Machine#comingPauseMs} */
     public Health(Transport transport, LongSupplier comingPauseMs, Listener listener) {
@@ -66,6 +67,16 @@ public final class Health implements LinkListener {
                 detector = new FailureDetector(transport, duties, comingPauseMs, listener);
             } else {
                 detector.follow(duties);
+            }
+        });
+    }
+
+    /** Has the node be suspected without waiting for its judges, who excuse one that drops its connections, or ends that. */
+    public void withdraw(boolean now) {
+        loop.execute(() -> {
+            withdrawn = now;
+            if (now) {
+                asJudge(FailureDetector::accuseSelf);
             }
         });
     }
@@ -102,7 +113,7 @@ public final class Health implements LinkListener {
             case Signal.Notice(long pauseMs) -> asJudge(judge -> judge.noticeFrom(from, pauseMs));
             case Signal.LeaderSilent(long term) -> asJudge(judge -> judge.seconded(from, term));
             case Signal.Challenge(int node, long sinceNs) -> {
-                if (node == self) {
+                if (node == self && !withdrawn) {
                     transport.sendEveryWay(from, Service.HEALTH, new Signal.Answer(node, sinceNs).encode());
                 }
             }

@@ -36,6 +36,7 @@ public final class LeaderSearch {
     private final AtomicInteger turn = new AtomicInteger();
     private volatile List<Address> voters;
     private volatile List<Address> contacts = List.of();
+    private volatile List<Address> remembered = List.of();
 
     public LeaderSearch(ClusterConfig config, Calls calls, Directory directory, Loop loop) {
         this.loop = loop;
@@ -52,6 +53,11 @@ public final class LeaderSearch {
     /** Has every search ask the first of these too, and some of the rest. That is for clients, which are few. */
     public void alsoAsk(List<Address> nodes) {
         contacts = nodes;
+    }
+
+    /** Has these asked in turn with the founders, until the directory knows better. */
+    void remember(List<Address> nodes) {
+        remembered = nodes;
     }
 
     public CompletableFuture<Optional<Leader>> find() {
@@ -77,8 +83,8 @@ public final class LeaderSearch {
     }
 
     private List<Address> others(int search) {
-        List<Address> all = Stream.concat(
-                        config.founders().stream(), directory.live().stream().map(Disk::address))
+        List<Address> live = directory.live().stream().map(Disk::address).toList();
+        List<Address> all = Stream.concat(config.founders().stream(), (live.isEmpty() ? remembered : live).stream())
                 .distinct()
                 .toList();
         if (config.isLarge(all.size())) {

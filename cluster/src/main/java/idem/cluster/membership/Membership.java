@@ -117,6 +117,11 @@ public final class Membership {
         loop.every(() -> SEAT_REPORT_GAP, this::reportSeats);
     }
 
+    /** Names nodes that may know the leader when no founder does. */
+    public void alsoSeekAt(List<Address> nodes) {
+        search.remember(nodes);
+    }
+
     public Directory directory() {
         return directory;
     }

@@ -99,9 +99,10 @@ public final class ClusterMember implements AutoCloseable {
         return membership;
     }
 
-    /** See {@link ControlLoop#caughtUp()}. */
-    CompletableFuture<?> controlCaughtUp() {
-        return control.caughtUp();
+    /** See {@link ControlLoop#caughtUp()} and {@link BlobStore#overdueWrites()}. */
+    CompletableFuture<?> caughtUp() {
+        BlobStore now = store;
+        return now == null ? control.caughtUp() : CompletableFuture.allOf(control.caughtUp(), now.overdueWrites());
     }
 
     Seats seats() {
@@ -223,6 +224,7 @@ public final class ClusterMember implements AutoCloseable {
         public void viewed(View view) {
             Hosts joined = Objects.requireNonNull(hosts);
             joined.follow(view);
+            machine.votersAre(view.voters());
             Directory directory = membership.directory();
             indexFollower.viewed(
                     view,

@@ -6,11 +6,13 @@ import idem.cluster.protocol.Reply;
 import idem.cluster.protocol.Request;
 import idem.cluster.store.Volume;
 import idem.cluster.time.Loop;
+import idem.cluster.transport.Address;
 import idem.engine.host.RunHost;
 import idem.engine.ports.BlobRef;
 import idem.engine.ports.Blobs;
 import idem.engine.ports.Network;
 import java.io.IOException;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
 /** What a {@link ClusterMember} runs on: a real process and its data folder, or the simulator's models of them. */
@@ -40,6 +42,9 @@ public interface Machine {
 
     /** Notes, durably, the history that the disk has joined. */
     void joined(long history) throws IOException;
+
+    /** Takes note of the voters in each view. It does not block. */
+    default void votersAre(List<Address> voters) {}
 
     /** Has the node stop, set its seats and its mark aside as it would for a later era, and start again. It does not block. */
     void leaveHistory();

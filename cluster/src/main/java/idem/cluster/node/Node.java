@@ -75,9 +75,17 @@ public final class Node implements AutoCloseable {
         DataFolder data = new DataFolder(settings.data(), settings.config());
         Transport transport = null;
         try {
+            // The disk missed that recovery, or has been restored from before it.
+            if (settings.config().era().isAfter(data.era())) {
+                data.enter(settings.config().era());
+            }
             int threads = Math.clamp(settings.cores() / 4, 1, 8);
             transport = Transport.listen(
-                    settings.config().in(data.era()), settings.address(), threads, settings.allowFaults());
+                    settings.config().in(data.era()),
+                    settings.address(),
+                    threads,
+                    settings.allowFaults(),
+                    () -> data.identity().history() != 0);
             return new Node(settings, data, transport);
         } catch (IOException | RuntimeException e) {
             if (transport != null) {
@@ -113,13 +121,15 @@ public final class Node implements AutoCloseable {
                 settings,
                 data,
                 transport,
+                member.membership().health(),
                 this::breakdown,
-                member::controlCaughtUp,
+                member::caughtUp,
                 workers.suspects(),
                 System::nanoTime);
         warmUp = new WarmUp(settings.config(), member, this::newHost);
 
         transport.addListener(machine);
+        member.membership().alsoSeekAt(machine.notes.knownNodes());
         member.start();
         watchdog.start();
     }
@@ -210,6 +220,7 @@ public final class Node implements AutoCloseable {
     private final class RealMachine implements Machine, LinkListener {
         private final SeatDisk seats;
         private final ResultIndex index;
+        private final ClusterNotes notes = new ClusterNotes(settings.config(), transport.loop());
 
         RealMachine(SeatDisk seats) throws IOException {
             index = data.openIndex();
@@ -249,6 +260,12 @@ public final class Node implements AutoCloseable {
         @Override
         public void joined(long history) throws IOException {
             data.joined(history);
+            notes.joinedIn(transport.era());
+        }
+
+        @Override
+        public void votersAre(List<Address> voters) {
+            notes.votersAre(voters);
         }
 
         @Override

@@ -1,5 +1,6 @@
 package idem.cluster.node;
 
+import idem.cluster.health.Health;
 import idem.cluster.transport.Transport;
 import java.time.Duration;
 import java.util.Optional;
@@ -24,6 +25,7 @@ final class Watchdog implements AutoCloseable {
 
     private final NodeSettings settings;
     private final Transport transport;
+    private final Health health;
     private final Supplier<Optional<String>> breakdown;
     private final Suspects suspects;
     private final DiskProbe disk;
@@ -34,16 +36,18 @@ final class Watchdog implements AutoCloseable {
     private final @Nullable Restart restart;
 
     private volatile boolean vanished;
+    private boolean withdrawn;
     private boolean isolated;
 
     /**
      * @param breakdown says what is wrong, once only a restart can mend it
-     * @param caughtUp completes when the control group's work on this node has got past where it is now
+     * @param caughtUp completes when the control group's work on this node, and any overdue write of a blob, have got past where they are now
      */
     Watchdog(
             NodeSettings settings,
             DataFolder data,
             Transport transport,
+            Health health,
             Supplier<Optional<String>> breakdown,
             Supplier<CompletableFuture<?>> caughtUp,
             Suspects suspects,
@@ -51,6 +55,7 @@ final class Watchdog implements AutoCloseable {
         this.suspects = suspects;
         this.settings = settings;
         this.transport = transport;
+        this.health = health;
         this.breakdown = breakdown;
         this.thrashing = new Thrashing(nanoClock);
         this.restart = settings.ownsProcess() ? new Restart() : null;
@@ -104,7 +109,11 @@ final class Watchdog implements AutoCloseable {
     /** A restart would not do: a process can't end while one of its threads waits for the disk. */
     private void watchDisk() {
         boolean hung = disk.tick();
-        if (hung != isolated) {
+        if (hung != withdrawn) {
+            // The leader has a tick in which to hear of it.
+            health.withdraw(hung);
+            withdrawn = hung;
+        } else if (hung != isolated) {
             transport.isolate(hung);
             isolated = hung;
             String news = hung

@@ -81,6 +81,11 @@ public final class BlobStore implements AutoCloseable {
         return shortages.values().stream().findAny();
     }
 
+    /** Completes once the writes to this disk have ended that are taking too long by now. */
+    public CompletableFuture<?> overdueWrites() {
+        return service.overdueWrites();
+    }
+
     /** Cancels a run's operations and deletes its checkpoints from this disk. The run must have ended for good. */
     public void endRun(long run) {
         RunBlobs blobs = runs.remove(run);

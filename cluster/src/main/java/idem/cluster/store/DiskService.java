@@ -35,6 +35,7 @@ final class DiskService implements RequestHandler {
     private final Disks disks;
     private final Spread spread;
     private final Operations operations;
+    private final Writes writes;
     private final DistinctLog log = new DistinctLog();
 
     DiskService(int id, Volume volume, ResultNames names, Disks disks, Spread spread, Operations operations) {
@@ -44,6 +45,7 @@ final class DiskService implements RequestHandler {
         this.disks = disks;
         this.spread = spread;
         this.operations = operations;
+        writes = new Writes(disks.loop()::nanoTime);
     }
 
     @Override
@@ -56,6 +58,11 @@ final class DiskService implements RequestHandler {
                     return serve(addressed.request());
                 })
                 .thenApply(Disks.ANSWERS::encode);
+    }
+
+    /** See {@link Writes#overdue}. */
+    CompletableFuture<?> overdueWrites() {
+        return writes.overdue();
     }
 
     void retainCheckpoints(long run, Retention retention) {
@@ -90,11 +97,11 @@ final class DiskService implements RequestHandler {
 
     /** A result's name is synced beside its bytes, and not after them, so that it is saved no later. */
     private CompletableFuture<BlobAnswer> write(BlobRequest.Write write) {
-        CompletableFuture<BlobAnswer> written = change(() -> volume.write(write));
+        CompletableFuture<BlobAnswer> written = change(() -> timed(write.size(), () -> volume.write(write)));
         ResultLabel label = write.label();
         return label == null
                 ? written
-                : change(() -> names.label(label, new BlobRef(write.sha256(), write.size(), List.of())))
+                : change(() -> timed(0, () -> names.label(label, new BlobRef(write.sha256(), write.size(), List.of()))))
                         .thenCombine(written, (named, stored) -> named.equals(DONE) ? stored : named);
     }
 
@@ -106,7 +113,7 @@ final class DiskService implements RequestHandler {
                     Content content = new Content(new Shelf.Lasting(), blob.sha256(), bytes, null);
                     for (BlobRequest.Write write :
                             content.writes(disks.loop().random().nextLong())) {
-                        volume.write(write);
+                        timed(write.size(), () -> volume.write(write));
                     }
                 }));
     }
@@ -142,6 +149,15 @@ final class DiskService implements RequestHandler {
             if (!names.names(orphan.sha256())) {
                 volume.dropUnlessRewritten(orphan);
             }
+        }
+    }
+
+    private void timed(long bytes, DiskStep step) throws IOException {
+        Writes.Write write = writes.begin(bytes);
+        try {
+            step.run();
+        } finally {
+            writes.end(write);
         }
     }
 

@@ -86,9 +86,11 @@ public record ClusterConfig(
         append(folder, "founders=" + listOf(all));
     }
 
-    /** Notes a recovery, so that clients pass over the nodes that have not followed it. */
+    /** Notes a recovery, unless a later one is. Clients then pass over the nodes that have not followed it, and nodes follow it as they start. */
     public static void enter(Path folder, Era era) throws IOException {
-        append(folder, "era=" + era);
+        if (era.isAfter(load(folder).era)) {
+            append(folder, "era=" + era);
+        }
     }
 
     public static boolean existsIn(Path folder) {

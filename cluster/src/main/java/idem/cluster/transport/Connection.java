@@ -271,7 +271,9 @@ final class Connection extends ChannelInboundHandlerAdapter {
             if (!dialled) {
                 writeNow(context, answer);
             }
-            links.receiver().met(theirs.era());
+            if (!theirs.tentative()) {
+                links.receiver().met(theirs.era());
+            }
             throw new TurnedAwayException("only one of the two nodes has followed the cluster's last recovery");
         }
         peer = theirs.peer();

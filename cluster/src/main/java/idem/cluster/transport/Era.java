@@ -2,7 +2,7 @@ package idem.cluster.transport;
 
 /**
  * The time between two recoveries of a cluster. Nodes of different eras never exchange more than a greeting, and the one
- * in the earlier era then leaves it for good.
+ * in the earlier era then leaves it for good, unless the other has yet to join a control group in its own.
  *
  * @param number how many recoveries led up to it
  * @param draw is random, and orders two recoveries that did not know of each other

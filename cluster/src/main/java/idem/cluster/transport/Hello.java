@@ -10,16 +10,23 @@ import org.jspecify.annotations.Nullable;
  * The first frame in each direction. The dialler speaks first. Without TLS, a {@link Challenge} stands in for the id.
  *
  * <pre>
- * UTF-8 lines: cluster id | JDK version | Idem's build | lane | life | address, or "client" | era
+ * UTF-8 lines: cluster id | JDK version | Idem's build | lane | life | address, or "client" | era | "tentative", if it is
  * </pre>
+ *
+ * @param tentative whether the node has yet to join a control group in its era, which may then never have had one
  */
-record Hello(String cluster, String jdk, String build, Lane lane, Peer peer, Era era) {
+record Hello(String cluster, String jdk, String build, Lane lane, Peer peer, Era era, boolean tentative) {
     static final int MAX_BYTES = 1024;
 
     /** Begins the objection of a node of the same cluster. Other builds send it too, so it must not change. */
     static final String OTHER_BUILD = "it runs ";
 
     private static final String CLIENT = "client";
+    private static final String TENTATIVE = "tentative";
+
+    Hello(String cluster, String jdk, String build, Lane lane, Peer peer, Era era) {
+        this(cluster, jdk, build, lane, peer, era, false);
+    }
 
     static Hello of(ClusterConfig config, Lane lane, Peer self) {
         return new Hello(config.id(), Build.JDK, Build.IDEM, lane, self, config.era());
@@ -27,26 +34,35 @@ record Hello(String cluster, String jdk, String build, Lane lane, Peer peer, Era
 
     static Hello parse(Frame frame) throws ProtocolException {
         String[] lines = frame.text().split("\n", -1);
-        if (frame.kind() != Frame.Kind.HELLO || lines.length != 7) {
+        boolean tentative = lines.length == 8 && lines[7].equals(TENTATIVE);
+        if (frame.kind() != Frame.Kind.HELLO || (lines.length != 7 && !tentative)) {
             throw new ProtocolException("a connection did not begin with a greeting");
         }
         try {
             Peer peer = new Peer(lines[5].equals(CLIENT) ? null : Address.parse(lines[5]), Long.parseLong(lines[4]));
-            return new Hello(lines[0], lines[1], lines[2], Lane.valueOf(lines[3]), peer, Era.parse(lines[6]));
+            return new Hello(
+                    lines[0], lines[1], lines[2], Lane.valueOf(lines[3]), peer, Era.parse(lines[6]), tentative);
         } catch (IllegalArgumentException e) {
             throw new ProtocolException("a greeting is malformed");
         }
     }
 
     Hello withCluster(String other) {
-        return new Hello(other, jdk, build, lane, peer, era);
+        return new Hello(other, jdk, build, lane, peer, era, tentative);
+    }
+
+    /** No node is in an era before the first, so nobody needs to be told of that one. */
+    Hello asTentative() {
+        return new Hello(cluster, jdk, build, lane, peer, era, !era.equals(Era.FIRST));
     }
 
     Frame toFrame() {
         String address = Objects.toString(peer.address(), CLIENT);
         String life = Long.toString(peer.life());
         return Frame.ofHandshake(
-                Frame.Kind.HELLO, String.join("\n", cluster, jdk, build, lane.name(), life, address, era.toString()));
+                Frame.Kind.HELLO,
+                String.join("\n", cluster, jdk, build, lane.name(), life, address, era.toString())
+                        + (tentative ? "\n" + TENTATIVE : ""));
     }
 
     /** Says whether both ends are nodes, and a recovery lies between them. */

@@ -13,6 +13,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -44,6 +45,7 @@ final class TcpLinks implements Links {
     private volatile @Nullable Receiver receiver;
     private volatile Set<Address> neighbours = Set.of();
 
+    private volatile BooleanSupplier joined = () -> true;
     private volatile Faults faults = Faults.NONE;
     private volatile boolean isolated;
     private volatile boolean closed;
@@ -59,7 +61,8 @@ final class TcpLinks implements Links {
     }
 
     /** Opens a node's port. */
-    void listen(Address address) throws IOException {
+    void listen(Address address, BooleanSupplier hasJoined) throws IOException {
+        joined = hasJoined;
         strangers.fitToProcess();
         sockets.listen(address, this::accept);
         loop.every(() -> IDLE_SWEEP, this::closeIdle);
@@ -155,7 +158,8 @@ final class TcpLinks implements Links {
     }
 
     Hello hello(Lane lane) {
-        return Hello.of(config, lane, self);
+        Hello hello = Hello.of(config, lane, self);
+        return joined.getAsBoolean() ? hello : hello.asTentative();
     }
 
     /** Returns null if TLS keeps the id from strangers. */

@@ -11,6 +11,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -51,12 +52,30 @@ public final class Transport implements AutoCloseable {
     /** Opens a node's port. Until a service has a handler, its messages are dropped and its requests fail. */
     public static Transport listen(ClusterConfig config, Address address, int threads, boolean allowFaults)
             throws IOException {
+        return listen(config, address, threads, allowFaults, () -> true);
+    }
+
+    /** Does the same for a node whose greetings draw nobody into its era until it has joined a control group there. */
+    public static Transport listen(
+            ClusterConfig config, Address address, int threads, boolean allowFaults, BooleanSupplier hasJoined)
+            throws IOException {
         return listen(
-                config, address, threads, allowFaults, Runtime.getRuntime().maxMemory());
+                config, address, threads, allowFaults, Runtime.getRuntime().maxMemory(), hasJoined);
     }
 
     /** Opens a node's port, with queues that suit a heap of {@code heapBytes}. */
     static Transport listen(ClusterConfig config, Address address, int threads, boolean allowFaults, long heapBytes)
+            throws IOException {
+        return listen(config, address, threads, allowFaults, heapBytes, () -> true);
+    }
+
+    private static Transport listen(
+            ClusterConfig config,
+            Address address,
+            int threads,
+            boolean allowFaults,
+            long heapBytes,
+            BooleanSupplier hasJoined)
             throws IOException {
         config.checkAllowed(address);
         var links = new TcpLinks(config, address, threads, heapBytes);
@@ -66,7 +85,7 @@ public final class Transport implements AutoCloseable {
             FaultInjection.serve(transport, links);
         }
         try {
-            links.listen(address);
+            links.listen(address, hasJoined);
         } catch (IOException e) {
             transport.close();
             throw e;

@@ -2,7 +2,6 @@ package idem.cluster.disks;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import idem.bugs.OpenBug;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
@@ -22,7 +21,6 @@ public class HungBlobSyncsTest {
     private static final Duration TIME_TO_NOTICE = Duration.ofSeconds(10);
 
     @Test
-    @OpenBug(name = "hung-blob-syncs-go-unseen", symptom = UNNOTICED, sometimes = true)
     void itsNodeNoLongerCountsAsLive(@TempDir Path folder) throws Exception {
         assertThat(Shim.run(folder, HungBlobSyncsTest.class)).doesNotContain(UNNOTICED);
     }

@@ -6,13 +6,16 @@ import idem.bugs.OpenBug;
 import idem.cluster.local.Folders;
 import idem.cluster.recovery.Recovery;
 import idem.cluster.transport.Address;
+import idem.cluster.transport.ClusterConfig;
 import idem.cluster.transport.Era;
+import idem.cluster.transport.FreePorts;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 
 /** A disk returns to a cluster that was restored from a backup. The nodes are real, and may be too slow to show the bug. */
@@ -24,12 +27,28 @@ class ReturningDiskTest {
 
     /** The backup is from before a recovery, which the returning node had followed. */
     @Test
-    @OpenBug(name = "later-era-disk-stops-a-restored-cluster", symptom = "a leader answers", sometimes = true)
     void aDiskOfAnEraThatHasNoGroupDoesNotStopAWorkingCluster() throws IOException {
         try (var cluster = new InProcessCluster(root, 1)) {
             Address returning = cluster.newAddress();
             try (var data = new DataFolder(cluster.data(returning), cluster.config)) {
                 data.enter(Era.FIRST.next());
+            }
+
+            cluster.start(List.of(returning));
+
+            assertKeepsAnswering(cluster);
+        }
+    }
+
+    /** Nothing on the restored side knows of the recovery, so it is no different from an old group that must end. */
+    @Test
+    @OpenBug(name = "later-era-disk-stops-a-restored-cluster", symptom = "a leader answers", sometimes = true)
+    void norDoesOneOfAnEraWhoseGroupHasGone() throws IOException {
+        try (var cluster = new InProcessCluster(root, 1)) {
+            Address returning = cluster.newAddress();
+            try (var data = new DataFolder(cluster.data(returning), cluster.config)) {
+                data.enter(Era.FIRST.next());
+                data.joined(1);
             }
 
             cluster.start(List.of(returning));
@@ -64,6 +83,33 @@ class ReturningDiskTest {
             cluster.start(List.of(returning));
 
             assertThat(cluster.awaitSettled(2).era()).isEqualTo(Era.FIRST);
+        }
+    }
+
+    /** The operator's copy of the cluster's folder is from before the recovery too, and the node's is not. */
+    @Test
+    @Timeout(240)
+    void aDiskThatIsRestoredFromBeforeARecoveryStaysInTheLaterEra() throws Exception {
+        Path nodes = root.resolve("nodes");
+        Address address = FreePorts.onLoopback(1).getFirst();
+        Path data = root.resolve("data");
+        Node.format(ClusterConfig.create(nodes, List.of(address), false), address, data);
+        Folders.copy(nodes, root.resolve("operators"));
+        Folders.copy(data, root.resolve("backup"));
+        Folders.delete(data.resolve("control"));
+        ClusterConfig first = ClusterConfig.load(root.resolve("operators"));
+
+        for (int era = 1; era <= 2; era++) {
+            try (NodeRunner _ = NodeRunner.start(
+                            new NodeSettings(ClusterConfig.load(nodes), address, "only", data, 1, false, false));
+                    Recovery recovery = Recovery.survey(first, List.of())) {
+                assertThat(recovery.carryOut(0).status().era().number()).isEqualTo(era);
+                while (ClusterConfig.load(nodes).era().number() < era) {
+                    Thread.sleep(50);
+                }
+            }
+            Folders.delete(data);
+            Folders.copy(root.resolve("backup"), data);
         }
     }
 

@@ -1,9 +1,10 @@
-package idem.cli;
+package idem.cluster.client;
 
 import idem.cluster.ledger.NodeRecord;
 import idem.cluster.protocol.ClusterStatus;
 import idem.cluster.transport.Address;
 import idem.cluster.transport.ClusterConfig;
+import idem.cluster.transport.Secrets;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -12,7 +13,7 @@ import java.util.List;
 import java.util.stream.Stream;
 
 /**
- * The nodes that commands have learnt of, through which later ones find a cluster whose founders are down. They are only
+ * The nodes that commands and nodes have learnt of, through which later ones find a cluster whose founders are down. They are only
  * a hint, so a file that can't be read or written is passed over.
  *
  * <pre>
@@ -20,13 +21,13 @@ import java.util.stream.Stream;
  * HOST:PORT                  on each further line, the voters first
  * </pre>
  */
-final class KnownNodes {
+public final class KnownNodes {
     private final Path file;
     private final ClusterConfig config;
     private final String heading;
     private List<Address> known;
 
-    KnownNodes(Path folder, ClusterConfig config) {
+    public KnownNodes(Path folder, ClusterConfig config) {
         this.config = config;
         file = folder.resolve("known-nodes");
         heading = "# founders="
@@ -36,13 +37,13 @@ final class KnownNodes {
     }
 
     /** Lists every address at which the cluster may answer. */
-    synchronized List<Address> all() {
+    public synchronized List<Address> all() {
         return Stream.concat(config.founders().stream(), known.stream())
                 .distinct()
                 .toList();
     }
 
-    synchronized void learn(ClusterStatus status) {
+    public synchronized void learn(ClusterStatus status) {
         Stream<Address> members = status.nodes().stream()
                 .filter(node -> !node.standing().isRetired())
                 .map(NodeRecord::address);
@@ -52,6 +53,17 @@ final class KnownNodes {
                 .toList();
         if (!now.equals(known)) {
             known = now;
+            write();
+        }
+    }
+
+    /** Puts some voters first, if any of them is new, and forgets nobody. */
+    public synchronized void add(List<Address> voters) {
+        if (!all().containsAll(voters)) {
+            known = Stream.concat(voters.stream(), known.stream())
+                    .filter(node -> !config.founders().contains(node))
+                    .distinct()
+                    .toList();
             write();
         }
     }
@@ -70,8 +82,7 @@ final class KnownNodes {
     }
 
     private void write() {
-        Path draft = file.resolveSibling(
-                file.getFileName() + "." + ProcessHandle.current().pid());
+        Path draft = file.resolveSibling(file.getFileName() + "." + Secrets.draw());
         try {
             try {
                 Files.write(
