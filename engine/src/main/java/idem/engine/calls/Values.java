@@ -15,13 +15,11 @@ import java.time.Instant;
 import java.time.LocalDate;
 import java.util.ArrayList;
 import java.util.Collection;
-import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.UUID;
-import java.util.WeakHashMap;
 import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
 
@@ -71,14 +69,6 @@ public final class Values {
     private final ClassNames names;
     private final Map<Class<?>, ValueClass> byClass = new ConcurrentHashMap<>();
     private final Map<Long, ValueClass> byHash = new ConcurrentHashMap<>();
-
-    @SuppressWarnings("UndefinedEquals") // The shards of a node have the very same array.
-    private final Map<int[], SharedParts> partsByWords = Collections.synchronizedMap(new WeakHashMap<>());
-
-    private final Map<Object, Source> sourcesByArray = Collections.synchronizedMap(new WeakHashMap<>());
-
-    /** A future's name, and a place in the words of its value. */
-    public record Source(long caller, long number, int start) {}
 
     /** Describes a program by its loader and the binary names of its classes. */
     public Values(ClassLoader loader, Collection<String> classNames) {
@@ -131,28 +121,10 @@ public final class Values {
         return isNamedFuture(in.peek()) ? in.getFuture() : (Future<?>) read(in);
     }
 
-    /** {@return the value that starts at the reader's place; a new copy, except within {@link #readShared}} */
+    /** {@return the value that starts at the reader's place; a new copy, except within {@link SharedParts#read}} */
     public @Nullable Object read(WordReader in) {
-        SharedParts parts = in.sharedParts;
+        PartReader parts = in.parts;
         return parts == null ? decode(in) : parts.read(this, in);
-    }
-
-    /** Reads a future's value that nobody will change, and shares its parts with others who so read the same array of words. */
-    public @Nullable Object readShared(NamedFuture<?> future, WordReader in) {
-        in.sharedParts = partsByWords.computeIfAbsent(in.array(), _ -> new SharedParts(future, sourcesByArray));
-        return read(in);
-    }
-
-    /** {@return where an array of primitives is from, or null unless it is a part that objects share} */
-    public @Nullable Source sourceOf(Object array) {
-        return sourcesByArray.get(array);
-    }
-
-    /** Gives an array of primitives the elements that its source has, given all the {@code words} of that value. */
-    public void refill(Object array, int[] words, Source source) {
-        int start = source.start();
-        Object decoded = Primitives.readArray(words[start] - ARRAY_OF, new PlainReader(words, start + 1));
-        System.arraycopy(decoded, 0, array, 0, Array.getLength(array));
     }
 
     static boolean isPrimitiveArray(int tag) {
@@ -201,6 +173,9 @@ public final class Values {
         int depth = around + 1;
         if (depth > Misuse.MAX_VALUE_DEPTH) {
             throw Misuse.nestedTooDeep();
+        }
+        if (out.leavesOut != null && around > 0 && value != null && out.leavesOut.test(value)) {
+            return;
         }
         switch (value) {
             case null -> out.putInt(NULL);
@@ -355,10 +330,10 @@ public final class Values {
 
     /** A key is shown to its own {@code hashCode} and {@code equals}, which may change it, so it is never shared. */
     private @Nullable Object readKey(WordReader in) {
-        SharedParts parts = in.sharedParts;
-        in.sharedParts = null;
+        PartReader parts = in.parts;
+        in.parts = null;
         Object key = decode(in);
-        in.sharedParts = parts;
+        in.parts = parts;
         return key;
     }
 

@@ -12,10 +12,7 @@ public abstract class WordReader {
 
     /** Null unless what is being read may be shared. */
     @Nullable
-    SharedParts sharedParts;
-
-    /** Counts the parts read so far that can't be. */
-    int privateParts;
+    PartReader parts;
 
     /** Returns the future of that name. {@code at} is just past its words. */
     protected abstract Future<?> future(long caller, long number);

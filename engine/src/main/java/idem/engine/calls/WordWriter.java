@@ -1,6 +1,8 @@
 package idem.engine.calls;
 
 import idem.api.spi.NamedFuture;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /** Appends words to an array that a subclass owns. */
 public abstract class WordWriter {
@@ -8,6 +10,9 @@ public abstract class WordWriter {
 
     protected int[] words = NO_WORDS;
     protected int end;
+    /** Null, or is shown each value within another, and says whether it has put something else for it. */
+    @Nullable
+    Predicate<Object> leavesOut;
 
     /** Makes room for {@code more} words after {@code end}. It may replace {@code words} and move {@code end}. */
     protected abstract void makeRoom(int more);

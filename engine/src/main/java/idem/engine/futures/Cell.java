@@ -83,7 +83,7 @@ public final class Cell extends NamedFuture<Object> {
     @SuppressWarnings("NullAway") // A result may be null, whatever its type.
     protected Object getShared() {
         Object known = shared;
-        return known != null ? known : decodeOrWait(!isPrivate());
+        return known != null ? known : decodeOrWait(true);
     }
 
     public FutureName name() {
@@ -166,7 +166,7 @@ public final class Cell extends NamedFuture<Object> {
         }
     }
 
-    private @Nullable Object decodeOrWait(boolean mayShare) {
+    private @Nullable Object decodeOrWait(boolean onlyReads) {
         Cell end = end();
         int[] reply = end.words;
         if (reply == null) {
@@ -177,14 +177,19 @@ public final class Cell extends NamedFuture<Object> {
         if (in.peek() == Values.FAILURE) {
             throw table.values().readFailure(in);
         }
-        Object read = mayShare && end.large
-                ? table.values().readShared(end, in)
+        Object read = end.large && !isPrivate() && (onlyReads || isText(reply))
+                ? table.sharedParts().read(table.values(), end, in)
                 : table.values().read(in);
         Object value = read instanceof Future<?> ready ? ready.get() : null;
         if (Values.isShareable(value)) {
             shared = value;
         }
         return value;
+    }
+
+    /** Every reader of a string gets the same one, whatever it does with it. */
+    private static boolean isText(int[] reply) {
+        return reply[0] == Values.READY_FUTURE && reply[1] == Values.STRING;
     }
 
     private static final class ReplyReader extends WordReader {

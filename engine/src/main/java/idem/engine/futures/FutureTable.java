@@ -1,5 +1,6 @@
 package idem.engine.futures;
 
+import idem.engine.calls.SharedParts;
 import idem.engine.calls.Values;
 import idem.engine.snapshot.ImageReader;
 import idem.engine.snapshot.ImageWriter;
@@ -22,12 +23,13 @@ import org.jspecify.annotations.Nullable;
  */
 public final class FutureTable {
     private final Values values;
+    private final SharedParts sharedParts;
     private final LongPredicate isHome;
     private final Listener listener;
     private final Consumer<Cell> suspension;
     private final Map<FutureName, Cell> cells = new HashMap<>();
     private final RecentCells recent = new RecentCells();
-    private final BorrowedArrays borrowed = new BorrowedArrays(this);
+    private final BorrowedParts borrowed = new BorrowedParts(this);
     private final Sightings sightings = new Sightings();
 
     /** Hears of changes that other shards may care about. */
@@ -50,8 +52,14 @@ public final class FutureTable {
      * @param isHome says whether a caller's id belongs to this shard
      * @param suspension suspends the running object until a cell has a value
      */
-    public FutureTable(Values values, LongPredicate isHome, Listener listener, Consumer<Cell> suspension) {
+    public FutureTable(
+            Values values,
+            SharedParts sharedParts,
+            LongPredicate isHome,
+            Listener listener,
+            Consumer<Cell> suspension) {
         this.values = values;
+        this.sharedParts = sharedParts;
         this.isHome = isHome;
         this.listener = listener;
         this.suspension = suspension;
@@ -157,7 +165,7 @@ public final class FutureTable {
         return read;
     }
 
-    public BorrowedArrays borrowed() {
+    public BorrowedParts borrowed() {
         return borrowed;
     }
 
@@ -293,6 +301,10 @@ public final class FutureTable {
 
     Values values() {
         return values;
+    }
+
+    SharedParts sharedParts() {
+        return sharedParts;
     }
 
     void suspendFor(Cell cell) {

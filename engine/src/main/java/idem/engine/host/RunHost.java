@@ -1,5 +1,6 @@
 package idem.engine.host;
 
+import idem.engine.calls.SharedParts;
 import idem.engine.checkpoint.Bundler;
 import idem.engine.futures.FutureName;
 import idem.engine.futures.Parcel;
@@ -155,6 +156,7 @@ public final class RunHost implements AutoCloseable {
                         blobs,
                         bundler,
                         relay,
+                        new SharedParts(),
                         pages,
                         trace,
                         nanoClock,

@@ -1,5 +1,6 @@
 package idem.engine.plan;
 
+import idem.engine.calls.SharedParts.Source;
 import idem.engine.snapshot.ImageReader;
 import idem.engine.snapshot.ImageWriter;
 import java.util.ArrayList;
@@ -13,6 +14,9 @@ public sealed interface External {
     record Future(long caller, long number) implements External {}
 
     record Publisher(List<String> patterns) implements External {}
+
+    /** A part of a future's value that objects share. Its content follows, or the news that it is borrowed. */
+    record Shared(Source source) implements External {}
 
     default void write(ImageWriter out) {
         switch (this) {
@@ -32,6 +36,10 @@ public sealed interface External {
                 out.writeInt(publisher.patterns().size());
                 publisher.patterns().forEach(out::writeString);
             }
+            case Shared shared -> {
+                out.writeInt(3);
+                shared.source().write(out);
+            }
         }
     }
 
@@ -39,6 +47,7 @@ public sealed interface External {
         return switch (in.readInt()) {
             case 0 -> new Reference(in.readLong(), in.readSymbol(), in.readString());
             case 1 -> new Future(in.readLong(), in.readLong());
+            case 3 -> new Shared(Source.read(in));
             default -> {
                 List<String> patterns = new ArrayList<>();
                 for (int left = in.readInt(); left > 0; left--) {

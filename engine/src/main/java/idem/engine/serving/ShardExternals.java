@@ -1,10 +1,14 @@
 package idem.engine.serving;
 
+import static java.util.Objects.requireNonNull;
+
+import idem.engine.calls.SharedParts.Part;
 import idem.engine.calls.Stub;
 import idem.engine.channels.Outbox;
 import idem.engine.futures.Cell;
 import idem.engine.futures.CellWriter;
 import idem.engine.futures.FutureName;
+import idem.engine.futures.PartImages;
 import idem.engine.plan.External;
 import idem.engine.plan.LoadedProgram;
 import idem.engine.snapshot.Externals;
@@ -13,8 +17,14 @@ import idem.engine.snapshot.ImageWriter;
 import idem.verifier.program.ObjectIds;
 import idem.verifier.program.WiredPublisher;
 
-/** Names the references, futures and publishers of the object that {@code services} has entered, and finds them again. */
-record ShardExternals(Population population, Services services, CellWriter held) implements Externals {
+/** Names the references, futures, publishers and shared parts of the object that {@code services} has entered, and finds them again. */
+record ShardExternals(Population population, Services services, CellWriter held, PartImages parts)
+        implements Externals {
+    /** Serves for one image. */
+    ShardExternals(Population population, Services services, CellWriter held) {
+        this(population, services, held, new PartImages(population.futures()));
+    }
+
     @Override
     public boolean isExternal(Class<?> type) {
         return ObjectHeap.isExternal(type);
@@ -30,8 +40,12 @@ record ShardExternals(Population population, Services services, CellWriter held)
         } else if (external instanceof Cell cell) {
             held.addHeld(cell);
             new External.Future(cell.caller(), cell.number()).write(out);
+        } else if (external instanceof Services.ShardPublisher publisher) {
+            new External.Publisher(publisher.wired().patterns()).write(out);
         } else {
-            new External.Publisher(((Services.ShardPublisher) external).wired().patterns()).write(out);
+            Part part = requireNonNull(parts.partOf(external));
+            new External.Shared(part.source()).write(out);
+            parts.write(part, external, held, out);
         }
     }
 
@@ -49,17 +63,13 @@ record ShardExternals(Population population, Services services, CellWriter held)
                 population.futures().named(new FutureName(caller, number));
             case External.Publisher publisher ->
                 new Services.ShardPublisher(new WiredPublisher(publisher.patterns()), services);
+            case External.Shared shared -> parts.read(services.running().id, shared.source(), in);
         };
     }
 
     @Override
-    public boolean isBorrowed(Object array) {
-        return population.futures().borrowed().contains(array);
-    }
-
-    @Override
-    public void writeBorrowed(Object array, ImageWriter out) {
-        population.futures().borrowed().write(array, held, out);
+    public boolean isShared(Object object) {
+        return parts.partOf(object) != null;
     }
 
     @Override

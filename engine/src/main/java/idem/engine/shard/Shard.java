@@ -133,7 +133,8 @@ public final class Shard {
                 world.trace().clock(),
                 world.nanoClock());
         subscriptions = new Subscriptions(index, world.relay(), tracer, world.nanoClock(), driver::isDismissed);
-        futures = new FutureTable(program.values(), id -> program.shardOf(id) == index, subscriptions, this::await);
+        futures = new FutureTable(
+                program.values(), world.sharedParts(), id -> program.shardOf(id) == index, subscriptions, this::await);
         dispatch = new Dispatch(index, links, tracer);
         gauge = new LoadGauge(index, links::takeTraffic, world.nanoClock().getAsLong());
         post = new Post(

@@ -1,5 +1,6 @@
 package idem.engine.shard;
 
+import idem.engine.calls.SharedParts;
 import idem.engine.checkpoint.Bundler;
 import idem.engine.futures.Relay;
 import idem.engine.links.Conveyor;
@@ -21,6 +22,7 @@ public record Surroundings(
         Blobs blobs,
         Bundler bundler,
         Relay relay,
+        SharedParts sharedParts,
         Pages pages,
         NodeTrace trace,
         LongSupplier nanoClock,

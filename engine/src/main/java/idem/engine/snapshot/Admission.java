@@ -77,7 +77,7 @@ final class Admission {
             if (table.numberOf(object) != ObjectTable.NONE) {
                 return false;
             }
-            Page page = pageFor(object, statics.numberOf(object) >= 0);
+            Page page = pageFor(object, statics.numberOf(object) >= 0 || externals.isShared(object));
             table.register(object, page.nextNumber());
             add(object, page);
             return true;
@@ -85,7 +85,7 @@ final class Admission {
 
         private boolean claim(Object object) {
             if (IdentityHashes.peek(object) == IdentityHashes.NONE) {
-                // Static objects all have hashes.
+                // Static and shared objects all have hashes.
                 Page page = pageFor(object, false);
                 if (table.stamp(object, page.nextNumber())) {
                     add(object, page);
@@ -114,7 +114,7 @@ final class Admission {
             }
         }
 
-        private Page pageFor(Object object, boolean isStatic) {
+        private Page pageFor(Object object, boolean belongsElsewhere) {
             Newcomers kind = classes.get(object.getClass());
             if (kind == null) {
                 kind = new Newcomers(object.getClass(), externals.isExternal(object.getClass()));
@@ -123,7 +123,7 @@ final class Admission {
                     anyExternal = true;
                 }
             }
-            Newcomers newcomers = isStatic || kind.isGuest(object) ? guests : kind;
+            Newcomers newcomers = belongsElsewhere || kind.isGuest(object) ? guests : kind;
             Page page = newcomers.page;
             if (page == null || !page.hasRoom()) {
                 page = take(newcomers.external ? null : newcomers.shape);

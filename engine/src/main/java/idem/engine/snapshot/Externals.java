@@ -1,6 +1,6 @@
 package idem.engine.snapshot;
 
-/** The objects in a graph that belong to the engine and are written by name: references, futures and publishers. */
+/** The objects in a graph that belong to the engine and are written by name: references, futures, publishers and shared values. */
 public interface Externals {
     /** Says whether instances of exactly {@code type} are external. An image asks once for each class. */
     boolean isExternal(Class<?> type);
@@ -11,17 +11,15 @@ public interface Externals {
     /** Reads what {@link #write} wrote. */
     Object read(ImageReader in);
 
-    /** Says whether the elements of a large array of primitives can be had from elsewhere, and need not be written. */
-    default boolean isBorrowed(Object array) {
+    /**
+     * Says whether other graphs may hold this very object, which then never changes, and is written as an external whatever its
+     * class. The answer for an object never changes, and is no if it has yet to be asked for its identity hash.
+     */
+    default boolean isShared(Object object) {
         return false;
     }
 
-    /** Writes where they can be had. */
-    default void writeBorrowed(Object array, ImageWriter out) {
-        throw new InternalError("no array is borrowed");
-    }
-
-    /** Reads what {@link #writeBorrowed} wrote, and returns an array whose elements may come later. */
+    /** Reads where an image of format 1 borrowed an array from, and returns one whose elements may come later. */
     default Object readBorrowed(Class<?> elementType, int length, ImageReader in) {
         throw new InternalError("no array is borrowed");
     }

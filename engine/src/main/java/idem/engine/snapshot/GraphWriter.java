@@ -6,6 +6,7 @@ import idem.verifier.runtime.StableMap;
 import java.lang.reflect.Array;
 import java.nio.charset.Charset;
 import java.time.ZoneId;
+import java.util.BitSet;
 import java.util.Currency;
 import java.util.IdentityHashMap;
 import java.util.Locale;
@@ -18,6 +19,10 @@ final class GraphWriter {
     private final StreamWriter out;
     private final IdentityHashMap<Class<?>, ImageClass> classes = new IdentityHashMap<>();
     private final Identities met = new Identities();
+    /** The numbers of the externals among those. */
+    private final BitSet bodiless = new BitSet();
+    /** Stands for the class of any shared object. */
+    private final ImageClass sharedClass = new ImageClass(Shape.of(Object.class), true, false);
 
     /** The number of the object whose body is being written. */
     private int current;
@@ -57,9 +62,12 @@ final class GraphWriter {
         referencesLeft = mostReferences;
         writeReference(root, externals);
         for (; current < met.count() && !wasAbandoned(); current++) {
-            writeBody(met.get(current), externals);
+            if (!bodiless.get(current)) {
+                writeBody(met.get(current), externals);
+            }
         }
         met.clear();
+        bodiless.clear();
     }
 
     boolean wasAbandoned() {
@@ -67,11 +75,7 @@ final class GraphWriter {
     }
 
     private void writeBody(Object object, Externals externals) {
-        ImageClass type = classOf(object, externals);
-        Shape shape = type.shape;
-        if (type.external) {
-            return;
-        }
+        Shape shape = classOf(object, externals).shape;
         if (shape.kind == Kind.FIELDS) {
             if (shape.isThrowable) {
                 Throwables.materialize((Throwable) object);
@@ -110,12 +114,7 @@ final class GraphWriter {
         }
         int number = type.shape.kind == Kind.BOX ? -1 : met.findOrAdd(object, current);
         if (number < 0) {
-            writeClass(type);
-            if (type.external) {
-                externals.write(object, image);
-            } else {
-                writeHead(object, type.shape, externals);
-            }
+            writeNew(object, type, externals);
         } else if (number < current / 2) {
             writeTag(Tag.FROM_START, number);
         } else {
@@ -123,12 +122,23 @@ final class GraphWriter {
         }
     }
 
+    private void writeNew(Object object, ImageClass type, Externals externals) {
+        if (type.external || externals.isShared(object)) {
+            bodiless.set(met.count() - 1);
+            writeClass(type.external ? type : sharedClass);
+            externals.write(object, image);
+        } else {
+            writeClass(type);
+            writeHead(object, type.shape);
+        }
+    }
+
     @SuppressWarnings("EnumOrdinal") // Both sides run the same program and JDK.
-    private void writeHead(Object object, Shape shape, Externals externals) {
+    private void writeHead(Object object, Shape shape) {
         switch (shape.kind) {
             case FIELDS, CACHE -> {}
             case REFERENCE_ARRAY -> out.writeCount(((Object[]) object).length);
-            case PRIMITIVE_ARRAY -> writePrimitiveArray(object, externals);
+            case PRIMITIVE_ARRAY -> writePrimitiveArray(object);
             case BOX -> shape.writePrimitives(object, out);
             case STRING -> out.writeString((String) object);
             case ENUM -> out.writeCount(((Enum<?>) object).ordinal());
@@ -143,15 +153,9 @@ final class GraphWriter {
         }
     }
 
-    private void writePrimitiveArray(Object array, Externals externals) {
-        long sizeBytes = ArrayBytes.size(array);
-        boolean borrowed = sizeBytes >= StreamWriter.LARGE_BYTES && externals.isBorrowed(array);
-        out.writeCount(2L * Array.getLength(array) + (borrowed ? 1 : 0));
-        if (borrowed) {
-            externals.writeBorrowed(array, image);
-        } else {
-            out.writeArray(array, 0, sizeBytes);
-        }
+    private void writePrimitiveArray(Object array) {
+        out.writeCount(2L * Array.getLength(array));
+        out.writeArray(array, 0, ArrayBytes.size(array));
     }
 
     private void writeConstant(int number) {

@@ -1,7 +1,7 @@
 package idem.engine.snapshot;
 
 /**
- * A page of the objects that every image writes in its stream, as a graph of their own: externals, static objects, large
+ * A page of the objects that every image writes in its stream, as a graph of their own: externals, static and shared objects, large
  * arrays of primitives, and what goes by name, such as enums. None of them leads to any other. It has no blocks.
  */
 final class GuestPage extends Page {

@@ -1,8 +1,11 @@
 package idem.engine.snapshot;
 
+import idem.verifier.heap.RawFields;
 import idem.verifier.heap.StaticObjects;
+import java.lang.reflect.Array;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Reads one image, by the calls that match those that wrote it. */
@@ -86,6 +89,22 @@ public final class ImageReader {
 
     public Sealed readSealed() {
         return chunks.nextWhole();
+    }
+
+    /** Returns a way to make an object like the one that was written, in which all is zero or null. */
+    public Supplier<Object> readBlank() {
+        Class<?> type = ClassNames.find(readSymbol(), statics.loader());
+        if (!type.isArray()) {
+            return () -> RawFields.allocate(type);
+        }
+        int length = in.readLength();
+        return () -> Array.newInstance(type.componentType(), length);
+    }
+
+    public Object readPrimitives() {
+        Object array = readBlank().get();
+        in.readArray(array, ArrayBytes.size(array));
+        return array;
     }
 
     /**

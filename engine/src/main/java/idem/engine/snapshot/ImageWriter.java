@@ -1,6 +1,7 @@
 package idem.engine.snapshot;
 
 import idem.verifier.heap.StaticObjects;
+import java.lang.reflect.Array;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Objects;
@@ -14,6 +15,8 @@ import org.jspecify.annotations.Nullable;
  * alone or within a graph, may change until then.</b>
  */
 public final class ImageWriter {
+    private static final int HEAP_BYTES_PER_LASTING_BYTE = 2;
+
     private final StaticObjects statics;
     private final Paging paging;
     private final StreamWriter out;
@@ -87,6 +90,26 @@ public final class ImageWriter {
 
     public void writeSealed(Sealed bytes) {
         out.writeSealed(bytes);
+    }
+
+    /** Writes sealed bytes that may last for good, and that a reader turns into objects. */
+    public void writeLasting(Sealed bytes) {
+        out.writeBlock(bytes);
+        out.expectHeap((long) HEAP_BYTES_PER_LASTING_BYTE * bytes.bytes().length);
+    }
+
+    /** Writes the class of an object, and its length if it is an array. */
+    public void writeBlank(Object object) {
+        writeSymbol(ClassNames.nameOf(object.getClass()));
+        if (object.getClass().isArray()) {
+            out.writeCount(Array.getLength(object));
+        }
+    }
+
+    /** Writes an array of any primitive type. */
+    public void writePrimitives(Object array) {
+        writeBlank(array);
+        out.writeArray(array, 0, ArrayBytes.size(array));
     }
 
     /**

@@ -155,8 +155,9 @@ class ValuesTest {
         Tape tape = tapeOf(List.of(new Point(1, 2, new int[99]), Map.of(new int[99], new int[99])));
         int[] words = tape.written();
         var future = new WiringFuture<>(0);
-        var first = (List<?>) values.readShared(future, tape.readerOf(words));
-        var second = (List<?>) values.readShared(future, tape.readerOf(words));
+        var parts = new SharedParts();
+        var first = (List<?>) parts.read(values, future, tape.readerOf(words));
+        var second = (List<?>) parts.read(values, future, tape.readerOf(words));
         assertThat(second.getFirst()).isSameAs(first.getFirst());
         assertThat(second.getLast()).isNotSameAs(first.getLast());
         var firstEntry = ((Map<?, ?>) first.getLast()).entrySet().iterator().next();

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import idem.engine.calls.SharedParts;
 import idem.engine.calls.Values;
 import idem.engine.calls.WordList;
 import idem.engine.snapshot.ImageReader;
@@ -128,7 +129,7 @@ class FutureTableTest {
 
     private static FutureTable table(boolean home) {
         var values = new Values(FutureTableTest.class.getClassLoader(), List.of());
-        return new FutureTable(values, _ -> home, new Deaf(), _ -> {});
+        return new FutureTable(values, new SharedParts(), _ -> home, new Deaf(), _ -> {});
     }
 
     private static final class Deaf implements FutureTable.Listener {

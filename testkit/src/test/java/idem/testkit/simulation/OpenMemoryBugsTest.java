@@ -16,7 +16,6 @@ class OpenMemoryBugsTest {
     private static final String FULLEST = "bytes on the fullest node";
 
     @Test
-    @OpenBug(name = "restore-copies-shared-value", symptom = FULLEST)
     void aSharedArrayIsStillSharedAfterARestore() {
         var script = new Script(Workload.sized(Catalogues.class, "rates=" + MIB / Long.BYTES), 1, 3);
         script.runUntil(() -> script.state().committedEpoch() > 2);
@@ -30,7 +29,6 @@ class OpenMemoryBugsTest {
 
     /** The list takes a third of a MiB. */
     @Test
-    @OpenBug(name = "checkpoint-copies-shared-records", symptom = FULLEST)
     void aCheckpointDoesNotCopyASharedListForEachHolder() {
         var script = new Script(Workload.sized(Catalogues.class, "events=10000"), 1, 3);
         script.runUntil(() -> script.state().committedEpoch() > 2);
