@@ -35,11 +35,6 @@ public final class BorrowedParts {
         this.table = table;
     }
 
-    /** Reads where an image of format 1 borrowed an array from, and returns one that may be blank. */
-    public Object read(long holder, Class<?> elementType, int length, ImageReader in) {
-        return blank(holder, Source.read(in), () -> Array.newInstance(elementType, length));
-    }
-
     /** Says whether an object may run. If not, it asks for the values, and runs {@code waiter} when one has come. */
     public boolean areFilled(long holder, Runnable waiter) {
         return blanks.isEmpty() || fill(holder, waiter);

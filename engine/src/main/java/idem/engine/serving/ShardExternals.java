@@ -71,9 +71,4 @@ record ShardExternals(Population population, Services services, CellWriter held,
     public boolean isShared(Object object) {
         return parts.partOf(object) != null;
     }
-
-    @Override
-    public Object readBorrowed(Class<?> elementType, int length, ImageReader in) {
-        return population.futures().borrowed().read(services.running().id, elementType, length, in);
-    }
 }

@@ -18,9 +18,4 @@ public interface Externals {
     default boolean isShared(Object object) {
         return false;
     }
-
-    /** Reads where an image of format 1 borrowed an array from, and returns one whose elements may come later. */
-    default Object readBorrowed(Class<?> elementType, int length, ImageReader in) {
-        throw new InternalError("no array is borrowed");
-    }
 }

@@ -111,7 +111,7 @@ final class GraphReader {
     }
 
     private Object readNew(@Nullable Shape shape, Externals externals) {
-        Object object = shape == null ? externals.read(image) : readHead(shape, externals);
+        Object object = shape == null ? externals.read(image) : readHead(shape);
         Kind kind = shape == null ? null : shape.kind;
         if (kind != Kind.BOX) {
             met.add(object);
@@ -120,11 +120,11 @@ final class GraphReader {
         return object;
     }
 
-    private Object readHead(Shape shape, Externals externals) {
+    private Object readHead(Shape shape) {
         return switch (shape.kind) {
             case FIELDS -> RawFields.allocate(shape.type);
             case REFERENCE_ARRAY -> Array.newInstance(shape.type.componentType(), in.readLength());
-            case PRIMITIVE_ARRAY -> readPrimitiveArray(shape.type.componentType(), externals);
+            case PRIMITIVE_ARRAY -> readPrimitiveArray(shape.type.componentType());
             case BOX -> shape.readBox(in);
             case STRING -> in.readString();
             case ENUM -> readEnum(shape.type);
@@ -138,13 +138,8 @@ final class GraphReader {
         };
     }
 
-    private Object readPrimitiveArray(Class<?> elementType, Externals externals) {
-        long count = in.readCount();
-        int length = Math.toIntExact(count / 2);
-        if (count % 2 == 1) {
-            return externals.readBorrowed(elementType, length, image);
-        }
-        Object array = Array.newInstance(elementType, length);
+    private Object readPrimitiveArray(Class<?> elementType) {
+        Object array = Array.newInstance(elementType, in.readLength());
         in.readArray(array, ArrayBytes.size(array));
         return array;
     }

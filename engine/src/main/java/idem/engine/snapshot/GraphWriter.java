@@ -154,7 +154,7 @@ final class GraphWriter {
     }
 
     private void writePrimitiveArray(Object array) {
-        out.writeCount(2L * Array.getLength(array));
+        out.writeCount(Array.getLength(array));
         out.writeArray(array, 0, ArrayBytes.size(array));
     }
 

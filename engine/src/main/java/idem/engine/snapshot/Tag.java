@@ -12,8 +12,7 @@ package idem.engine.snapshot;
  *           | 4n+2                     the object n (zigzag-coded) from the one whose body this is
  *           | 4n+3 [class] head        a new object of the image's nth class, which follows the first time
  * class     = 1 if external | 0 name fingerprint
- * head      = a box's or string's value, an ordinal, a name, an external, an array's length, or primitives
- * primitives = twice the length, and the elements | in format 1, twice the length plus 1, and where they are borrowed from
+ * head      = a box's or string's value, an ordinal, a name, an external, or an array's length and any primitives
  * body      = the primitive fields and then the references; or a reference array's elements
  * </pre>
  *

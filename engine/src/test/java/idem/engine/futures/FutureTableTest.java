@@ -55,7 +55,7 @@ class FutureTableTest {
 
         FutureTable restored = table(false);
         var in = new ImageReader(statics, List.of(image.finish().blob()));
-        var _ = restored.borrowed().read(1, int.class, 1000, in);
+        var _ = restored.borrowed().blank(1, SharedParts.Source.read(in), () -> new int[1000]);
         restored.restore(in);
         Set<FutureName> pinned = restored.save(new ImageWriter(statics), CellWriter.forCheckpointOf(restored), null);
         assertThat(restored.borrowed().areFilled(1, () -> {})).isFalse();
