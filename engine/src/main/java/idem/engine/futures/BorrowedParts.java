@@ -53,13 +53,18 @@ public final class BorrowedParts {
         return ofValue.parts.computeIfAbsent(source, _ -> table.sharedParts().findOrBlank(source, maker));
     }
 
+    boolean isBlank(Part part) {
+        Blanks ofValue = blanks.get(nameOf(part.source()));
+        return ofValue != null && ofValue.parts.containsKey(part.source());
+    }
+
     /** {@return the future from whose value an image may borrow a part, or null if it must store it} */
     @Nullable
     Cell lenderOf(Part part) {
         FutureName name = nameOf(part.source());
         Blanks ofValue = blanks.get(name);
         if (ofValue != null) {
-            return ofValue.parts.containsKey(part.source()) ? ofValue.cell : null;
+            return isBlank(part) ? ofValue.cell : null;
         }
         Cell cell = part.isLarge() ? table.settled(name) : null;
         return cell != null && cell.words != null && cell.escaped && !cell.checkpointed ? cell : null;

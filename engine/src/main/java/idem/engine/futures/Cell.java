@@ -108,6 +108,12 @@ public final class Cell extends NamedFuture<Object> {
         return end().words != null;
     }
 
+    /** Returns the size of its value, or zero while that is not here. */
+    public long valueBytes() {
+        int[] reply = end().words;
+        return reply == null ? 0 : (long) Integer.BYTES * reply.length;
+    }
+
     /** Runs {@code waiter} once, when it is worth looking again whether this has a value. */
     public void whenChanged(Runnable waiter) {
         Cell end = end();

@@ -46,6 +46,12 @@ public final class PartImages {
         return parts.partOf(value);
     }
 
+    /** Returns about the size of a part, or zero if the object is none or is blank for this shard. */
+    public long sizeBytes(Object value) {
+        Part part = parts.partOf(value);
+        return part == null || table.borrowed().isBlank(part) ? 0 : (long) Integer.BYTES * part.words();
+    }
+
     public void write(Part part, Object value, CellWriter held, ImageWriter out) {
         if (stored.containsKey(part.source())) {
             return;

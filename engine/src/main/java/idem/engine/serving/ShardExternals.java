@@ -71,4 +71,9 @@ record ShardExternals(Population population, Services services, CellWriter held,
     public boolean isShared(Object object) {
         return parts.partOf(object) != null;
     }
+
+    @Override
+    public long heldBytes(Object object) {
+        return object instanceof Cell cell ? cell.valueBytes() : parts.sizeBytes(object);
+    }
 }

@@ -18,4 +18,9 @@ public interface Externals {
     default boolean isShared(Object object) {
         return false;
     }
+
+    /** Estimates the memory that an external or shared object keeps alive now, if that may be much. Of any other it is zero. */
+    default long heldBytes(Object object) {
+        return 0;
+    }
 }

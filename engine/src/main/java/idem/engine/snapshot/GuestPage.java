@@ -21,6 +21,18 @@ final class GuestPage extends Page {
         }
     }
 
+    /** Adds up what the guests keep alive. A future's value may have come since the last image. */
+    long heldBytes(Externals externals) {
+        long bytes = 0;
+        for (Object guest : objects) {
+            if (guest != null) {
+                boolean primitives = guest.getClass().isArray() && !(guest instanceof Object[]);
+                bytes += primitives ? ArrayBytes.size(guest) : externals.heldBytes(guest);
+            }
+        }
+        return bytes;
+    }
+
     @Override
     int cellsOf(Object guest) {
         return 1;

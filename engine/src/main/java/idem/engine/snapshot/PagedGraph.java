@@ -39,6 +39,9 @@ final class PagedGraph {
     private final Paging paging;
     private final ObjectTable table = new ObjectTable();
     private long cellsAtCollection;
+    /** It is not stored, so a restored graph may be collected once too often. */
+    private long guestBytesAtCollection;
+
     private int imagesSinceCollection;
 
     PagedGraph(StaticObjects statics, Paging paging) {
@@ -107,15 +110,18 @@ final class PagedGraph {
         var admission = new Admission(table, statics, externals, paging);
         admission.admitAll(frontier);
         long cells = cells();
+        // A collection does not look into guests, so it is due once they have grown by as much as it does look through.
+        long newGuestCells = Math.max(0, guestBytes(externals) - guestBytesAtCollection) / Long.BYTES;
         // A graph that takes on futures or children probably drops others, and the engine is waiting to forget those.
         boolean due = ++imagesSinceCollection >= MOST_IMAGES_BETWEEN_COLLECTIONS
-                || cells >= 2 * cellsAtCollection
+                || cells + newGuestCells >= 2 * cellsAtCollection
                 || admission.admittedAnExternal();
         if (due) {
             if (!first) {
                 new MarkAndSweep(table, paging).collect(root, cells);
             }
             cellsAtCollection = cells();
+            guestBytesAtCollection = guestBytes(externals);
             imagesSinceCollection = 0;
         }
         paging.forEach(table.pages(), cells, Page::record);
@@ -153,6 +159,12 @@ final class PagedGraph {
     private long cells() {
         return table.pages().stream()
                 .mapToLong(page -> page.cells() + page.population())
+                .sum();
+    }
+
+    private long guestBytes(Externals externals) {
+        return table.pages().stream()
+                .mapToLong(page -> page instanceof GuestPage guests ? guests.heldBytes(externals) : 0)
                 .sum();
     }
 

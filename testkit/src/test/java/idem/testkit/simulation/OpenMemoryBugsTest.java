@@ -37,7 +37,6 @@ class OpenMemoryBugsTest {
     }
 
     @Test
-    @OpenBug(name = "dead-arrays-fill-the-heap", symptom = FULLEST)
     void aPagedStateLetsGoOfTheArraysThatItHasDropped() {
         var script = stepping(3000, 1);
 
