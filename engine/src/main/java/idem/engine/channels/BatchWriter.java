@@ -39,7 +39,7 @@ final class BatchWriter {
 
     /** Adds a future with no request around it. */
     void add(Cell gift) {
-        var _ = cells().add(gift);
+        cells().addWanted(gift);
     }
 
     void add(Outbox outbox) {

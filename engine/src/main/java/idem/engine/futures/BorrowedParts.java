@@ -2,8 +2,6 @@ package idem.engine.futures;
 
 import idem.engine.calls.SharedParts.Part;
 import idem.engine.calls.SharedParts.Source;
-import idem.engine.snapshot.ImageReader;
-import java.lang.reflect.Array;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;

@@ -43,7 +43,7 @@ public final class Cell extends NamedFuture<Object> {
     /** Whether it has been put in a message, so that other shards may ask for it. */
     boolean escaped;
 
-    /** Whether its value, here or at its home, is known to be one that travels by name. */
+    /** Whether its value is too large to copy into messages; or, until it is settled, whether it has come by name. */
     boolean large;
 
     /** Whether its value is at its home, and is not fetched until an object reads it. */
@@ -54,6 +54,9 @@ public final class Cell extends NamedFuture<Object> {
 
     /** Whether its home first put it in a message after it was filled. */
     boolean passedFilled;
+
+    /** At its home: whether any replay would put it in the table too, which is not so if only a message has. */
+    boolean foundAfterReplay;
 
     long settledNs;
 
@@ -144,6 +147,21 @@ public final class Cell extends NamedFuture<Object> {
     /** Says whether only its caller knows of it, so that its producer alone can save and restore it. */
     boolean isPrivate() {
         return producer != null && !escaped;
+    }
+
+    /** Says whether it has a small value that mentions other futures. */
+    boolean isLink() {
+        return words != null && !large && nested.length > 0;
+    }
+
+    /** Says whether it is a link that a message may name, as it would a large value, since its home is sure to have it. */
+    boolean mayBeNamed() {
+        return isLink() && table.isKeptAtHome(this);
+    }
+
+    /** Hears that a message has named this link. */
+    void wasNamed() {
+        table.spare(this);
     }
 
     boolean isSettled() {

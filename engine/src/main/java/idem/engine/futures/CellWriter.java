@@ -19,7 +19,7 @@ import org.jspecify.annotations.Nullable;
  *   ATTACHED  number of nested futures, the index of each; the words are a large value, which comes apart from these
  *   FORWARD   callee, method, the index of the future that it waits on
  *   UNSETTLED callee, method
- *   AT_HOME   callee, method; it is filled, with a value that is too large to copy
+ *   AT_HOME   callee, method; it is filled, with a value that is too large to copy, or that leads to too much
  * </pre>
  */
 public final class CellWriter {
@@ -30,9 +30,12 @@ public final class CellWriter {
     static final int AT_HOME = 4;
 
     private static final int FEW_CELLS = 8;
+    private static final int PARCEL_SPARE_WORDS = 2048;
 
     private final ToIntFunction<Cell> kindIfLarge;
-    private final boolean wholeHeap;
+    /** Null for a checkpoint, which has every small value. */
+    private final @Nullable ChainCuts cuts;
+
     private final List<Cell> cells = new ArrayList<>(2);
 
     /** Null while there are so few cells that looking through them is quicker. */
@@ -41,24 +44,31 @@ public final class CellWriter {
     private final Set<FutureName> largeInUse = new LinkedHashSet<>(0);
     private final Set<Cell.Producer> producers = new LinkedHashSet<>(0);
 
-    private CellWriter(ToIntFunction<Cell> kindIfLarge, boolean wholeHeap) {
+    private CellWriter(ToIntFunction<Cell> kindIfLarge, @Nullable ChainCuts cuts) {
         this.kindIfLarge = kindIfLarge;
-        this.wholeHeap = wholeHeap;
+        this.cuts = cuts;
     }
 
     /** Makes a writer that names every large value, and copies none. */
     public static CellWriter forMessage() {
-        return new CellWriter(_ -> AT_HOME, false);
+        return new CellWriter(_ -> AT_HOME, new ChainCuts(0));
+    }
+
+    /** Makes a writer for a parcel of small values. */
+    static CellWriter forParcel() {
+        return new CellWriter(_ -> AT_HOME, new ChainCuts(PARCEL_SPARE_WORDS));
     }
 
     /** Makes a writer for the parcel that carries one large value. */
     static CellWriter forParcelOf(FutureName carried) {
-        return new CellWriter(cell -> cell.name().equals(carried) && cell.isSettled() ? ATTACHED : AT_HOME, false);
+        return new CellWriter(
+                cell -> cell.name().equals(carried) && cell.isSettled() ? ATTACHED : AT_HOME,
+                new ChainCuts(PARCEL_SPARE_WORDS));
     }
 
     /** Makes a writer for a checkpoint, which holds a large value only at its home. */
     public static CellWriter forCheckpointOf(FutureTable table) {
-        return new CellWriter(cell -> table.isHomeOf(cell) && cell.isSettled() ? ATTACHED : AT_HOME, true);
+        return new CellWriter(cell -> table.isHomeOf(cell) && cell.isSettled() ? ATTACHED : AT_HOME, null);
     }
 
     /** Includes a cell that an object's state refers to, unless it is left to its producer. */
@@ -81,6 +91,14 @@ public final class CellWriter {
             largeInUse.add(cell.name());
         }
         return include(cell);
+    }
+
+    /** Includes a cell whose value the reader has asked for. */
+    public void addWanted(Cell cell) {
+        var _ = add(cell);
+        if (cuts != null) {
+            cuts.copy(cell.end());
+        }
     }
 
     /** Includes a cell, whether or not anything refers to it. */
@@ -138,6 +156,12 @@ public final class CellWriter {
         return largeInUse;
     }
 
+    /** Lists the links that may be named, among all that the cells so far lead to. */
+    List<Cell> nameableLinks() {
+        addAllReferents();
+        return cells.stream().filter(Cell::mayBeNamed).toList();
+    }
+
     void addAllReferents() {
         for (int i = 0; i < cells.size(); i++) {
             addReferents(cells.get(i));
@@ -148,7 +172,7 @@ public final class CellWriter {
         int kind = kindOf(cell);
         if (kind == FORWARD) {
             add(cell.end());
-        } else if (kind != AT_HOME || wholeHeap) {
+        } else if (kind != AT_HOME || cuts == null) {
             for (Cell nested : cell.end().nested) {
                 add(nested);
             }
@@ -158,7 +182,10 @@ public final class CellWriter {
     private int kindOf(Cell cell) {
         Cell end = cell.end();
         if (end.words != null && !end.large) {
-            return VALUE;
+            // A checkpoint keeps a link apart from what is forwarded to it, so that it can still be named after a
+            // restore.
+            boolean apart = cuts == null ? cell.forward != null && end.mayBeNamed() : cuts.names(end);
+            return !apart ? VALUE : cell.forward != null ? FORWARD : AT_HOME;
         }
         return cell.forward != null ? FORWARD : cell.large ? kindIfLarge.applyAsInt(cell) : UNSETTLED;
     }

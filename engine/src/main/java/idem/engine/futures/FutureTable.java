@@ -6,20 +6,28 @@ import idem.engine.snapshot.ImageReader;
 import idem.engine.snapshot.ImageWriter;
 import idem.engine.wire.WordBuffer;
 import idem.engine.wire.WordCursor;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
+import java.util.Deque;
 import java.util.HashMap;
+import java.util.HashSet;
+import java.util.IdentityHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.LongPredicate;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The futures of one shard that must be found by name: those that are unsettled or large, and those of its own that
- * others may still ask for. Any other cell lives only as long as an object or a queue holds it.
+ * The futures of one shard that must be found by name: those that are unsettled or large, those of its own that
+ * others may still ask for, and others' {@link ChainCuts links} that it has had their homes keep. Any other cell lives only as long as an object or a queue holds it.
  */
 public final class FutureTable {
     private final Values values;
@@ -28,6 +36,9 @@ public final class FutureTable {
     private final Listener listener;
     private final Consumer<Cell> suspension;
     private final Map<FutureName, Cell> cells = new HashMap<>();
+    /** Its own links that messages have named since the last checkpoint, which knows nothing of that. */
+    private final Set<FutureName> spared = new HashSet<>();
+
     private final RecentCells recent = new RecentCells();
     private final BorrowedParts borrowed = new BorrowedParts(this);
     private final Sightings sightings = new Sightings();
@@ -41,6 +52,9 @@ public final class FutureTable {
 
         /** Nothing here refers to a large value of another shard's any more. */
         void released(FutureName name);
+
+        /** A small value of another shard's is kept at least until the next checkpoint. */
+        void kept(Cell cell);
 
         /** A future of this shard's was settled, or has escaped after it was. */
         void available(Cell cell);
@@ -69,6 +83,7 @@ public final class FutureTable {
     public Cell call(FutureName name, String callee, String method) {
         Cell cell = mention(name, callee, method);
         cell.unanswered++;
+        cell.foundAfterReplay = true;
         releaseIfDone(name, cell);
         return cell;
     }
@@ -94,6 +109,7 @@ public final class FutureTable {
         cell.escaped = true;
         if (isHome.test(cell.caller()) && cell.isSettled()) {
             cell.passedFilled = true;
+            cell.foundAfterReplay = true;
             Cell earlier = cells.putIfAbsent(cell.name(), cell);
             if (earlier != null) {
                 earlier.escaped = true;
@@ -193,11 +209,15 @@ public final class FutureTable {
      * Writes the table together with {@code held}, the cells that the rest of the image has named.
      *
      * @param deferred takes the large values that may wait for the epoch's pins; null if there will be none
-     * @return the large values that this shard may still read or pass on, and that their homes must therefore keep
+     * @return the large values and links that this shard may still read or pass on, and that their homes must therefore keep
      */
     public Set<FutureName> save(ImageWriter out, CellWriter held, @Nullable DeferredValues deferred) {
         sightings.compareAll(this::settled);
         var flags = new WordBuffer();
+        // Only those that its objects and queues lead to. Homes that kept links for each other's sake would be slow to
+        // forget.
+        List<Cell> links = held.nameableLinks();
+        links.stream().filter(link -> !isHomeOf(link)).forEach(link -> saveEntry(link, held, flags));
         List<Cell> fresh = new ArrayList<>();
         cells.forEach((name, cell) -> {
             if (cell.isPrivate()) {
@@ -206,8 +226,8 @@ public final class FutureTable {
             if (deferred != null && mayDefer(cell)) {
                 fresh.add(cell);
             } else if (isHome.test(name.caller())) {
-                saveOwn(cell, held, flags);
-            } else if (!cell.large || isWanted(name)) {
+                saveEntry(cell, held, flags);
+            } else if (isWanted(name)) {
                 held.add(cell);
             }
         });
@@ -215,13 +235,14 @@ public final class FutureTable {
         held.addAllReferents();
         for (Cell cell : fresh) {
             if (deferred == null || held.largeInUse().contains(cell.name())) {
-                saveOwn(cell, held, flags);
+                saveEntry(cell, held, flags);
             } else {
                 deferred.add(cell);
             }
         }
         if (deferred != null) {
             cells.values().forEach(cell -> cell.checkpointed = cell.words != null);
+            spared.clear();
         }
         var contents = new WordBuffer();
         held.writeTo(contents);
@@ -230,8 +251,10 @@ public final class FutureTable {
         held.attached().forEach(words -> out.writeInts(words, 0, words.length));
         out.writeInts(flags.array(), 0, flags.size());
         sightings.write(out, deferred == null);
-        releaseAllBut(held.largeInUse());
-        return held.largeInUse();
+        Set<FutureName> inUse = new LinkedHashSet<>(held.largeInUse());
+        links.forEach(link -> inUse.add(link.name()));
+        releaseAllBut(inUse);
+        return inUse;
     }
 
     /** Reads what {@link #save} wrote, once the rest of the image has got its cells from {@link #named}. */
@@ -242,11 +265,20 @@ public final class FutureTable {
             if (cell.large && isWanted(cell.name())) {
                 cell.dormant = true;
                 listener.noLongerWanted(cell.name());
+            } else if (cell.mayBeNamed() && !isHomeOf(cell)) {
+                // Its home has kept it only if the flags below say so.
+                cells.remove(cell.name());
             }
         }
         for (var flags = new WordCursor(in.readInts()); flags.hasMore(); ) {
             Cell cell = read[flags.getInt()];
-            cell.unanswered = flags.getInt();
+            int unanswered = flags.getInt();
+            // A task may be restored as not begun, though the entry is that of a second cell, which a message had
+            // brought.
+            if (cell.producer == null) {
+                cell.unanswered = unanswered;
+            }
+            cell.foundAfterReplay = true;
             cell.escaped = flags.getInt() != 0;
             cells.put(cell.name(), cell);
         }
@@ -283,8 +315,42 @@ public final class FutureTable {
         return names;
     }
 
-    void forget(FutureName name) {
-        cells.computeIfPresent(name, (_, cell) -> cell.unanswered == 0 ? null : cell);
+    /** Forgets some futures, except those that are pinned, and the links that a reader of those may be sent next. */
+    void forget(List<FutureName> names, Set<FutureName> pinned) {
+        Set<Cell> behindPinned = Collections.newSetFromMap(new IdentityHashMap<>());
+        Deque<Cell> unvisited = new ArrayDeque<>();
+        Stream.concat(pinned.stream(), spared.stream())
+                .map(cells::get)
+                .filter(Objects::nonNull)
+                .forEach(unvisited::add);
+        while (!unvisited.isEmpty()) {
+            Cell end = unvisited.remove().end();
+            if (end.nested.length > 0 && behindPinned.add(end)) {
+                Collections.addAll(unvisited, end.nested);
+            }
+        }
+        for (FutureName name : names) {
+            Cell cell = pinned.contains(name) ? null : cells.get(name);
+            if (cell != null && cell.unanswered == 0 && !(cell.isLink() && behindPinned.contains(cell))) {
+                cells.remove(name);
+            }
+        }
+    }
+
+    /**
+     * Says whether the home of a link will keep it for whoever is sent its name now. Another shard's stays in the table only
+     * for as long as this one has pinned it in every epoch since it lacked the value.
+     */
+    @SuppressWarnings("ReferenceEquality") // Two cells may have one name.
+    boolean isKeptAtHome(Cell link) {
+        return cells.get(link.name()) == link && (!isHomeOf(link) || (link.escaped && link.foundAfterReplay));
+    }
+
+    /** Keeps a link that a message has named past the next commit, after which pins take over. */
+    void spare(Cell link) {
+        if (isHomeOf(link)) {
+            spared.add(link.name());
+        }
     }
 
     boolean isHomeOf(Cell cell) {
@@ -334,11 +400,11 @@ public final class FutureTable {
         }
     }
 
-    private static void saveOwn(Cell cell, CellWriter held, WordBuffer flags) {
+    private static void saveEntry(Cell cell, CellWriter held, WordBuffer flags) {
         flags.putInt(held.include(cell)).putInt(cell.unanswered).putInt(cell.escaped ? 1 : 0);
     }
 
-    /** Returns the one cell for a future that is known to have a large value, without asking for that. */
+    /** Returns the one cell for a future that has come by name, without asking for its value. */
     private Cell large(FutureName name) {
         Cell cell = cells.get(name);
         if (cell == null) {
@@ -346,19 +412,20 @@ public final class FutureTable {
             cell.dormant = !isHomeOf(cell);
             cells.put(name, cell);
         }
-        cell.large = true;
+        cell.large |= !cell.isSettled();
         return cell;
     }
 
     private void releaseAllBut(Set<FutureName> inUse) {
         List<FutureName> unused = cells.values().stream()
-                .filter(cell -> cell.large && !isHomeOf(cell))
+                .filter(cell -> (cell.large || cell.isLink()) && !isHomeOf(cell))
                 .map(Cell::name)
                 .filter(name -> !inUse.contains(name))
                 .toList();
         for (FutureName name : unused) {
-            cells.remove(name);
-            listener.released(name);
+            if (cells.remove(name).large) {
+                listener.released(name);
+            }
         }
     }
 
@@ -382,6 +449,7 @@ public final class FutureTable {
         }
         cell.forward = forward == null ? null : forward.end();
         cell.dormant = false;
+        cell.large = false;
         if (words != null) {
             cell.fill(words, nested);
         }
@@ -396,7 +464,9 @@ public final class FutureTable {
         }
         recent.offer(cell);
         if (cells.get(cell.name()) == cell) {
-            if (!cell.large) {
+            if (cell.isLink()) {
+                listener.kept(cell);
+            } else if (!cell.large) {
                 cells.remove(cell.name());
             }
             listener.noLongerWanted(cell.name());

@@ -25,7 +25,7 @@ public record Parcel(List<FutureName> names, int goodUntil, int[] contents, int[
 
     /** Packs small values at a home whose latest checkpoint is that of epoch {@code checkpointed}. */
     static Parcel ofSmall(List<Cell> cells, int checkpointed, byte[] chain) {
-        return of(cells, CellWriter.forMessage(), checkpointed, NO_LARGE_VALUE, chain);
+        return of(cells, CellWriter.forParcel(), checkpointed, NO_LARGE_VALUE, chain);
     }
 
     static Parcel ofLarge(Cell cell, int checkpointed, byte[] chain) {
@@ -33,7 +33,7 @@ public record Parcel(List<FutureName> names, int goodUntil, int[] contents, int[
     }
 
     private static Parcel of(List<Cell> cells, CellWriter writer, int checkpointed, int[] largeValue, byte[] chain) {
-        cells.forEach(writer::add);
+        cells.forEach(writer::addWanted);
         var contents = new WordBuffer();
         boolean whole = writer.writeTo(contents).isEmpty();
         return new Parcel(

@@ -79,6 +79,11 @@ public final class Subscriptions implements FutureTable.Listener {
     }
 
     @Override
+    public void kept(Cell cell) {
+        keptBytes += KEPT_CELL_BYTES + cell.valueBytes();
+    }
+
+    @Override
     public void available(Cell cell) {
         activity++;
         cell.settledNs = nowNs;
@@ -206,7 +211,7 @@ public final class Subscriptions implements FutureTable.Listener {
     /** Forgets what nobody pinned. No checkpoint of {@code epoch} lacks these values, so no replay will ask for them. */
     public void commit(int epoch, FutureTable table) {
         pinnedIn.values().removeIf(pinned -> pinned < epoch);
-        keptAtCheckpoint.stream().filter(name -> !pinnedIn.containsKey(name)).forEach(table::forget);
+        table.forget(keptAtCheckpoint, pinnedIn.keySet());
         unknownAtCheckpoint.stream()
                 .filter(name -> !pinnedIn.containsKey(name) && !table.has(name))
                 .forEach(subscribers::remove);

@@ -9,6 +9,8 @@
  * <p>A <em>large</em> value is in no batch, and in no checkpoint but its home's. A node fetches it when an object there
  * first reads it, from the home or from a node that asked earlier, and keeps one copy for all its shards.
  *
+ * <p>A small value that leads to many others travels by name too, wherever its home is sure to have it ({@code ChainCuts}).
+ *
  * <p>That path is best effort. What makes it safe is the <em>pin</em>: in every epoch, each shard names to their homes,
  * over its reliable links, the futures that its checkpoint holds without their values, unless another
  * shard of its node has. The home answers a pin with the

@@ -113,7 +113,7 @@ public final class Shard {
     private long computingSlices;
     private long lendableTaskNs;
 
-    private record Snapshot(Image image, Set<FutureName> largeInUse) {}
+    private record Snapshot(Image image, Set<FutureName> valuesInUse) {}
 
     /** Makes an empty shard, which must then be given a state by {@link #start} or {@link #restore}. */
     public Shard(int index, Outlook outlook, Surroundings world, Driver driver) {
@@ -559,7 +559,7 @@ public final class Shard {
         var deferred = new DeferredValues();
         Snapshot snapshot = snapshot(checkpoints.foundation(epoch), deferred);
         Image image = snapshot.image();
-        pin(epoch, snapshot.largeInUse());
+        pin(epoch, snapshot.valuesInUse());
         dispatch.flush();
         links.checkpoint(epoch);
         links.flush();
@@ -600,10 +600,10 @@ public final class Shard {
         PostImage.write(post, held, out);
         PopulationImage.write(population, services, held, out);
         TaskImage.write(tasks, held.producers(), out);
-        Set<FutureName> largeInUse = futures.save(out, held, deferred);
+        Set<FutureName> valuesInUse = futures.save(out, held, deferred);
         results.write(out);
         out.writeLongs(links.positions());
-        return new Snapshot(out.finish(), largeInUse);
+        return new Snapshot(out.finish(), valuesInUse);
     }
 
     private long replayNs() {
@@ -614,11 +614,11 @@ public final class Shard {
         return packetsReceived + links.remoteBatches();
     }
 
-    private void pin(int epoch, Set<FutureName> largeInUse) {
+    private void pin(int epoch, Set<FutureName> valuesInUse) {
         Set<FutureName> names = links.unsettledInFlight(epoch);
         names.removeIf(this::isHomeOf);
         names.addAll(futures.wanted());
-        names.addAll(largeInUse);
+        names.addAll(valuesInUse);
         names.addAll(subscriptions.foreseen(futures));
         for (Pin pin : Pin.covering(names, epoch, futures::isWanted)) {
             int home = world.program().shardOf(pin.first().caller());

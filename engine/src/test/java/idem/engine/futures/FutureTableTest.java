@@ -112,6 +112,23 @@ class FutureTableTest {
                 .allSatisfy(cell -> assertThat(cell.forward).isSameAs(end));
     }
 
+    /** A replay is sent a task's future before it has passed that on, and a checkpoint keeps only the task's argument. */
+    @Test
+    void aTaskThatIsRestoredBesideASecondCellIsForgottenInTheEnd() {
+        var statics = StaticObjects.of(new TreeMap<>(), FutureTableTest.class.getClassLoader());
+        FutureTable before = table(true);
+        before.named(NAME).escaped = true;
+        var image = new ImageWriter(statics);
+        before.save(image, CellWriter.forCheckpointOf(before), null);
+
+        FutureTable restored = table(true);
+        restored.call(NAME, "Idem", "task").producedBy(() -> {});
+        restored.restore(new ImageReader(statics, List.of(image.finish().blob())));
+        restored.reply(NAME, new int[] {Values.READY_FUTURE, Values.NULL}, Cell.NONE);
+
+        assertThat(restored.keptForOthers()).containsExactly(NAME);
+    }
+
     /** Gives the future a large value, which is an array that starts with {@code first}. */
     private static Cell filled(FutureTable home, int first) {
         int[] value = new int[1000];
@@ -141,6 +158,9 @@ class FutureTableTest {
 
         @Override
         public void released(FutureName name) {}
+
+        @Override
+        public void kept(Cell cell) {}
 
         @Override
         public void available(Cell cell) {}

@@ -3,19 +3,62 @@ package idem.testkit.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import idem.api.Future;
+import idem.api.Idem;
 import idem.api.Program;
 import idem.api.Publisher;
 import idem.api.Wiring;
-import idem.bugs.OpenBug;
 import idem.examples.common.Sizes;
 import org.junit.jupiter.api.Test;
 
 /** Chains of futures must not cost the square of their length. */
 class FutureChainsTest {
     @Test
-    @OpenBug(name = "nested-futures-resend-history", symptom = "bytes logged for four times the days")
     void aHistoryOfFuturesIsNotSentWithEachNewOne() {
         assertThat(bytesLogged(400)).as("bytes logged for four times the days").isLessThan(8 * bytesLogged(100));
+    }
+
+    /** The reader's shard has followed the stream as it was made, and so has every value. */
+    @Test
+    void theRestOfAStreamIsNotSentWithEachTail() {
+        assertThat(bytesSentForTails(1600))
+                .as("bytes sent for four times the items")
+                .isLessThan(8 * bytesSentForTails(400));
+    }
+
+    @Test
+    void historiesThatAreCutComeBackUnderAnySchedule() {
+        Campaign campaign = Campaign.run(
+                Workload.sized(Chronicles.class).subject(),
+                Integer.getInteger("idem.skip", 0),
+                Integer.getInteger("idem.schedules", 150),
+                Math.min(6, Runtime.getRuntime().availableProcessors()));
+
+        assertThat(campaign.failures())
+                .withFailMessage(() -> campaign.describeFailure(seed -> "-Didem.schedules=1 -Didem.skip=" + seed))
+                .isEmpty();
+    }
+
+    @Test
+    void streamsThatAreCutComeBackUnderAnySchedule() {
+        Campaign campaign = Campaign.run(
+                Workload.sized(Tails.class, "items=80", "width=40").subject(),
+                Integer.getInteger("idem.skip", 0),
+                Integer.getInteger("idem.schedules", 50),
+                Math.min(6, Runtime.getRuntime().availableProcessors()));
+
+        assertThat(campaign.failures())
+                .withFailMessage(() -> campaign.describeFailure(seed -> "-Didem.schedules=1 -Didem.skip=" + seed))
+                .isEmpty();
+    }
+
+    private static long bytesSentForTails(int items) {
+        var script = new Script(Workload.sized(Tails.class, "items=" + items), 3, 3);
+        script.runUntil(() -> script.count("future_values_received") > 0);
+        assertThat(script.machineOf("walker")).isNotSameAs(script.machineOf("judge"));
+        assertThat(script.finish().violations()).isEmpty();
+        return script.cluster.nodes.stream()
+                .mapToLong(node -> node.bytesFromOthers)
+                .sum();
     }
 
     private static long bytesLogged(int days) {
@@ -50,6 +93,50 @@ class FutureChainsTest {
                         results.publish("sum", Long.toString(sum));
                     })
                     .run(new Sizes(wiring.input(), "days").get("days", 1, 1));
+        }
+    }
+
+    /** A walker reads a stream to its end, and then passes each of its tails to a judge. */
+    public static final class Tails implements Program {
+        public record Item(long[] head, Future<Item> tail) {}
+
+        public interface Spring {
+            Future<Item> from(int left);
+        }
+
+        public interface Judge {
+            Future<Long> weigh(Future<Item> stream);
+        }
+
+        public interface Walker {
+            void walk(int items);
+        }
+
+        @Override
+        public void wire(Wiring wiring) {
+            var sizes = new Sizes(wiring.input(), "items", "width");
+            int width = sizes.get("width", 1, 1);
+            Publisher results = wiring.publisher("sum");
+            Spring spring = wiring.create("spring", Spring.class, left -> {
+                long[] head = new long[width];
+                head[0] = left;
+                return Future.of(new Item(
+                        head, left == 0 ? null : Idem.self(Spring.class).from(left - 1)));
+            });
+            Judge judge = wiring.create(
+                    "judge", Judge.class, stream -> Future.of(stream.get().head()[0]));
+            wiring.create("walker", Walker.class, items -> {
+                        Future<Item> stream = spring.from(items);
+                        long sum = 0;
+                        for (var rest = stream; rest != null; rest = rest.get().tail()) {
+                            sum++;
+                        }
+                        for (var rest = stream; rest != null; rest = rest.get().tail()) {
+                            sum = 31 * sum + judge.weigh(rest).get();
+                        }
+                        results.publish("sum", Long.toString(sum));
+                    })
+                    .walk(sizes.get("items", 1, 1));
         }
     }
 }
