@@ -252,20 +252,27 @@ final class ActiveObject extends WiredActivity {
     @Nullable
     Object await(Promise<?> asked, boolean onlyReads) {
         Set<Promise<?>> followed = new HashSet<>();
-        for (Promise<?> promise = asked; ; ) {
+        for (Promise<?> promise = asked.furthest(); ; ) {
             Words reply;
             while ((reply = promise.poll(this::wake)) == null) {
                 sleep(asked::describeWait);
             }
             // A perturbed run always copies, so that comparing with it would show any sharing that a program can see.
             Object answer = onlyReads && !jitter.isOn() ? promise.decodeShared(reply) : new Decoder(reply).value();
+            if (!(answer instanceof NamedFuture<?>) && !followed.isEmpty()) {
+                asked.leadsTo(promise);
+                for (Promise<?> passed : followed) {
+                    passed.leadsTo(promise);
+                }
+            }
             if (answer instanceof Ready<?> ready) {
                 return ready.value();
             }
             if (answer instanceof RequestFailedException failed) {
                 throw failed;
             }
-            promise = run.promiseOf((NamedFuture<?>) Objects.requireNonNull(answer));
+            promise = run.promiseOf((NamedFuture<?>) Objects.requireNonNull(answer))
+                    .furthest();
             if (!followed.add(promise)) {
                 sleep(asked::describeWait); // The futures stand for each other in a circle, so nobody will wake it.
             }

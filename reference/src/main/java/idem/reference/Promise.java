@@ -18,6 +18,8 @@ final class Promise<T> extends NamedFuture<T> {
     private final List<Runnable> waiters = new ArrayList<>();
     private volatile @Nullable Words reply;
     private volatile WeakReference<Object> shared = NOTHING;
+    /** Itself, or a future that its reply is known to lead to, by way of any number of others. */
+    private volatile Promise<?> furthest = this;
 
     Promise(long caller, long number, String callee, String method) {
         super(caller, number);
@@ -49,6 +51,15 @@ final class Promise<T> extends NamedFuture<T> {
             }
         }
         return answer;
+    }
+
+    Promise<?> furthest() {
+        return furthest;
+    }
+
+    /** Spares later readers the walk to the future that has this one's value. */
+    void leadsTo(Promise<?> end) {
+        furthest = end;
     }
 
     synchronized void fill(Words words) {
