@@ -15,6 +15,7 @@ import java.util.Arrays;
  */
 class ValueWriter {
     private static final int MAX_COUNT_BYTES = 10;
+    private static final int MOST_BYTES = Integer.MAX_VALUE - 8;
 
     byte[] buffer;
     int used;
@@ -77,11 +78,19 @@ class ValueWriter {
     }
 
     void makeRoom(int bytes) {
-        buffer = Arrays.copyOf(buffer, 2 * (used + bytes));
+        buffer = Arrays.copyOf(buffer, capacityFor((long) used + bytes));
+    }
+
+    /** Doubles what is needed, as far as an array can be that long. */
+    static int capacityFor(long neededBytes) {
+        if (neededBytes > MOST_BYTES) {
+            throw new ImageException("a string in an object's state is too long for a checkpoint; split it");
+        }
+        return (int) Math.min(2 * neededBytes, MOST_BYTES);
     }
 
     private void reserve(int bytes) {
-        if (used + bytes > buffer.length) {
+        if (bytes > buffer.length - used) {
             makeRoom(bytes);
         }
     }
