@@ -110,11 +110,12 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [a-fault-gathers-the-run](bug-a-fault-gathers-the-run.md): The stall of a fault made a busy run gather on one node.
 - [a-majority-waits-for-one-dead-voter](bug-a-majority-waits-for-one-dead-voter.md): A majority with sound disks waits for one dead voter.
 - [abandoned-history-is-elected-after-a-recovery](bug-abandoned-history-is-elected-after-a-recovery.md): A disk of an abandoned history was elected, and denied a saved run.
+- [block-of-a-gibibyte-overflows](bug-block-of-a-gibibyte-overflows.md): A page's block could not grow past 1 GiB.
 - [broken-link-and-restart-of-three](bug-broken-link-and-restart-of-three.md): One cut link, and a restart of its ends, stopped three nodes.
 - [caught-exception-in-a-constant](bug-caught-exception-in-a-constant.md): A constant that holds a caught exception failed every run on a cluster.
 - [charset-without-a-name](bug-charset-without-a-name.md): A reader for some charsets could be saved, and never restored.
 - [check-calls-a-constant-map](bug-check-calls-a-constant-map.md): The check called a constant map's methods, and blamed an initializer.
-- [checkpoint-copies-shared-records](bug-checkpoint-copies-shared-records.md): A checkpoint copies a shared list for each holder.
+- [checkpoint-copies-shared-records](bug-checkpoint-copies-shared-records.md): A checkpoint copied a shared list for each holder.
 - [child-waits-only-on-cluster](bug-child-waits-only-on-cluster.md): A child was left waiting only on a cluster.
 - [chunks-with-one-hash](bug-chunks-with-one-hash.md): Two arrays with one XXH3 hash became one array.
 - [class-path-unlike-java](bug-class-path-unlike-java.md): A jar's Class-Path was followed otherwise than by Java.
@@ -129,7 +130,7 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [damaged-index-goes-unreported](bug-damaged-index-goes-unreported.md): `results --data` and `recover` said nothing of a damaged index.
 - [dashboard-shows-another-runs-receipt](bug-dashboard-shows-another-runs-receipt.md): A dashboard that stayed open showed one run with another run's receipt.
 - [data-folders-readable-by-all](bug-data-folders-readable-by-all.md): Every user of a machine could read the results, programs and state.
-- [dead-arrays-fill-the-heap](bug-dead-arrays-fill-the-heap.md): A paged state keeps its dead arrays.
+- [dead-arrays-fill-the-heap](bug-dead-arrays-fill-the-heap.md): A paged state kept its dead arrays.
 - [deep-operand-stack-fails-on-a-cluster](bug-deep-operand-stack-fails-on-a-cluster.md): The check accepted code that no node could load.
 - [default-method-opens-the-jdk](bug-default-method-opens-the-jdk.md): A default method gave a program the JDK's forbidden methods.
 - [dismissal-becomes-the-programs-exception](bug-dismissal-becomes-the-programs-exception.md): A dismissal or a lack of memory became the program's own exception.
@@ -175,7 +176,7 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [moved-object-waits-for-a-dropped-array](bug-moved-object-waits-for-a-dropped-array.md): A moved object waited for ever for an array that it had dropped.
 - [moved-voter-leaves-a-ghost-seat](bug-moved-voter-leaves-a-ghost-seat.md): A voter that moved left a seat that nothing removed.
 - [multi-release-library-runs-old-code](bug-multi-release-library-runs-old-code.md): A multi-release library ran its oldest classes.
-- [nested-futures-resend-history](bug-nested-futures-resend-history.md): A chain of futures is sent whole with every message.
+- [nested-futures-resend-history](bug-nested-futures-resend-history.md): A chain of futures was sent whole with every message.
 - [oasis-accepts-broken-tables](bug-oasis-accepts-broken-tables.md): `oasis` took repeated and missing rows.
 - [oasis-ignores-zipped-settings](bug-oasis-ignores-zipped-settings.md): `oasis` passed over `settings.csv.gz`.
 - [oasis-pays-layers-many-times](bug-oasis-pays-layers-many-times.md): `oasis` overpaid policies with layers below the top level.
@@ -207,6 +208,7 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [recover-skips-a-run-in-the-backup](bug-recover-skips-a-run-in-the-backup.md): A recovery left out the later results of a run that was running in the backup.
 - [reference-deep-recursion-with-a-wait](bug-reference-deep-recursion-with-a-wait.md): The reference failed on a deep recursion that waits at its bottom.
 - [reference-runs-deleted-default](bug-reference-runs-deleted-default.md): The check deleted a default method that a reference runs.
+- [reference-walks-forwarded-futures](bug-reference-walks-forwarded-futures.md): The reference walked a chain of forwarded futures at every reading.
 - [refused-submission-blocks-a-run](bug-refused-submission-blocks-a-run.md): A refused submission's garbage kept a sound run waiting for ever.
 - [remove-after-a-restore-retires-an-unseen-disk](bug-remove-after-a-restore-retires-an-unseen-disk.md): After a restore, `remove` retired a stopped disk with the only copies of a run.
 - [remove-during-submit-loses-accepted-run](bug-remove-during-submit-loses-accepted-run.md): A run was accepted after `remove` had taken its program.
@@ -225,7 +227,7 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [report-differs-without-line-numbers](bug-report-differs-without-line-numbers.md): The report differed between the executors for classes without line numbers.
 - [request-over-frame-limit-hangs](bug-request-over-frame-limit-hangs.md): A request of over half its receiver's heap was sent for ever.
 - [restore-changes-decoded-text](bug-restore-changes-decoded-text.md): A restored reader of Shift_JIS decoded the same bytes to other text.
-- [restore-copies-shared-value](bug-restore-copies-shared-value.md): A restore copies a shared value for each holder.
+- [restore-copies-shared-value](bug-restore-copies-shared-value.md): A restore copied a shared value for each holder.
 - [result-name-escapes-out](bug-result-name-escapes-out.md): A result's name could make the client write outside `--out`.
 - [results-lost-through-interim](bug-results-lost-through-interim.md): A fenced-off owner was told that its results were saved.
 - [returning-disk-halts-a-recovered-cluster](bug-returning-disk-halts-a-recovered-cluster.md): After a restore and its recovery, a disk that returned halted the working cluster.
@@ -238,6 +240,7 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [short-outage-restarts-the-whole-run](bug-short-outage-restarts-the-whole-run.md): An outage of 31 s sent a run back to its beginning.
 - [slow-link-never-gets-results](bug-slow-link-never-gets-results.md): A client on a slow link gave up on results that were arriving.
 - [slow-submission-is-collected](bug-slow-submission-is-collected.md): A slow submission was accepted after its first blobs had been collected.
+- [small-shared-parts-are-copied](bug-small-shared-parts-are-copied.md): Small parts of a shared value count as each holder's own.
 - [spawn-rules-skipped](bug-spawn-rules-skipped.md): The rules on a child's interface were skipped when reflection threw.
 - [stack-overflow-pins-the-worker](bug-stack-overflow-pins-the-worker.md): A stack overflow left the worker pinned.
 - [stall-unbounds-every-queue](bug-stall-unbounds-every-queue.md): One deep queue loosens every other for good.
@@ -247,6 +250,7 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [strangers-use-up-the-descriptors](bug-strangers-use-up-the-descriptors.md): Idle connections without the key stopped a cluster from saving.
 - [stream-ignores-credit](bug-stream-ignores-credit.md): Requests from a stream are never held back.
 - [substitute-skips-an-override](bug-substitute-skips-an-override.md): A rewrite skipped the program's own override of a JDK method.
+- [task-cell-never-forgotten](bug-task-cell-never-forgotten.md): A restored task's future was never forgotten.
 - [trap-in-an-initializer-is-silent](bug-trap-in-an-initializer-is-silent.md): A forbidden call in a library's initializer silently changed the answer.
 - [two-nodes-one-empty-disk-never-returns](bug-two-nodes-one-empty-disk-never-returns.md): In a cluster of two, an empty disk never caught up.
 - [two-old-disks-lose-saved-run](bug-two-old-disks-lose-saved-run.md): Two old disks of five, and a slow third node, lost a saved run.

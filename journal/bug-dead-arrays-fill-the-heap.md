@@ -1,13 +1,17 @@
-# A paged state keeps its dead arrays
-
-**This bug is open.** No fix has been tried, for lack of time.
+# A paged state kept its dead arrays
 
 **Found by** an independent review.
 
 **How it showed.** An object that replaced a large array in each step ran out of memory.
 
-**Cause.** A paged graph lets go only at a sweep, which is due when its cells have doubled, or after 16 images. A large array counts as one cell.
+**Cause.** A paged graph lets go only at a sweep, which was due when its cells had doubled, or after 16 images. A large array counted as one cell.
 
-**A way to fix it.** Count such arrays by their bytes when deciding on a sweep.
+**Fix.** Each image weighs the guests, and their growth since the last sweep counts towards the next. It is compared with the cells that a sweep must walk, and not with the whole state,
+so one new array that is larger than the map beside it is enough. A weight that is fixed at admission would not do for a future, whose value may come later.
 
-**Test.** A case of `OpenMemoryBugsTest`, which is expected to fail.
+Neighbours: the array behind a `StringBuilder`, `BitSet`, `ByteBuffer` or `BigInteger` is a guest like any other. Shared values and the values of futures are weighed too. What is dropped while nothing grows still stays for
+up to 16 images, as the documents say, but takes no more than it did alive.
+
+**Test.** `OpenMemoryBugsTest.aPagedStateLetsGoOfTheArraysThatItHasDropped`, and `PagedGraphTest.externalsThatWereDroppedGoOnceTheyHoldMuch`. The reviewer's script exits with 0.
+
+**Cost.** More sweeps, each of which follows new arrays or values of at least eight bytes for each cell that it walks. The time was not measured. No format changed.

@@ -13,6 +13,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.IdentityHashMap;
 import java.util.LinkedList;
 import java.util.List;
@@ -60,6 +61,12 @@ class PagedGraphTest {
     private static final class Tickets implements Externals {
         final Set<Integer> written = new TreeSet<>();
         final Map<Integer, Ticket> read = new HashMap<>();
+        final Set<Object> filled = new HashSet<>();
+
+        @Override
+        public long heldBytes(Object object) {
+            return filled.contains(object) ? 1 << 20 : 0;
+        }
 
         @Override
         public boolean isExternal(Class<?> type) {
@@ -168,6 +175,20 @@ class PagedGraphTest {
             list.set(0, new Ticket(number));
             var _ = commit(list);
             assertThat(tickets.written).containsExactly(number);
+        }
+    }
+
+    /** So it is with futures that an object reads and drops one by one, whose values come only when they are read. */
+    @Test
+    void externalsThatWereDroppedGoOnceTheyHoldMuch() {
+        List<Object> list = pairs(10_000);
+        list.addAll(List.of(new Ticket(0), new Ticket(1), new Ticket(2)));
+        var _ = commit(list);
+
+        for (int number = 2; number > 0; number--) {
+            tickets.filled.add(list.removeLast());
+            var _ = commit(list);
+            assertThat(tickets.written).hasSize(number);
         }
     }
 

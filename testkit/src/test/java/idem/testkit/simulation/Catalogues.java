@@ -34,10 +34,10 @@ public final class Catalogues implements Program {
 
     @Override
     public void wire(Wiring wiring) {
-        var sizes = new Sizes(wiring.input(), "rates", "events");
+        var sizes = new Sizes(wiring.input(), "rates", "events", "picked");
         List<Policy> policies = new ArrayList<>();
         for (int i = 0; i < POLICIES; i++) {
-            policies.add(wiring.create("policy-" + i, Policy.class, new Reader()));
+            policies.add(wiring.create("policy-" + i, Policy.class, new Reader(sizes.get("picked", 0, 0))));
         }
         Source source = wiring.create("source", Source.class, new Tables());
         wiring.create("clock", Clock.class, new Days(source, policies, wiring.publisher("day-*")))
@@ -65,13 +65,22 @@ public final class Catalogues implements Program {
     }
 
     private static final class Reader implements Policy {
+        private final int toPick;
+        private final List<Event> picked = new ArrayList<>();
         private long[] rates;
         private List<Event> events;
+
+        Reader(int toPick) {
+            this.toPick = toPick;
+        }
 
         @Override
         public void load(Future<long[]> sharedRates, Future<List<Event>> sharedEvents) {
             rates = sharedRates.get();
             events = sharedEvents.get();
+            for (int i = 0; i < toPick; i++) {
+                picked.add(events.get(i));
+            }
         }
 
         @Override

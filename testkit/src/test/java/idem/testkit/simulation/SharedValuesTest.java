@@ -2,6 +2,7 @@ package idem.testkit.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import idem.bugs.OpenBug;
 import idem.engine.snapshot.Paging;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -32,6 +33,18 @@ class SharedValuesTest {
         assertThat(campaign.failures())
                 .withFailMessage(() -> campaign.describeFailure(seed -> "-Didem.schedules=1 -Didem.skip=" + seed))
                 .isEmpty();
+    }
+
+    /** The lists of the 60 policies take 3 MiB in all. */
+    @Test
+    @OpenBug(name = "small-shared-parts-are-copied", symptom = "bytes on the fullest node")
+    void smallRecordsThatObjectsPickFromASharedListAreNotCopiedForEach() {
+        var script = new Script(Workload.sized(Catalogues.class, "events=10000", "picked=10000"), 1, 3);
+        script.runUntil(() -> script.state().committedEpoch() > 2);
+
+        assertThat(Footprint.bytesOnFullestNode(script.cluster))
+                .as("bytes on the fullest node")
+                .isLessThan(10 * MIB);
     }
 
     /** An edition takes about a MiB. The first checkpoint borrows its parts, and the third stores them. */
