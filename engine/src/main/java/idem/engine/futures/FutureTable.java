@@ -417,14 +417,14 @@ public final class FutureTable {
     }
 
     private void releaseAllBut(Set<FutureName> inUse) {
-        List<FutureName> unused = cells.values().stream()
+        List<Cell> unused = cells.values().stream()
                 .filter(cell -> (cell.large || cell.isLink()) && !isHomeOf(cell))
-                .map(Cell::name)
-                .filter(name -> !inUse.contains(name))
+                .filter(cell -> !inUse.contains(cell.name()))
                 .toList();
-        for (FutureName name : unused) {
-            if (cells.remove(name).large) {
-                listener.released(name);
+        for (Cell cell : unused) {
+            cells.remove(cell.name());
+            if (cell.large) {
+                listener.released(cell.name());
             }
         }
     }
