@@ -1,7 +1,7 @@
 package idem.engine.snapshot;
 
 /**
- * A page of the objects that every image writes in its stream, as a graph of their own: externals, static objects, large
+ * A page of the objects that every image writes in its stream, as a graph of their own: externals, static and shared objects, large
  * arrays of primitives, and what goes by name, such as enums. None of them leads to any other. It has no blocks.
  */
 final class GuestPage extends Page {
@@ -19,6 +19,18 @@ final class GuestPage extends Page {
                 put(slot, guests[slot]);
             }
         }
+    }
+
+    /** Adds up what the guests keep alive. A future's value may have come since the last image. */
+    long heldBytes(Externals externals) {
+        long bytes = 0;
+        for (Object guest : objects) {
+            if (guest != null) {
+                boolean primitives = guest.getClass().isArray() && !(guest instanceof Object[]);
+                bytes += primitives ? ArrayBytes.size(guest) : externals.heldBytes(guest);
+            }
+        }
+        return bytes;
     }
 
     @Override
