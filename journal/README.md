@@ -162,6 +162,7 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [leader-whose-syncs-hang-stays](bug-leader-whose-syncs-hang-stays.md): A leader whose syncs hung kept its office.
 - [lone-founder-rolled-back-simulated](bug-lone-founder-rolled-back-simulated.md): The simulator no longer drew the fault that began a second history.
 - [lone-founder-second-history](bug-lone-founder-second-history.md): A founder's old disk began a second history.
+- [long-delay-keeps-the-cluster-unsettled](bug-long-delay-keeps-the-cluster-unsettled.md): With 3 s of delay each way, a node could never join.
 - [longest-log-on-a-leaving-seat](bug-longest-log-on-a-leaving-seat.md): The longest log may be on a seat that cannot be elected.
 - [loopback-id-told-to-any-listener](bug-loopback-id-told-to-any-listener.md): A local cluster's only secret was sent to whoever listened on one of its ports.
 - [lost-leaders-log-renumbers-runs](bug-lost-leaders-log-renumbers-runs.md): A dead leader's uncommitted entries renumbered saved runs.
@@ -188,11 +189,11 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [one-dead-one-restarted-stops-cluster](bug-one-dead-one-restarted-stops-cluster.md): With one of three dead, restarting another stopped the cluster.
 - [one-large-object-takes-node-after-node](bug-one-large-object-takes-node-after-node.md): An object that is too large fills node after node.
 - [one-machine-holds-a-majority-of-seats](bug-one-machine-holds-a-majority-of-seats.md): One machine of three held a majority of the seats.
-- [one-slow-node-blinds-the-detector](bug-one-slow-node-blinds-the-detector.md): One slow node delays the verdicts on all the others.
+- [one-slow-node-blinds-the-detector](bug-one-slow-node-blinds-the-detector.md): One slow node delayed the verdicts on all the others.
 - [original-disk-turned-away-by-its-backup](bug-original-disk-turned-away-by-its-backup.md): A disk is turned away by its own backup (open in part).
 - [out-inside-input-fails-verify](bug-out-inside-input-fails-verify.md): With `--out` inside `--input`, `verify` called a sound run different.
 - [outage-of-other-nodes-fails-the-run](bug-outage-of-other-nodes-fails-the-run.md): A run that fitted its cluster failed while other nodes were away.
-- [overload-keeps-restarting-seats](bug-overload-keeps-restarting-seats.md): A starved control group can be without a leader for over a minute.
+- [overload-keeps-restarting-seats](bug-overload-keeps-restarting-seats.md): A starved control group could be without a leader for over a minute.
 - [oversized-entry-hangs-the-run](bug-oversized-entry-hangs-the-run.md): A long name kept a run from ever saving.
 - [own-code-taken-for-a-library](bug-own-code-taken-for-a-library.md): A program's own call of Math.random was accepted in another root package.
 - [pause-ends-a-healthy-run](bug-pause-ends-a-healthy-run.md): A pause of a minute made `idem run` destroy its own run.

@@ -1,14 +1,17 @@
-# A starved control group can be without a leader for over a minute
-
-**This bug is open,** and has no test of its own. No fix has been tried. It was seen to cost only time.
+# A starved control group could be without a leader for over a minute
 
 **Found by** `SweepTest`, on a machine with about four times as many busy threads as cores.
 
 **How it showed.** Two of eight trials had no leader for 60 s, though every node was up. The same two passed on a calmer machine, among 56 that all did.
-With 48 clusters on four cores, at least three trials failed within three minutes, before their faults had struck.
+In those logs the seats were closed again and again with no failed write.
 
-**Cause.** Not proven. In those logs the seats were closed again and again with no failed write, and threads were stopping and starting their servers.
-That fits `HeldSeat.restartIfMistimed`, which came with [the fix for a steady delay](bug-steady-delay-stops-the-cluster.md): starvation looks like a delay, so a seat
-without a leader is started again with longer timeouts, and is of no use until it has loaded and been surveyed. Whether `1aa4a72` bears such a load was not tried.
+**Cause.** It came with [the fix for a steady delay](bug-steady-delay-stops-the-cluster.md). A seat without a leader was started again as soon as its timeouts
+did not suit the delay, whether they were too short or too long. Starvation looks like a delay that comes and goes, so seats spent their time loading.
+The simulator hid it, since its seats changed their timeouts without a restart.
 
-**A way to fix it.** Restart a seat only once it has been without a leader for several of the timeouts that it would get, and let the simulator's seats restart too.
+**Fix.** `Timing` asks for a restart only when the timeouts have been far too short for as long as the allowance that is needed, or far too long for a minute.
+Each restart for a delay at least doubles the allowance. The simulator's seats now keep the timeouts that they start with, as Ratis does, and are restarted by the same code.
+
+**Test.** `SteadyDelayTest.aDelayThatComesAndGoesDoesNotKeepRestartingTheSeats` counts 3 restarts, and counted 34 with the old rule. `TimingTest` has the rule's edges.
+
+**Cost.** When a real delay begins, the first leader under it comes later by about four round trips. No format or protocol changes.

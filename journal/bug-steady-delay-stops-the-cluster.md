@@ -19,8 +19,8 @@ simulator's model of those, the waits of `SeatKeeper`, and the time that a silen
 - A local cluster's start is allowed longer by the delay that was injected.
 
 Left: the kernel gives up on data that is unconfirmed for 5 s, which is what ends a partition quickly. A real network must stay under
-that. Injected delays are above TCP, and delays below it were not tried. With 3 s each way, five simulated nodes elected a leader and committed, but had not
-settled after the 200 s that the simulator allows; whether they would have is not known. While a delay begins there may be elections and false verdicts.
+that. Injected delays are above TCP, and delays below it were not tried. Longer delays met [another wall](bug-long-delay-keeps-the-cluster-unsettled.md), since removed.
+While a delay begins there may be elections and false verdicts.
 
 **Test.** `SteadyDelayTest`, on whole simulated nodes, and `SlowNetworkTest`, on Ratis. `RoundTripsTest` shows that a pause lengthens nothing.
 Six real nodes also finished `hello` with 2 s each way, in about three minutes from their start.

@@ -38,7 +38,8 @@ These do more work than before:
 - A drain or a removal waits while it would leave too few copies, or while a live disk knows something that the cluster has forgotten.
 - While a node drains, results wait for two of the live machines that stay.
 - In a cluster that has been recovered, removing a node that has not run since, or that stopped soon after it started, needs `--lost`.
-- One slow node [delays the verdicts](bug-one-slow-node-blinds-the-detector.md) on the others.
+- When a delay begins, seats [wait some seconds longer](bug-overload-keeps-restarting-seats.md) before they lengthen their timeouts.
+- A node keeps [an idle connection that it accepted](bug-long-delay-keeps-the-cluster-unsettled.md) for a minute, unless the other end closes it.
 - `submit` and `run` wait through an outage, and so wait for good if the cluster is gone.
 - A cluster without TLS can't be reached through a tunnel.
 

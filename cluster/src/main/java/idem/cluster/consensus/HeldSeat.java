@@ -44,6 +44,7 @@ final class HeldSeat {
     private volatile boolean lockedOut;
     private volatile boolean retired;
     private @Nullable Promises promised;
+    private @Nullable Timing timing;
     private CompletableFuture<?> introduced = CompletableFuture.completedFuture(null);
     private long failedAtNs;
     private boolean closed;
@@ -178,7 +179,15 @@ final class HeldSeat {
 
     /** Ratis reads its timeouts once. The new server takes over the old one's fence, as after any stop in this process. */
     synchronized void restartIfMistimed() {
-        if (voter().filter(Replica::isMistimed).isPresent()) {
+        Replica open = voter;
+        if (open == null) {
+            return;
+        }
+        if (timing == null) {
+            timing = new Timing(open.allowance(), loop.nanoTime());
+        }
+        if (timing.isWrong(calls.allowance(), loop.nanoTime()) && !open.hasLeader()) {
+            LOG.info("{}: seat {} starts again, with timeouts that suit the network's delay", seat.address(), id());
             stop();
             load();
         }
@@ -251,6 +260,7 @@ final class HeldSeat {
         Replica open = voter;
         voter = null;
         dormant = null;
+        timing = null;
         if (open != null) {
             fence = Fence.closed(loop::nanoTime);
             promised = null;

@@ -9,6 +9,7 @@ import idem.cluster.protocol.Seat;
 import idem.cluster.protocol.SeatReport;
 import idem.cluster.protocol.Seating;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -62,8 +63,11 @@ public interface Replica extends AutoCloseable {
     /** Says whether it has synced its log up to an index, and has applied as much of that as is committed. */
     boolean hasDealtWith(long index);
 
-    /** Says whether it has no leader, and must be started again to get timeouts that suit the network's present delay. */
-    boolean isMistimed();
+    /** Says whether it leads, or has lately heard from a leader. */
+    boolean hasLeader();
+
+    /** Returns what its timeouts allow for the network's delay, which is fixed when it starts. */
+    Duration allowance();
 
     boolean isAlive();
 

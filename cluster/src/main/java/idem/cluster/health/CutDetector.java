@@ -76,7 +76,6 @@ final class CutDetector {
     /** When a crowd's time is up. It never comes sooner, or the last to answer would be suspected as the first did. */
     private long crowdDueMs;
 
-    private long allowanceMs;
     private boolean committing;
     private boolean closed;
 
@@ -136,7 +135,6 @@ final class CutDetector {
         loop.after(Duration.ofMillis(TICK_MS), this::tick);
 
         nowMs += TICK_MS;
-        allowanceMs = transport.roundTrips().allowance().toMillis();
         refresh();
 
         // A roll call also finds the nodes that failed along with all their judges, and so have no accuser.
@@ -210,6 +208,7 @@ final class CutDetector {
         long probedMs = open.weight() > 0 ? FailureDetector.LEAST_TIMEOUT_MS : 0;
         long windowMs = Math.max(
                 MARGIN * rollCall.usualDelayMs(nowMs) - probedMs, own == null ? LEAST_WINDOW_MS : own.millis());
+        long allowanceMs = transport.roundTrips().allowance(open.node.address()).toMillis();
         return nowMs - Math.max(open.sinceMs + windowMs + allowanceMs + graceMs, crowdDueMs);
     }
 

@@ -225,7 +225,11 @@ final class FailureDetector {
         boolean due = !watch.accused
                 && nowMs >= watch.excusedUntilMs
                 && watch.lateMs() >= timeout.millis()
-                && watch.lateMs() >= transport.roundTrips().allowance().toMillis();
+                && watch.lateMs()
+                        >= transport
+                                .roundTrips()
+                                .allowance(watch.node.address())
+                                .toMillis();
         watch.accused |= due;
         return due;
     }

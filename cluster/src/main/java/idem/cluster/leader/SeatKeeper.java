@@ -214,7 +214,7 @@ final class SeatKeeper {
      * down is the one way to call the change off. The ledger tells the next leader whose fault that was.
      */
     private void abandonDeadOffer(Roster roster) {
-        if (offered != null && clock.millis() - offeredServedAtMs > stretched(ABANDON_AFTER_MS)) {
+        if (offered != null && clock.millis() - offeredServedAtMs > stretched(ABANDON_AFTER_MS, offered)) {
             LOG.info("the new seat at {} does not serve, so this leader steps down", offered.address());
             offeredServedAtMs = clock.millis();
             var _ = term.loop()
@@ -243,7 +243,7 @@ final class SeatKeeper {
     private boolean isLost(Seat seat, Roster roster) {
         boolean absent = roster.at(seat.address())
                 .map(node -> !node.isLive())
-                .orElseGet(() -> clock.millis() > stretched(TIME_TO_JOIN_MS) || hasLeft(seat, roster));
+                .orElseGet(() -> clock.millis() > stretched(TIME_TO_JOIN_MS, seat) || hasLeft(seat, roster));
         return !seat.equals(term.voter().seat()) && (absent || !serves.getOrDefault(seat, true));
     }
 
@@ -387,8 +387,8 @@ final class SeatKeeper {
         }
     }
 
-    private long stretched(long usualMs) {
-        return usualMs + calls.allowance().toMillis();
+    private long stretched(long usualMs, Seat awaited) {
+        return usualMs + calls.allowance(awaited.address()).toMillis();
     }
 
     private void pause() {

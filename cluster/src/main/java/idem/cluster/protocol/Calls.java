@@ -44,6 +44,11 @@ public final class Calls {
         return transport.roundTrips().allowance();
     }
 
+    /** See {@link idem.cluster.transport.RoundTrips#allowance(Address)}. */
+    public Duration allowance(Address node) {
+        return transport.roundTrips().allowance(node);
+    }
+
     public Era era() {
         return transport.era();
     }

@@ -36,6 +36,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
     private final SendQueue queue;
     private final FrameReader reader = new FrameReader();
     private final PendingCalls calls;
+    private final Idleness idleness;
     private final AtomicBoolean drainPending = new AtomicBoolean();
 
     private volatile @Nullable Route route;
@@ -44,10 +45,6 @@ final class Connection extends ChannelInboundHandlerAdapter {
 
     private @Nullable Channel channel;
     private @Nullable AtomicLong tally;
-    private boolean heardSinceSweep = true;
-
-    /** Whether a frame has come. The first may be long on its way, since it leaves only after the greetings. */
-    private boolean used;
 
     /** Takes a null route for an accepted connection, which learns its route from the greeting. */
     Connection(TcpLinks links, EventLoop loop, @Nullable Route route, SendQueue queue) {
@@ -58,6 +55,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
         this.challenge = links.newChallenge(dialled);
         this.queue = queue;
         this.calls = new PendingCalls(links.loop());
+        this.idleness = new Idleness(dialled);
     }
 
     /** Returns null if the other end is a client, or is yet to say. */
@@ -125,13 +123,12 @@ final class Connection extends ChannelInboundHandlerAdapter {
         }
     }
 
-    /** Closes the connection if nothing has come on it since the last call, and no answer is awaited. */
+    /** Is called at each sweep. */
     void closeIfIdle() {
         onLoop(() -> {
-            if (used && !heardSinceSweep && calls.isEmpty()) {
+            if (idleness.sweep(calls)) {
                 fail(new IOException("the connection was idle"));
             }
-            heardSinceSweep = false;
         });
     }
 
@@ -170,7 +167,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
         try {
             if (!isCutOff()) {
                 links.counters().bytesReceived.add(in.readableBytes());
-                heardSinceSweep = true;
+                idleness.bytesCame();
                 if (tally != null) {
                     tally.addAndGet(in.readableBytes());
                 }
@@ -295,7 +292,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
         if (frame.envelope() != null && (from.address() == null || links.self().address() == null)) {
             throw new ProtocolException("a routed frame came to or from a client");
         }
-        used = true;
+        idleness.frameCame();
         links.receiver().receive(from, frame, calls, this::send);
     }
 

@@ -65,6 +65,13 @@ public final class PendingCalls {
         return awaited.isEmpty();
     }
 
+    /** Says whether no answer is expected, not even a late one. Until then, silence does not make a connection idle. */
+    public synchronized boolean expectsNothing() {
+        return isEmpty()
+                && (overdue.isEmpty()
+                        || loop.nanoTime() - overdue.lastEntry().getValue().sinceNs() > REMEMBERED_NS);
+    }
+
     public void fail(IOException why) {
         List.copyOf(awaited.values()).forEach(call -> call.answer().completeExceptionally(why));
     }

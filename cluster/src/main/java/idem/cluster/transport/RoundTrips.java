@@ -29,15 +29,25 @@ public final class RoundTrips {
 
     /** @param steadyNs the shorter of the last two round trips, or 0 after the first */
     private record Delay(long lastNs, long steadyNs, long answeredNs) {
+        long askedNs() {
+            return answeredNs - lastNs;
+        }
+
         long allowanceNs() {
             return TRIPS_ALLOWED * Math.max(0, steadyNs - USUAL_NS);
         }
     }
 
     private final Map<Key, Delay> delays = new ConcurrentHashMap<>();
+    private final Address self;
     private final LongSupplier nanoClock;
 
-    RoundTrips(LongSupplier nanoClock) {
+    /** When the last call of the control group was made that another process answered quickly. */
+    private volatile long quickNs;
+
+    RoundTrips(Address self, LongSupplier nanoClock) {
+        this.self = self;
+        quickNs = nanoClock.getAsLong();
         this.nanoClock = nanoClock;
     }
 
@@ -46,6 +56,20 @@ public final class RoundTrips {
         return Duration.ofNanos(delays.keySet().stream()
                 .filter(key -> key.kind().equals(NETWORK))
                 .mapToLong(this::allowanceNs)
+                .max()
+                .orElse(0));
+    }
+
+    /**
+     * Returns the time to add to a wait for one node, which may never have been called. Another's delay counts for it only
+     * if nobody has been quick since, as the delay may then be the whole network's.
+     */
+    public Duration allowance(Address node) {
+        return Duration.ofNanos(delays.entrySet().stream()
+                .filter(slow -> slow.getKey().kind().equals(NETWORK))
+                .filter(slow ->
+                        slow.getKey().peer().equals(node) || slow.getValue().askedNs() - quickNs >= 0)
+                .mapToLong(slow -> allowanceNs(slow.getKey()))
                 .max()
                 .orElse(0));
     }
@@ -67,6 +91,9 @@ public final class RoundTrips {
         long tookNs = nowNs - askedNs;
         if (tookNs <= USUAL_NS) {
             delays.remove(key);
+            if (key.kind().equals(NETWORK) && !key.peer().equals(self)) {
+                quickNs = askedNs;
+            }
         } else {
             delays.merge(
                     key,

@@ -42,7 +42,7 @@ public final class Transport implements AutoCloseable {
         self = links.self();
         loop = links.loop();
         inflow = new Inflow(links.counters().bytesReceived::sum, loop);
-        roundTrips = new RoundTrips(loop::nanoTime);
+        roundTrips = new RoundTrips(self.address(), loop::nanoTime);
         Address address = self.address();
         router = address == null ? null : new Router(address, links, handlers);
         links.deliverTo(new Arrivals());

@@ -7,9 +7,11 @@ import org.junit.jupiter.api.Test;
 
 class RoundTripsTest {
     private static final Address PEER = Address.loopback(1);
+    private static final Address SELF = Address.loopback(2);
+    private static final Address OTHER = Address.loopback(3);
 
     private long nowNs;
-    private final RoundTrips trips = new RoundTrips(() -> nowNs);
+    private final RoundTrips trips = new RoundTrips(SELF, () -> nowNs);
 
     @Test
     void aSteadyDelayCountsUntilAnAnswerIsQuick() {
@@ -40,6 +42,18 @@ class RoundTripsTest {
         nowNs += Duration.ofMinutes(1).toNanos();
 
         assertThat(trips.allowance()).isZero();
+    }
+
+    @Test
+    void onePeersDelayCountsForOthersOnlyUntilAnotherProcessIsQuick() {
+        call(4_000);
+        call(4_000);
+        trips.answered(SELF, Service.RAFT, Service.RAFT, nowNs);
+        assertThat(trips.allowance(OTHER)).isEqualTo(trips.allowance()).isPositive();
+
+        trips.answered(OTHER, Service.RAFT, Service.RAFT, nowNs);
+        assertThat(trips.allowance(OTHER)).isZero();
+        assertThat(trips.allowance(PEER)).isEqualTo(trips.allowance()).isPositive();
     }
 
     private void call(long tookMs) {

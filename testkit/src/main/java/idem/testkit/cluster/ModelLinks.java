@@ -180,7 +180,7 @@ final class ModelLinks implements Links {
     private ModelSocket to(Route route) {
         ModelSocket socket = routes.get(route);
         if (socket == null) {
-            socket = new ModelSocket(this, world.serverAt(route.address()), route);
+            socket = new ModelSocket(this, world.serverAt(route.address()), route, true);
             routes.put(route, socket);
             open.add(socket);
             Long failedNs = failedDialsNs.remove(route);

@@ -49,6 +49,7 @@ final class ModelReplica implements Replica {
     private final Fence fence;
     private final Runnable onChange;
     private final Duration leastTimeout;
+    private final Duration allowance;
 
     private @Nullable ModelLeader leading;
     private @Nullable Leader followed;
@@ -75,6 +76,7 @@ final class ModelReplica implements Replica {
         this.onChange = onChange;
         calls = new Calls(transport);
         loop = transport.loop();
+        allowance = calls.allowance();
         leastTimeout =
                 RatisSettings.leastElectionTimeout(world.config.founders().size());
         awaitLeader();
@@ -166,10 +168,16 @@ final class ModelReplica implements Replica {
         return true;
     }
 
-    /** The model's timeouts follow the delay without a restart. */
     @Override
-    public boolean isMistimed() {
-        return false;
+    public boolean hasLeader() {
+        return leading != null
+                || (followed != null
+                        && loop.nanoTime() - heardNs < stretched(leastTimeout).toNanos());
+    }
+
+    @Override
+    public Duration allowance() {
+        return allowance;
     }
 
     @Override
@@ -273,10 +281,7 @@ final class ModelReplica implements Replica {
     }
 
     private boolean wouldVoteFor(RaftCall.Vote vote) {
-        boolean loyal = leading != null
-                || (followed != null
-                        && loop.nanoTime() - heardNs < stretched(leastTimeout).toNanos());
-        return !loyal && vote.log().compareTo(state().log()) >= 0;
+        return !hasLeader() && vote.log().compareTo(state().log()) >= 0;
     }
 
     private boolean voteFor(RaftCall.Vote vote) {
@@ -363,7 +368,7 @@ final class ModelReplica implements Replica {
             ModelLeader elected = leading;
             elected.begin();
             // Nobody proposes to a leader that has yet to commit, so Ratis is idle, and sees that it lacks a majority.
-            loop.after(leastTimeout.multipliedBy(2).plus(calls.allowance()), () -> {
+            loop.after(leastTimeout.multipliedBy(2).plus(allowance), () -> {
                 if (elected.equals(leading) && !elected.isReady()) {
                     stepDown();
                 }
@@ -394,13 +399,13 @@ final class ModelReplica implements Replica {
         timeout.cancel();
         if (!closed && leading == null) {
             Duration least = everLed ? leastTimeout : Duration.ofMillis(FIRST_TIMEOUT_MS);
-            long spreadMs = TIMEOUT_SPREAD_MS + calls.allowance().toMillis() / 2;
+            long spreadMs = TIMEOUT_SPREAD_MS + allowance.toMillis() / 2;
             timeout = loop.after(stretched(least).plusMillis(loop.random().nextLong(spreadMs)), () -> stand(true));
         }
     }
 
     private Duration stretched(Duration least) {
-        return least.plus(calls.allowance().dividedBy(2));
+        return least.plus(allowance.dividedBy(2));
     }
 
     private long term() {

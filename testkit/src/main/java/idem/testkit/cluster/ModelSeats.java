@@ -114,6 +114,7 @@ final class ModelSeats implements SeatDisk {
 
     @Override
     public Replica open(Seat seat, List<Seat> first, Fence fence, Runnable onChange) {
+        world.coverage.count("servers started");
         return new ModelReplica(world, disk, transport, seat, new Seating(first, List.of()), fence, onChange);
     }
 

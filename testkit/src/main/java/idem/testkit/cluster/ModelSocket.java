@@ -2,6 +2,7 @@ package idem.testkit.cluster;
 
 import idem.cluster.transport.Address;
 import idem.cluster.transport.Frame;
+import idem.cluster.transport.Idleness;
 import idem.cluster.transport.Peer;
 import idem.cluster.transport.PendingCalls;
 import idem.cluster.transport.Route;
@@ -38,6 +39,7 @@ final class ModelSocket {
     final PendingCalls calls;
     private final ModelLinks links;
     private final Core core;
+    private final Idleness idleness;
     private final Timeline timeline;
     private final Server remote;
     /** What has been written and has yet to get through, each as what it does on arrival. */
@@ -50,17 +52,16 @@ final class ModelSocket {
     private @Nullable ModelSocket other;
     private long writeDueNs = Long.MAX_VALUE;
     private long lastArrivalNs;
-    private boolean heardSinceSweep = true;
-    private boolean used;
     private boolean closed;
 
-    ModelSocket(ModelLinks links, Server remote, @Nullable Route route) {
+    ModelSocket(ModelLinks links, Server remote, @Nullable Route route, boolean dialled) {
         this.links = links;
         this.remote = remote;
         this.route = route;
         core = links.core;
         timeline = links.world.timeline;
         calls = new PendingCalls(core);
+        idleness = new Idleness(dialled);
     }
 
     void dial() {
@@ -104,10 +105,9 @@ final class ModelSocket {
 
     void closeIfIdle(Set<Address> neighbours) {
         boolean spare = route != null && !neighbours.contains(route.address());
-        if (spare && used && !heardSinceSweep && calls.isEmpty()) {
+        if (idleness.sweep(calls) && spare) {
             fail("the connection was idle");
         }
-        heardSinceSweep = false;
     }
 
     boolean isWithAnotherLifeThan(Peer peer) {
@@ -136,7 +136,8 @@ final class ModelSocket {
                 links.server,
                 caller == null
                         ? null
-                        : new Route(caller, Objects.requireNonNull(route).lane()));
+                        : new Route(caller, Objects.requireNonNull(route).lane()),
+                false);
         accepted.other = this;
         // It is the kernel that holds a connection which its process has yet to take, and that ends it if the process
         // dies.
@@ -171,8 +172,8 @@ final class ModelSocket {
         core.spend(PACKET_NS + NS_PER_BYTE * bytes);
         transmit(() -> peer.arrive(this, () -> {
             peer.core.spend(NS_PER_BYTE * bytes);
-            peer.heardSinceSweep = true;
-            peer.used = true;
+            peer.idleness.bytesCame();
+            peer.idleness.frameCame();
             peer.links.received(peer, links.self(), packet, bytes);
         }));
     }

@@ -3,7 +3,6 @@ package idem.testkit.cluster;
 import static idem.testkit.cluster.Scene.seconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import idem.bugs.OpenBug;
 import idem.cluster.transport.ClusterConfig;
 import idem.testkit.simulation.Conditions;
 import java.util.List;
@@ -28,7 +27,6 @@ class SteadyDelayTest {
     }
 
     @Test
-    @OpenBug(name = "long-delay-keeps-the-cluster-unsettled", symptom = "it settled")
     void aClusterFormsWithThreeSecondsEachWay() {
         var simulation =
                 new ClusterSimulation(Periods.on(5, 3), Conditions.standard(5), ClusterConfig.USUAL_DIRECT_UP_TO, 1);
@@ -41,7 +39,6 @@ class SteadyDelayTest {
     }
 
     @Test
-    @OpenBug(name = "one-slow-node-blinds-the-detector", symptom = "seconds until the verdict")
     void aSlowNodeThatHasDiedDoesNotDelayTheVerdictOnAnother() {
         var scene = new Scene(Periods.on(2, 2), 5, 1);
         scene.finish();
@@ -57,6 +54,43 @@ class SteadyDelayTest {
 
         double took = scene.await("the verdict", 300, () -> scene.verdicts.cover(paused));
         assertThat(took).as("seconds until the verdict").isLessThan(10);
+    }
+
+    /** This is how a starved machine looks from outside. */
+    @Test
+    void aDelayThatComesAndGoesDoesNotKeepRestartingTheSeats() {
+        var scene = new Scene(Periods.on(2, 2), 3, 1);
+        scene.finish();
+        long before = scene.world.coverage.of("servers started");
+
+        for (int spell = 0; spell < 20; spell++) {
+            scene.world.servers.forEach(server -> server.delayNs = seconds(1));
+            scene.pass(9);
+            scene.world.servers.forEach(server -> server.delayNs = 0);
+            scene.pass(3);
+        }
+
+        assertThat(scene.world.coverage.of("servers started") - before).isLessThanOrEqualTo(6);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"3, 3", "7, 3", "5, 4"})
+    void aRunEndsUnderALongDelay(int nodes, double delay) {
+        var scene = new Scene(Periods.on(nodes, 4), nodes, 1);
+        scene.world.servers.forEach(server -> server.delayNs = seconds(delay));
+
+        scene.await("the end", 2000, () -> scene.simulation.client.stopped().isPresent());
+    }
+
+    @ParameterizedTest
+    @CsvSource({"9, 1, 2", "9, 3, 2", "9, 7, 2", "9, 4, 0.8"})
+    void aRunEndsThoughOnlySomeNodesAreSlow(int nodes, int slow, double delay) {
+        var scene = new Scene(Periods.on(nodes, 12), nodes, 1);
+        scene.world.dice.shuffled(scene.world.servers).stream()
+                .limit(slow)
+                .forEach(server -> server.delayNs = seconds(delay));
+
+        scene.finish();
     }
 
     @ParameterizedTest

@@ -23,20 +23,11 @@ public final class RatisSettings {
     /** A leader's calls to other seats can queue behind a packet for every node, and those packets grow with the nodes. */
     private static final int MOST_EXTRA_MS = 2000;
 
-    private static final Duration LEAST_SHORTFALL = Duration.ofMillis(500);
-    private static final Duration LEAST_EXCESS = Duration.ofSeconds(4);
-
     private RatisSettings() {}
 
     /** Returns how long a seat waits, at least, for a silent leader of a cluster that was founded with so many nodes. */
     public static Duration leastElectionTimeout(int nodes) {
         return Duration.ofMillis(LEAST_TIMEOUT_MS + extraMs(nodes));
-    }
-
-    /** Says whether timeouts that were set for one allowance will do for another. Too long a one only costs time. */
-    static boolean suit(Duration set, Duration needed) {
-        return needed.compareTo(set.multipliedBy(3).dividedBy(2).plus(LEAST_SHORTFALL)) <= 0
-                && set.compareTo(needed.multipliedBy(2).plus(LEAST_EXCESS)) <= 0;
     }
 
     /**

@@ -66,9 +66,6 @@ final class Voter implements Replica {
 
     private final Seat seat;
     private final Fence fence;
-    private final Calls calls;
-
-    /** The allowance for the network's delay that the server was started with. */
     private final Duration allowance;
 
     private final WatchedThreads threads = new WatchedThreads();
@@ -106,7 +103,6 @@ final class Voter implements Replica {
                 new Strangers(files.vote(), this::report, System::nanoTime),
                 this::addressOf);
         this.machine = new LedgerMachine(files, () -> fence.admitsLog(report().log()), onChange);
-        this.calls = calls;
         this.allowance = calls.allowance();
         this.server = RaftServer.newBuilder()
                 .setServerId(RaftPeerId.valueOf(seat.id()))
@@ -236,9 +232,14 @@ final class Voter implements Replica {
     }
 
     @Override
-    public boolean isMistimed() {
+    public boolean hasLeader() {
         DivisionInfo info = division.getInfo();
-        return !info.isLeader() && info.getLeaderId() == null && !RatisSettings.suit(allowance, calls.allowance());
+        return info.isLeader() || info.getLeaderId() != null;
+    }
+
+    @Override
+    public Duration allowance() {
+        return allowance;
     }
 
     @Override
