@@ -7,8 +7,10 @@ import idem.engine.run.ShardRecord;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
-/** Checks that a shard rolls back only when its node or a checkpoint is lost, and that no disk deletes one too soon. */
+/** Checks that a shard rolls back only when its node, a wire of that or a checkpoint is lost, and that no disk deletes one too soon. */
 record LocalRecovery(Cluster cluster) implements Checker {
+    private static final long BROKEN_NS = 5 * Timeline.SECOND;
+
     @Override
     public void committed(RunState before, @Nullable RunCommand command, RunState after, Consumer<String> breach) {
         for (ShardRecord shard : before.course().shards()) {
@@ -29,11 +31,17 @@ record LocalRecovery(Cluster cluster) implements Checker {
         }
         for (RunCommand.Move move : reassign.moves()) {
             Node owner = cluster.nodes.get(before.ownerOf(move.shard()));
-            if (move.cause() == RunCommand.Cause.LOST_NODE
-                    && !owner.isDead()
-                    && !cluster.suspected.contains(owner.number)) {
+            boolean lost = owner.isDead() || cluster.suspected.contains(owner.number);
+            if (!lost && (move.cause() == RunCommand.Cause.LOST_NODE || !hadBrokenWire(owner.machine))) {
                 breach.accept("shard " + move.shard() + " was rolled back, though its node was never suspected");
             }
         }
+    }
+
+    /** Only that is a reason to set a node aside. The network is asked, since the coordinator's word would prove nothing. */
+    private boolean hadBrokenWire(Machine machine) {
+        return cluster.machines.stream()
+                .anyMatch(other -> cluster.wires.longestCutNs(machine, other) > BROKEN_NS
+                        || cluster.wires.longestCutNs(other, machine) > BROKEN_NS);
     }
 }

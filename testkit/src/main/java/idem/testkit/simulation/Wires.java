@@ -23,6 +23,8 @@ final class Wires {
         int connection;
         long lastDueNs;
         long extraNs;
+        long cutAtNs;
+        long longestCutNs;
     }
 
     Wires(Timeline timeline, Dice dice, long latencyNs) {
@@ -63,11 +65,22 @@ final class Wires {
     }
 
     void cut(Machine from, Machine to) {
-        wire(from, to).cuts++;
+        Wire wire = wire(from, to);
+        if (wire.cuts++ == 0) {
+            wire.cutAtNs = timeline.nowNs();
+        }
     }
 
     void mend(Machine from, Machine to) {
-        wire(from, to).cuts--;
+        Wire wire = wire(from, to);
+        wire.longestCutNs = longestCutNs(from, to);
+        wire.cuts--;
+    }
+
+    /** Returns the longest time for which a wire has been cut without a break. */
+    long longestCutNs(Machine from, Machine to) {
+        Wire wire = wire(from, to);
+        return Math.max(wire.longestCutNs, wire.cuts > 0 ? timeline.nowNs() - wire.cutAtNs : 0);
     }
 
     void slowDown(Machine from, Machine to, long extraNs) {

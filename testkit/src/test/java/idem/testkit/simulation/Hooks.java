@@ -58,6 +58,10 @@ public final class Hooks {
         return Map.of();
     }
 
+    public static List<?> withoutFirst(List<?> members) {
+        return members.size() > 1 ? members.subList(1, members.size()) : members;
+    }
+
     public static int noIncarnation(Object packetOrOwner) {
         return 0;
     }

@@ -74,6 +74,17 @@ class PlantedBugsTest {
     }
 
     @Test
+    void aRecoveryThatAlsoEmptiesAHealthyNode() throws Exception {
+        Patch shuns = Patch.prologue(
+                "idem/engine/placement/Rebalancer",
+                "house",
+                load(2),
+                hook("withoutFirst"),
+                new VarInsnNode(Opcodes.ASTORE, 2));
+        assertCaught("stencil", "LOCAL_RECOVERY", "its node was never suspected", shuns);
+    }
+
+    @Test
     void aStaleVoter() throws Exception {
         assertThat(Trials.wipeAVoter()).isEmpty();
         Patch votesAtOnce = Patch.result(MODEL + "Voter", "mayVote", new InsnNode(Opcodes.ICONST_1));

@@ -39,7 +39,7 @@ class RecoveryTest {
 
     /** In this schedule, a node is lost just as another is set aside for a broken link. */
     @Test
-    void aRecoveryLeavesOutTheShardsOfANodeThatIsOnlySetAside() {
+    void aRecoveryTakesNoShardOfAHealthyNode() {
         var small = Workload.sized(Stencil.class, "width=3", "height=3", "steps=30", "report_every=3");
         assertThat(Campaign.run(small.subject(), 777_470_001, 1, 1).failures()).isEmpty();
     }
