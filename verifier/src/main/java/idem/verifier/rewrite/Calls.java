@@ -49,8 +49,7 @@ final class Calls {
             "java/lang/StringBuilder.append",
             "java/lang/StringBuilder.insert",
             "java/lang/StringBuffer.append",
-            "java/lang/StringBuffer.insert",
-            "java/lang/AssertionError.<init>");
+            "java/lang/StringBuffer.insert");
     private static final Set<String> USE_THE_DEFAULT_CHARSET = Set.of(
             "java/lang/String.getBytes()[B",
             "java/lang/String.<init>([B)V",
@@ -87,6 +86,8 @@ final class Calls {
             Substitutes.redirect(call, RUNTIME + "Ordered", name, "([Ljava/lang/Object;)L" + call.owner + ";");
         } else if (PRINT_THEIR_LAST_ARGUMENT.contains(member) && call.desc.contains("Ljava/lang/Object;)")) {
             before(call, Substitutes.runtime("Texts", "of", TEXT));
+        } else if ((member + call.desc).equals("java/lang/AssertionError.<init>(Ljava/lang/Object;)V")) {
+            before(call, Substitutes.runtime("Texts", "unlessThrown", "(Ljava/lang/Object;)Ljava/lang/Object;"));
         } else if (USE_THE_DEFAULT_CHARSET.contains(member + call.desc)) {
             String charset = "Ljava/nio/charset/Charset;";
             before(call, new FieldInsnNode(Opcodes.GETSTATIC, "java/nio/charset/StandardCharsets", "UTF_8", charset));

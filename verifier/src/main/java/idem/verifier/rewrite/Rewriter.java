@@ -95,8 +95,8 @@ public final class Rewriter {
         Calls calls = new Calls(hierarchy, method);
         for (AbstractInsnNode instruction : method.instructions.toArray()) {
             switch (instruction.getOpcode()) {
-                case Opcodes.MONITORENTER, Opcodes.MONITOREXIT ->
-                    method.instructions.set(instruction, new InsnNode(Opcodes.POP));
+                case Opcodes.MONITORENTER -> testForNull(method, instruction);
+                case Opcodes.MONITOREXIT -> method.instructions.set(instruction, new InsnNode(Opcodes.POP));
                 case Opcodes.IF_ACMPEQ, Opcodes.IF_ACMPNE -> compareByValue(method, (JumpInsnNode) instruction);
                 case Opcodes.LMUL -> hideFactor(method, instruction);
                 case Opcodes.NEW -> {
@@ -134,5 +134,17 @@ public final class Rewriter {
         method.instructions.insertBefore(
                 jump, Substitutes.runtime("Identities", "same", "(Ljava/lang/Object;Ljava/lang/Object;)Z"));
         jump.setOpcode(jump.getOpcode() == Opcodes.IF_ACMPEQ ? Opcodes.IFNE : Opcodes.IFEQ);
+    }
+
+    /** That is all that a program can see of a lock. */
+    private static void testForNull(MethodNode method, AbstractInsnNode lock) {
+        method.instructions.insertBefore(
+                lock,
+                new MethodInsnNode(
+                        Opcodes.INVOKESTATIC,
+                        "java/util/Objects",
+                        "requireNonNull",
+                        "(Ljava/lang/Object;)Ljava/lang/Object;"));
+        method.instructions.set(lock, new InsnNode(Opcodes.POP));
     }
 }

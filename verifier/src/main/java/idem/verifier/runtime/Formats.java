@@ -3,7 +3,13 @@ package idem.verifier.runtime;
 import java.text.Format;
 import java.text.MessageFormat;
 import java.time.temporal.TemporalAccessor;
+import java.time.temporal.TemporalField;
+import java.time.temporal.TemporalQuery;
+import java.util.AbstractList;
+import java.util.Arrays;
+import java.util.List;
 import java.util.Locale;
+import java.util.function.UnaryOperator;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -27,6 +33,65 @@ public final class Formats {
         }
     }
 
+    /** Stands in for one that {@code %t} can read as well, such as a month. */
+    private record ShownTime(TemporalAccessor value) implements TemporalAccessor {
+        @Override
+        public boolean isSupported(TemporalField field) {
+            return value.isSupported(field);
+        }
+
+        @Override
+        public long getLong(TemporalField field) {
+            return value.getLong(field);
+        }
+
+        @Override
+        public int get(TemporalField field) {
+            return value.get(field);
+        }
+
+        @Override
+        public <R> R query(TemporalQuery<R> query) {
+            return value.query(query);
+        }
+
+        @Override
+        public String toString() {
+            return Texts.of(value);
+        }
+
+        @Override
+        public int hashCode() {
+            return Hashes.of(value);
+        }
+    }
+
+    /** Stands in for a list or an array, which a message may print whole or by its elements. */
+    private static final class ShownList extends AbstractList<@Nullable Object> {
+        private final Object value;
+        private final List<?> elements;
+
+        ShownList(Object value, List<?> elements) {
+            this.value = value;
+            this.elements = elements;
+        }
+
+        @Override
+        public @Nullable Object get(int index) {
+            return inMessage(elements.get(index));
+        }
+
+        @Override
+        public int size() {
+            return elements.size();
+        }
+
+        @Override
+        public String toString() {
+            return Texts.of(value);
+        }
+    }
+
     private Formats() {}
 
     /** Replaces {@code String.format} and {@code formatted}. */
@@ -43,7 +108,7 @@ public final class Formats {
             specifier.appendReplacement(
                     portable, LINE_BREAK.matcher(specifier.group()).matches() ? "\n" : "$0");
         }
-        return String.format(locale, specifier.appendTail(portable).toString(), shown(arguments));
+        return String.format(locale, specifier.appendTail(portable).toString(), shown(arguments, Formats::inFormat));
     }
 
     /** Replaces {@code MessageFormat.format}. */
@@ -54,16 +119,35 @@ public final class Formats {
     /** Replaces {@code Format.format}. */
     public static String message(Format format, @Nullable Object argument) {
         return format.format(
-                format instanceof MessageFormat && argument instanceof Object[] all ? shown(all) : argument);
+                format instanceof MessageFormat && argument instanceof Object[] all
+                        ? shown(all, Formats::inMessage)
+                        : argument);
     }
 
-    private static @Nullable Object[] shown(@Nullable Object @Nullable [] arguments) {
+    private static @Nullable Object[] shown(
+            @Nullable Object @Nullable [] arguments, UnaryOperator<@Nullable Object> standIn) {
         @Nullable Object[] shown = new Object[arguments == null ? 1 : arguments.length];
         for (int i = 0; arguments != null && i < shown.length; i++) {
-            Object argument = arguments[i];
-            shown[i] = argument == null || isFormattable(argument) ? argument : new Shown(argument);
+            shown[i] = standIn.apply(arguments[i]);
         }
         return shown;
+    }
+
+    private static @Nullable Object inFormat(@Nullable Object argument) {
+        if (argument == null || isFormattable(argument)) {
+            return argument;
+        }
+        return argument instanceof TemporalAccessor time ? new ShownTime(time) : new Shown(argument);
+    }
+
+    /** A message asks a number only for its value. */
+    private static @Nullable Object inMessage(@Nullable Object argument) {
+        return switch (argument) {
+            case Number number -> number;
+            case List<?> list -> new ShownList(list, list);
+            case Object[] array -> new ShownList(array, Arrays.asList(array));
+            case null, default -> inFormat(argument);
+        };
     }
 
     private static boolean isFormattable(Object argument) {

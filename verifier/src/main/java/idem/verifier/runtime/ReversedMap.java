@@ -7,6 +7,7 @@ import java.util.SequencedMap;
 import java.util.Set;
 import java.util.function.BiFunction;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /** A {@link StableMap} seen from its youngest entry. New keys still go to that end. */
 @SuppressWarnings("NullAway") // A key or a value may be null, whatever its type.
@@ -65,6 +66,17 @@ final class ReversedMap<K, V> extends AbstractMap<K, V> implements SequencedMap<
     @Override
     public V remove(Object key) {
         return map.remove(key);
+    }
+
+    /** The default would look its own keys up while it iterates, which changes a map in access order. */
+    @Override
+    public boolean equals(@Nullable Object other) {
+        return map.equals(other);
+    }
+
+    @Override
+    public int hashCode() {
+        return map.hashCode();
     }
 
     // The defaults of these would count a failed match as an access, and would not notice a change during the call.

@@ -45,6 +45,11 @@ public final class Texts {
         return object == null ? ifNull : textOf(object);
     }
 
+    /** {@return the detail of an {@code AssertionError}, which takes an exception for its cause too} */
+    public static Object unlessThrown(@Nullable Object detail) {
+        return detail instanceof Throwable ? detail : of(detail);
+    }
+
     /** Replaces {@code Arrays.toString}. */
     public static String ofAll(@Nullable Object @Nullable [] objects) {
         return objects == null ? "null" : listed(Arrays.asList(objects));

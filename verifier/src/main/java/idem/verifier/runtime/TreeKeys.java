@@ -29,9 +29,11 @@ final class TreeKeys<K> extends AbstractSet<K> implements NavigableSet<K> {
 
     @Override
     public Spliterator<K> spliterator() {
-        return map instanceof TreeRange
+        // Only a range with an end gives its iterator. A whole tree, in either direction, has no fence to find.
+        Spliterator<K> own = inner.spliterator();
+        return own instanceof Iterator
                 ? Spliterators.spliteratorUnknownSize(iterator(), Spliterator.DISTINCT | Spliterator.ORDERED)
-                : inner.spliterator();
+                : own;
     }
 
     @Override

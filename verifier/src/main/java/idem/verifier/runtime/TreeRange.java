@@ -11,6 +11,8 @@ import java.util.NavigableSet;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.function.BiFunction;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -96,6 +98,31 @@ final class TreeRange<K, V> extends AbstractMap<K, V> implements NavigableMap<K,
     @Override
     public @Nullable V put(K key, V value) {
         return inner.put(key, value);
+    }
+
+    @Override
+    public @Nullable V putIfAbsent(K key, V value) {
+        return inner.putIfAbsent(key, value);
+    }
+
+    @Override
+    public @Nullable V computeIfAbsent(K key, Function<? super K, ? extends V> function) {
+        return inner.computeIfAbsent(key, function);
+    }
+
+    @Override
+    public @Nullable V computeIfPresent(K key, BiFunction<? super K, ? super V, ? extends V> function) {
+        return inner.computeIfPresent(key, function);
+    }
+
+    @Override
+    public @Nullable V compute(K key, BiFunction<? super K, ? super V, ? extends V> function) {
+        return inner.compute(key, function);
+    }
+
+    @Override
+    public @Nullable V merge(K key, V value, BiFunction<? super V, ? super V, ? extends V> function) {
+        return inner.merge(key, value, function);
     }
 
     @Override

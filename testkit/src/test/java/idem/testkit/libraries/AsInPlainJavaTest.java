@@ -1,0 +1,57 @@
+package idem.testkit.libraries;
+
+import java.nio.file.Path;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Corners of the JDK in which Idem's substitutes once gave one answer everywhere, but not Java's. */
+class AsInPlainJavaTest {
+    private static final String PROGRAM = """
+            package model;
+            import java.text.MessageFormat;
+            import java.time.*;
+            import java.util.*;
+            import java.util.concurrent.atomic.*;
+            public class Main extends idem.corpus.Scenario {
+                static class Half extends Number {
+                    public int intValue() { return 0; }
+                    public long longValue() { return 0; }
+                    public float floatValue() { return 0.5f; }
+                    public double doubleValue() { return 0.5; }
+                }
+                TreeMap<Integer, String> tree() { return new TreeMap<>(Map.of(1, "a", 2, "b", 3, "c")); }
+                Object attempt() { BODY }
+                public Object compute() {
+                    try { return attempt(); } catch (RuntimeException e) { return e.getClass().getName(); }
+                }
+            }""";
+
+    @TempDir
+    Path folder;
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "return String.format(\"%tB %<s %tA\", Month.MAY, DayOfWeek.MONDAY);",
+                "return MessageFormat.format(\"{0} {1} {2}\", new AtomicInteger(12345), new AtomicLong(54321), new Half());",
+                "return MessageFormat.format(\"{0,number,percent} {1,number}\", new Half(), new AtomicInteger(12345));",
+                "return MessageFormat.format(\"{0,list} {1,list}\", List.of(1, 2, 3), new String[] {\"a\", \"b\"});",
+                "Object lock = tree().get(9); synchronized (lock) { return 1; }",
+                "return new AssertionError(new IllegalStateException(\"x\")).getCause();",
+                "var map = new LinkedHashMap<Integer, String>(4, 1, true); map.putAll(tree()); return map.reversed().equals(map) + \" \" + map;",
+                "var map = tree(); var keys = map.descendingKeySet().stream(); map.put(4, \"d\"); return keys.toList();",
+                "var set = new TreeSet<Integer>(); var keys = set.descendingSet().stream(); set.add(4); return keys.toList();",
+                "var seen = new ArrayList<Integer>(); return tree().descendingKeySet().stream().peek(seen::add).count() + \" \" + seen;",
+                "var seen = new ArrayList<Integer>(); return tree().headMap(3).keySet().stream().peek(seen::add).count() + \" \" + seen;",
+                "var map = tree(); var keys = map.headMap(9).keySet().stream(); map.put(4, \"d\"); return keys.toList();",
+                "return tree().headMap(2).merge(3, \"x\", String::concat);",
+                "return tree().headMap(2).merge(3, null, String::concat);",
+                "return tree().headMap(2).computeIfAbsent(3, key -> null) + tree().headMap(2).compute(3, (key, old) -> null);",
+                "return tree().headMap(2).putIfAbsent(3, \"x\");",
+                "var map = tree(); return map.headMap(9).computeIfAbsent(4, key -> map.put(5, \"e\") + \"\");"
+            })
+    void aProgramGetsJavasAnswer(String body) throws Exception {
+        new Compiled(folder, PROGRAM.replace("BODY", body)).assertRunsAsPlainJava();
+    }
+}
