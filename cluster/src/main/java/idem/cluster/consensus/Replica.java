@@ -9,8 +9,10 @@ import idem.cluster.protocol.Seat;
 import idem.cluster.protocol.SeatReport;
 import idem.cluster.protocol.Seating;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -53,6 +55,9 @@ public interface Replica extends AutoCloseable {
 
     SeatReport report();
 
+    /** Returns the draws of the leaders in its whole log, committed or not, or none if it can't tell. It may block. */
+    Set<Long> draws();
+
     /** Returns the leader that this seat follows, if any. */
     Optional<Leader> followed();
 
@@ -62,8 +67,11 @@ public interface Replica extends AutoCloseable {
     /** Says whether it has synced its log up to an index, and has applied as much of that as is committed. */
     boolean hasDealtWith(long index);
 
-    /** Says whether it has no leader, and must be started again to get timeouts that suit the network's present delay. */
-    boolean isMistimed();
+    /** Says whether it leads, or has lately heard from a leader. */
+    boolean hasLeader();
+
+    /** Returns what its timeouts allow for the network's delay, which is fixed when it starts. */
+    Duration allowance();
 
     boolean isAlive();
 

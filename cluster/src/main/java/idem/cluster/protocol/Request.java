@@ -10,12 +10,21 @@ import idem.cluster.transport.Era;
 import idem.engine.run.RunState;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** Everything that can be asked of a node. Each may be sent again if its reply is lost. */
 public sealed interface Request {
-    /** One of Ratis's own calls, as a protocol buffer. */
-    record Raft(String seat, Kind kind, byte[] body) implements Request {
+    /**
+     * One of Ratis's own calls, as a protocol buffer.
+     *
+     * @param draws a candidate's {@link idem.cluster.consensus.Replica#draws}, and otherwise none
+     */
+    record Raft(String seat, Kind kind, byte[] body, Set<Long> draws) implements Request {
+        public Raft(String seat, Kind kind, byte[] body) {
+            this(seat, kind, body, Set.of());
+        }
+
         public enum Kind {
             VOTE,
             /** Is from a candidate that is {@link Seating#established} by its own log. */
@@ -70,8 +79,17 @@ public sealed interface Request {
     /** A request that only the leader answers. Any other node replies with a {@link Reply.Redirect}. */
     sealed interface ForLeader extends Request {}
 
-    /** Names the {@link idem.cluster.ledger.Roster#history} that the disk has been part of, or 0 if none. */
-    record Join(Applicant who, long history, Mark mark) implements ForLeader {}
+    /**
+     * Asks to be admitted.
+     *
+     * @param history the {@link idem.cluster.ledger.Roster#history} that the disk has been part of, or 0 if none
+     * @param index is empty once the process has been admitted
+     */
+    record Join(Applicant who, long history, Mark mark, IndexSummary index) implements ForLeader {
+        public Join(Applicant who, long history, Mark mark) {
+            this(who, history, mark, IndexSummary.EMPTY);
+        }
+    }
 
     /**
      * Is sent regularly by each node that has a seat, or is said to.
