@@ -5,6 +5,8 @@ public final class Misuse {
     /** How many levels a value may nest. The limit makes a cyclic value an error rather than a stack overflow. */
     public static final int MAX_VALUE_DEPTH = 500;
 
+    private static final int MOST_FRAMES_PER_LEVEL = 16;
+
     private Misuse() {}
 
     /** {@return the exception for a key or mark below the sender's last} */
@@ -48,18 +50,17 @@ public final class Misuse {
 
     /** {@return the exception for an argument or result that is not a value} */
     public static RuntimeException notAValue() {
-        return new IllegalArgumentException("only values can travel between active objects");
+        return inValue("only values can travel between active objects");
     }
 
     /** {@return the exception for a collection that is sent, and yields more or fewer elements than it claims} */
     public static RuntimeException miscounted() {
-        return new IllegalArgumentException(
-                "a collection's size() differs from the number of its elements; check its comparator");
+        return inValue("a collection's size() differs from the number of its elements; check its comparator");
     }
 
     /** {@return the exception for a value that is cyclic or too deep} */
     public static RuntimeException nestedTooDeep() {
-        return new IllegalArgumentException("a value is cyclic, or nested more than " + MAX_VALUE_DEPTH + " deep");
+        return inValue("a value is cyclic, or nested more than " + MAX_VALUE_DEPTH + " deep");
     }
 
     /** {@return the exception that a request is taken to have thrown if it returns null instead of a future} */
@@ -75,5 +76,15 @@ public final class Misuse {
     /** {@return the exception for a result that is published twice} */
     public static RuntimeException alreadyPublished(String name) {
         return new IllegalArgumentException("the result " + name + " is already published");
+    }
+
+    /** The JVM cuts a trace short, so whether that reached the program would depend on how deeply the encoder recurses. */
+    private static RuntimeException inValue(String message) {
+        var misuse = new IllegalArgumentException(message);
+        misuse.setStackTrace(StackWalker.getInstance()
+                .walk(frames -> frames.limit((long) MOST_FRAMES_PER_LEVEL * MAX_VALUE_DEPTH)
+                        .map(StackWalker.StackFrame::toStackTraceElement)
+                        .toArray(StackTraceElement[]::new)));
+        return misuse;
     }
 }

@@ -25,7 +25,8 @@ public record Campaign(List<Verdict> failures, Coverage coverage) {
         var coverage = new Coverage();
         // The common pool won't do: preparing a submission waits for it.
         try (ExecutorService pool = Executors.newFixedThreadPool(threads)) {
-            List<CompletableFuture<Verdict>> verdicts = LongStream.range(firstSeed, firstSeed + schedules)
+            List<CompletableFuture<Verdict>> verdicts = LongStream.iterate(firstSeed, seed -> seed + 1)
+                    .limit(schedules)
                     .mapToObj(seed -> CompletableFuture.supplyAsync(() -> schedule.apply(seed), pool))
                     .toList();
             verdicts.forEach(verdict -> verdict.join().coverage().counts().forEach(coverage::add));

@@ -47,6 +47,14 @@ class SameReportTest {
                         + " java.lang.IllegalStateException: claim 1");
     }
 
+    @Test
+    void aValueThatHoldsItselfIsReportedWhereItWasSent() {
+        assertThat(outcomeOfBoth(Workload.sized(Cyclic.class).subject()).report())
+                .singleElement()
+                .asString()
+                .matches("sender halted in go at SameReportTest.java:\\d+: .* a value is cyclic.*");
+    }
+
     @ParameterizedTest
     @ValueSource(strings = {"file", "lines", "library"})
     void codeWithoutDebugInformationHasNoLocation(String lacking) {
@@ -226,6 +234,29 @@ class SameReportTest {
 
         private static int check(int number) {
             return 1 / (number % 4 == 0 ? 1 : 0);
+        }
+    }
+
+    public static final class Cyclic implements Program {
+        public record Knot(Knot[] inner) {}
+
+        public interface Sink {
+            void take(Knot knot);
+        }
+
+        public interface Starter {
+            void go();
+        }
+
+        @Override
+        public void wire(Wiring wiring) {
+            Sink sink = wiring.create("sink", Sink.class, _ -> {});
+            wiring.create("sender", Starter.class, () -> {
+                        var knot = new Knot(new Knot[1]);
+                        knot.inner()[0] = knot;
+                        sink.take(knot);
+                    })
+                    .go();
         }
     }
 }

@@ -1,11 +1,10 @@
 package idem.verifier.rewrite;
 
-import idem.verifier.classes.Method;
 import java.util.ArrayList;
 import java.util.List;
 import org.objectweb.asm.Handle;
 import org.objectweb.asm.Opcodes;
-import org.objectweb.asm.Type;
+import org.objectweb.asm.tree.ClassNode;
 import org.objectweb.asm.tree.InvokeDynamicInsnNode;
 import org.objectweb.asm.tree.MethodNode;
 
@@ -15,7 +14,7 @@ final class RecordMethods {
 
     private RecordMethods() {}
 
-    static void rewrite(MethodNode method, InvokeDynamicInsnNode site) {
+    static void rewrite(ClassNode owner, MethodNode method, InvokeDynamicInsnNode site) {
         if (site.name.equals("equals")) {
             return;
         }
@@ -29,15 +28,18 @@ final class RecordMethods {
         if (site.name.equals("hashCode")) {
             hash(code, record, components);
         } else {
-            String name = Method.shortName(((Type) site.bsmArgs[0]).getInternalName());
-            text(
-                    code,
-                    record,
-                    components,
-                    name.substring(name.lastIndexOf('$') + 1).replaceFirst("^\\d+", ""));
+            text(code, record, components, simpleNameOf(owner));
         }
         method.instructions.insertBefore(site, code.instructions);
         method.instructions.remove(site);
+    }
+
+    private static String simpleNameOf(ClassNode type) {
+        return type.innerClasses.stream()
+                .filter(inner -> inner.name.equals(type.name) && inner.innerName != null)
+                .map(inner -> inner.innerName)
+                .findAny()
+                .orElse(type.name.substring(type.name.lastIndexOf('/') + 1));
     }
 
     private static void hash(MethodNode code, int record, List<Handle> components) {

@@ -25,7 +25,7 @@ public final class Rewriter {
     /** {@return the class file to load} */
     public static byte[] rewrite(ClassNode type, Hierarchy hierarchy, Libraries libraries) {
         for (MethodNode method : type.methods) {
-            rewrite(method, hierarchy);
+            rewrite(type, method, hierarchy);
             HandlerGuards.addTo(method, libraries.onlyCaches(type.name));
         }
         if ((type.access & Opcodes.ACC_INTERFACE) == 0 && Hierarchy.isPlatform(type.superName)) {
@@ -91,7 +91,7 @@ public final class Rewriter {
         };
     }
 
-    private static void rewrite(MethodNode method, Hierarchy hierarchy) {
+    private static void rewrite(ClassNode type, MethodNode method, Hierarchy hierarchy) {
         // An active object has one thread and shares only constants, so a lock could only couple it to other objects.
         method.access &= ~Opcodes.ACC_SYNCHRONIZED;
         Calls calls = new Calls(hierarchy, method);
@@ -108,7 +108,7 @@ public final class Rewriter {
                 case Opcodes.INVOKEDYNAMIC -> {
                     InvokeDynamicInsnNode site = (InvokeDynamicInsnNode) instruction;
                     if (site.bsm.getOwner().equals("java/lang/runtime/ObjectMethods")) {
-                        RecordMethods.rewrite(method, site);
+                        RecordMethods.rewrite(type, method, site);
                     } else if (site.bsm.getOwner().equals("java/lang/invoke/StringConcatFactory")) {
                         calls.rewriteConcatenation(site);
                     }

@@ -15,6 +15,11 @@ public final class BadPatternException extends PatternSyntaxException {
     }
 
     @Override
+    public String toString() {
+        return PatternSyntaxException.class.getName() + ": " + getMessage();
+    }
+
+    @Override
     public String getMessage() {
         return getDescription() + " near index " + getIndex() + "\n" + getPattern();
     }

@@ -49,7 +49,7 @@ public final class Exceptions {
         MachineFailures.rethrowAnyIn(thrown);
         return thrown instanceof RequestFailedException passedOn
                 ? passedOn
-                : new RequestFailedException(thrown.getClass().getName(), message(thrown));
+                : new RequestFailedException(Identities.classOf(thrown).getName(), message(thrown));
     }
 
     /**
@@ -115,6 +115,9 @@ public final class Exceptions {
         settled.setStackTrace(thrown.getStackTrace());
         if (thrown.getCause() != null) {
             settled.initCause(settle(thrown.getCause()));
+        }
+        for (Throwable suppressed : thrown.getSuppressed()) {
+            settled.addSuppressed(suppressed);
         }
         return settled;
     }

@@ -108,7 +108,10 @@ public final class Formats {
             specifier.appendReplacement(
                     portable, LINE_BREAK.matcher(specifier.group()).matches() ? "\n" : "$0");
         }
-        return String.format(locale, specifier.appendTail(portable).toString(), shown(arguments, Formats::inFormat));
+        return String.format(
+                locale,
+                specifier.appendTail(portable).toString(),
+                arguments == null ? null : shown(arguments, Formats::inFormat));
     }
 
     /** Replaces {@code MessageFormat.format}. */

@@ -16,6 +16,7 @@ import java.util.PriorityQueue;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.regex.PatternSyntaxException;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -63,7 +64,12 @@ public final class Identities {
     /** Replaces {@code getClass}, hiding the classes that an executor or the JDK makes up. */
     public static Class<?> classOf(Object object) {
         Class<?> type = object.getClass();
-        if (object instanceof Identified || object instanceof Throwable || object instanceof Sender || type.isArray()) {
+        if (type == BadPatternException.class) {
+            return PatternSyntaxException.class;
+        } else if (object instanceof Identified
+                || object instanceof Throwable
+                || object instanceof Sender
+                || type.isArray()) {
             return type;
         } else if (object instanceof Future) {
             return Future.class;

@@ -19,9 +19,11 @@ public final class Texts {
     private static final Set<String> SELF_DESCRIBING = Set.of(
             "java.io.StringWriter",
             "java.lang.Class",
+            "java.nio.ByteOrder",
             "java.util.BitSet",
             "java.util.Currency",
             "java.util.DoubleSummaryStatistics",
+            "java.util.HexFormat",
             "java.util.IntSummaryStatistics",
             "java.util.LongSummaryStatistics",
             "java.util.StringJoiner",

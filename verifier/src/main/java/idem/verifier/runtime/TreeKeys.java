@@ -58,6 +58,10 @@ final class TreeKeys<K> extends AbstractSet<K> implements NavigableSet<K> {
 
     @Override
     public boolean remove(Object key) {
+        if (!(map instanceof TreeRange)) {
+            return inner.remove(key);
+        }
+        // The JDK's view would count the range, and so look for its end.
         boolean found = map.containsKey(key);
         map.remove(key);
         return found;
