@@ -132,6 +132,7 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [data-folders-readable-by-all](bug-data-folders-readable-by-all.md): Every user of a machine could read the results, programs and state.
 - [dead-arrays-fill-the-heap](bug-dead-arrays-fill-the-heap.md): A paged state kept its dead arrays.
 - [deep-operand-stack-fails-on-a-cluster](bug-deep-operand-stack-fails-on-a-cluster.md): The check accepted code that no node could load.
+- [deep-value-report-differs](bug-deep-value-report-differs.md): A cyclic value was reported with a line on a cluster, and without one on the reference.
 - [default-method-opens-the-jdk](bug-default-method-opens-the-jdk.md): A default method gave a program the JDK's forbidden methods.
 - [dismissal-becomes-the-programs-exception](bug-dismissal-becomes-the-programs-exception.md): A dismissal or a lack of memory became the program's own exception.
 - [drain-returns-with-one-copy](bug-drain-returns-with-one-copy.md): A drain ended with one copy on the nodes that stay, if another was down.
@@ -143,6 +144,7 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [failed-submit-runs-later](bug-failed-submit-runs-later.md): A `submit` that exited with 1, and named no run, was run all the same.
 - [forgotten-run-saves-into-the-next](bug-forgotten-run-saves-into-the-next.md): A forgotten run saved its results into the next run with its number.
 - [forwarded-futures-stall-checkpoint](bug-forwarded-futures-stall-checkpoint.md): A chain of forwarded futures made a checkpoint take minutes.
+- [full-heap-ends-a-timer](bug-full-heap-ends-a-timer.md): A moment without memory could end a node's periodic work for good.
 - [full-out-folder-destroys-saved-results](bug-full-out-folder-destroys-saved-results.md): With `--out` full, `idem run` deleted the only copies of the other results.
 - [grown-cluster-unreachable-without-founder](bug-grown-cluster-unreachable-without-founder.md): No command reached a grown cluster whose founder was down (open in part).
 - [handler-guard-names-a-hidden-class](bug-handler-guard-names-a-hidden-class.md): A multi-catch crashed only the reference.
@@ -158,6 +160,7 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [lagging-voter-refuses-new-seats](bug-lagging-voter-refuses-new-seats.md): A voter that had missed a change of seats refused the new ones.
 - [lagging-voter-surveys-old-seats](bug-lagging-voter-surveys-old-seats.md): After a power cut, a voter that had missed a change of seats never reopened.
 - [large-value-never-arrives](bug-large-value-never-arrives.md): A large value that held a future was sent again in every epoch.
+- [last-seed-runs-nothing](bug-last-seed-runs-nothing.md): `idem simulate` reported success for schedules that it had not run.
 - [latecomer-is-fenced-but-never-joins](bug-latecomer-is-fenced-but-never-joins.md): A node that was told of a recovery never joined.
 - [later-era-disk-stops-a-restored-cluster](bug-later-era-disk-stops-a-restored-cluster.md): A disk of a later era stopped a restored cluster (open in part).
 - [leader-whose-log-blocks-stays](bug-leader-whose-log-blocks-stays.md): A leader whose log blocked stopped the cluster.
@@ -232,9 +235,11 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [restore-changes-decoded-text](bug-restore-changes-decoded-text.md): A restored reader of Shift_JIS decoded the same bytes to other text.
 - [restore-copies-shared-value](bug-restore-copies-shared-value.md): A restore copied a shared value for each holder.
 - [result-name-escapes-out](bug-result-name-escapes-out.md): A result's name could make the client write outside `--out`.
+- [results-data-needs-the-key](bug-results-data-needs-the-key.md): `results --data` needed the key of a local cluster.
 - [results-lost-through-interim](bug-results-lost-through-interim.md): A fenced-off owner was told that its results were saved.
 - [returning-disk-halts-a-recovered-cluster](bug-returning-disk-halts-a-recovered-cluster.md): After a restore and its recovery, a disk that returned halted the working cluster.
 - [rewrites-break-generic-signatures](bug-rewrites-break-generic-signatures.md): The check broke the generic signatures that it then read.
+- [rewrites-differ-from-java-unlisted](bug-rewrites-differ-from-java-unlisted.md): In corners of the JDK, accepted code gave another answer than plain Java.
 - [saved-after-its-copies-are-gone](bug-saved-after-its-copies-are-gone.md): A result was recorded as saved after its copies had been destroyed.
 - [saved-on-one-disk-while-founding](bug-saved-on-one-disk-while-founding.md): A result counted as saved on one disk while the first nodes were joining.
 - [second-download-takes-another-runs-result](bug-second-download-takes-another-runs-result.md): A download that was tried again could take another run's result.

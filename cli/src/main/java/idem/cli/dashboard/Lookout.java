@@ -53,7 +53,7 @@ public final class Lookout implements AutoCloseable {
             try {
                 Thread.sleep(interval);
                 sight = look();
-            } catch (RuntimeException | Error e) {
+            } catch (RuntimeException | OutOfMemoryError e) {
                 // Whatever went wrong, an old sight must not pass for a current one.
                 sight = new Sight(sight.inspection(), sight.atMs(), String.valueOf(e.getMessage()));
             } catch (InterruptedException closed) {

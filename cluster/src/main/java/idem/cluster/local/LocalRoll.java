@@ -35,7 +35,9 @@ public final class LocalRoll {
 
     /** Lists where each node that there has been would keep its data. */
     public static List<Path> dataFolders(Path folder) throws IOException {
-        return IntStream.range(0, addresses(folder, ClusterConfig.load(folder)).size())
+        int nodes = ClusterConfig.foundersIn(folder).size()
+                + read(folder.resolve(ADDED)).size();
+        return IntStream.range(0, nodes)
                 .mapToObj(index -> NodeFiles.of(folder, index).data())
                 .toList();
     }

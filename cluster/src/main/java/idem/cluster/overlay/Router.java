@@ -165,7 +165,12 @@ public final class Router {
     /** Starts the timers, which stop whenever no pair needs them: a thousand idle nodes on one machine must cost little. */
     private void wake() {
         if (!tickPending.get() && tickPending.compareAndSet(false, true)) {
-            links.loop().after(Duration.ofMillis(SearchLimits.TICK_MS), this::tick);
+            try {
+                links.loop().after(Duration.ofMillis(SearchLimits.TICK_MS), this::tick);
+            } catch (OutOfMemoryError e) {
+                tickPending.set(false);
+                throw e;
+            }
         }
     }
 

@@ -98,6 +98,15 @@ public record ClusterConfig(
     }
 
     public static ClusterConfig load(Path folder) throws IOException {
+        return load(folder, true);
+    }
+
+    /** Reads only who the founders are, which takes no credentials. */
+    public static List<Address> foundersIn(Path folder) throws IOException {
+        return load(folder, false).founders();
+    }
+
+    private static ClusterConfig load(Path folder, boolean withCredentials) throws IOException {
         if (!existsIn(folder)) {
             throw new IOException(folder + " has no " + FILE + "; name the folder that `idem cluster init` wrote");
         }
@@ -109,7 +118,7 @@ public record ClusterConfig(
                     Stream.of(required(values, "founders").split(","))
                             .map(Address::parse)
                             .toList(),
-                    required(values, "tls").equals("false") ? null : Credentials.load(folder),
+                    required(values, "tls").equals("false") || !withCredentials ? null : Credentials.load(folder),
                     Integer.parseInt(values.getProperty("directUpTo", "" + USUAL_DIRECT_UP_TO)
                             .strip()),
                     Era.parse(values.getProperty("era", Era.FIRST.toString()).strip()),

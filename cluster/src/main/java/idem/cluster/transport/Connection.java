@@ -95,7 +95,12 @@ final class Connection extends ChannelInboundHandlerAdapter {
     /** Has whatever is waiting written, from any thread. */
     private void writeSoon() {
         if (drainPending.compareAndSet(false, true)) {
-            onLoop(this::drain);
+            try {
+                onLoop(this::drain);
+            } catch (OutOfMemoryError e) {
+                drainPending.set(false);
+                throw e;
+            }
         }
     }
 
@@ -192,8 +197,8 @@ final class Connection extends ChannelInboundHandlerAdapter {
 
     @Override
     public void channelWritabilityChanged(ChannelHandlerContext context) {
-        if (context.channel().isWritable() && drainPending.compareAndSet(false, true)) {
-            onLoop(this::drain);
+        if (context.channel().isWritable()) {
+            writeSoon();
         }
     }
 
