@@ -97,6 +97,7 @@ class ModuleRulesTest {
                         "Sockets",
                         "Secrets",
                         "SeatFolders",
+                        "MemoFile",
                         "Voter",
                         "BlobFolder",
                         "Node",

@@ -17,17 +17,24 @@ public final class DiskMark {
     private static final Duration SYNC_GAP = Duration.ofSeconds(1);
 
     private final SeatDisk disk;
+    private final MemoKeeper memo;
     private final Loop loop;
     private final AtomicReference<Mark> latest;
     private final AtomicBoolean syncing = new AtomicBoolean();
+    private final Object noting = new Object();
     private volatile Mark synced;
     private volatile Growth growth;
+    private Growth keptGrowth;
+    private long retryAtNs;
 
-    DiskMark(SeatDisk disk, Loop loop) {
+    DiskMark(SeatDisk disk, MemoKeeper memo, Loop loop) {
+        this.memo = memo;
         this.disk = disk;
         this.loop = loop;
         synced = disk.mark();
-        growth = disk.growth();
+        keptGrowth = disk.growth();
+        growth = keptGrowth.at().isBefore(memo.growth().at()) ? memo.growth() : keptGrowth;
+        retryAtNs = loop.nanoTime();
         latest = new AtomicReference<>(synced);
     }
 
@@ -52,12 +59,18 @@ public final class DiskMark {
         return LogPosition.max(get().log(), growth.at());
     }
 
-    /** Takes note of voters beyond the first. It blocks if one is new, and tries only once, since the folder may be read-only. */
-    void grown(List<Address> voters, LogPosition committed) throws IOException {
-        if (!growth.voters().containsAll(voters)) {
-            synchronized (this) {
-                growth = growth.with(voters, committed);
+    /** Takes note of who votes. It blocks if that has changed, or could not be written before. */
+    void noteVoters(List<Address> first, List<Address> voters, LogPosition committed) throws IOException {
+        synchronized (noting) {
+            growth = growth.with(first, voters, committed);
+            if (!growth.equals(memo.growth())) {
+                memo.grown(growth);
+            }
+            if (!growth.equals(keptGrowth) && loop.nanoTime() - retryAtNs >= 0) {
+                retryAtNs = loop.nanoTime() + SYNC_GAP.toNanos();
                 disk.keepGrowth(growth);
+                keptGrowth = growth;
+                retryAtNs = loop.nanoTime();
             }
         }
     }

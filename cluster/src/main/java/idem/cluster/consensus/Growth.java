@@ -3,20 +3,23 @@ package idem.cluster.consensus;
 import idem.cluster.protocol.LogPosition;
 import idem.cluster.transport.Address;
 import java.util.List;
-import java.util.stream.Stream;
 
 /**
- * A mark that is kept apart from a voter's data, so that it does not go back with them. It moves only when a node votes
- * that never did before, since the old voters would not think to ask that one.
+ * A mark that is kept apart from a voter's data, so that it does not go back with them. It moves whenever a node joins the
+ * voters, since the earlier ones would not think to ask that one.
  *
- * @param voters every node beyond the first voters that has been seen to vote
- * @param at a committed position at which the latest of them did
+ * @param voters the nodes that were last seen to vote, or none if those are the first voters
+ * @param at a committed position at which the latest to join them had done so
  */
 public record Growth(List<Address> voters, LogPosition at) {
     public static final Growth NONE = new Growth(List.of(), LogPosition.EMPTY);
 
-    Growth with(List<Address> later, LogPosition committed) {
-        return new Growth(
-                Stream.concat(voters.stream(), later.stream()).distinct().toList(), LogPosition.max(at, committed));
+    /** Returns what is to be kept once the voters are {@code now}. */
+    Growth with(List<Address> first, List<Address> now, LogPosition committed) {
+        List<Address> before = voters.isEmpty() ? first : voters;
+        if (!before.containsAll(now)) {
+            return new Growth(now, LogPosition.max(at, committed));
+        }
+        return now.containsAll(before) ? this : new Growth(now, at);
     }
 }

@@ -62,6 +62,12 @@ public interface SeatDisk extends AutoCloseable {
 
     void keepGrowth(Growth growth) throws IOException;
 
+    /** Returns what an earlier process left, if the machine has stayed up since. */
+    Memo memo();
+
+    /** Replaces the memo, or else deletes it. It does not wait for any disk. */
+    void keepMemo(Memo memo) throws IOException;
+
     /** Is called regularly while the node has a seat, to keep room for its log. */
     void keepRoom();
 

@@ -57,6 +57,7 @@ public final class Seats implements AutoCloseable {
     private final Runnable onChange;
     private final Map<String, HeldSeat> held = new ConcurrentHashMap<>();
     private final List<Address> firstVoters;
+    private final MemoKeeper memo;
     private final DiskMark mark;
     private final Reopening reopening;
     private final Stalemate stalemate;
@@ -76,7 +77,8 @@ public final class Seats implements AutoCloseable {
         this.loop = loop;
         this.onChange = onChange;
         firstVoters = Seat.founding(config).stream().map(Seat::address).toList();
-        mark = new DiskMark(disk, loop);
+        memo = new MemoKeeper(disk);
+        mark = new DiskMark(disk, memo, loop);
         reopening = new Reopening(address, calls, loop);
         stalemate = new Stalemate(address, PATIENCE, loop);
         ledAtNs = loop.nanoTime();
@@ -235,12 +237,14 @@ public final class Seats implements AutoCloseable {
     }
 
     private void noteGrowth(Replica voter) {
-        List<Address> later = voter.committedSeating().stream()
+        List<Address> voters = voter.committedSeating().stream()
                 .flatMap(seating -> seating.seats().stream().map(Seat::address))
-                .filter(node -> !firstVoters.contains(node))
                 .toList();
         try {
-            mark.grown(later, voter.applied());
+            // A seat that is being filled passes through the voters of the past.
+            if (voters.contains(address) && voter.seating().seats().contains(voter.seat())) {
+                mark.noteVoters(firstVoters, voters, voter.applied());
+            }
         } catch (IOException e) {
             log.report(address
                     + ": could not note the new voters in the cluster's folder, so old disks are a greater risk: " + e);
@@ -293,6 +297,9 @@ public final class Seats implements AutoCloseable {
         Optional<Fence.Floor> found = survey.floor();
         found.ifPresent(floor -> fences.forEach((seat, fence) -> seat.lower(fence, floor, survey.electorate())));
         boolean overdue = isLeaderlessFor(PATIENCE);
+        if (found.isEmpty() && overdue && survey.showsHistory() && !survey.isContradicted()) {
+            fences.forEach((seat, fence) -> seat.recall(fence, survey.electorate()));
+        }
         if (!held.isEmpty()) {
             stalemate.review(survey, overdue);
         }
@@ -333,6 +340,7 @@ public final class Seats implements AutoCloseable {
         retired.close();
         var _ = mark.sync();
         disk.delete(retired.id());
+        memo.forget(retired.id());
         held.remove(retired.id());
         if (held.isEmpty()) {
             disk.giveUpRoom();
@@ -361,7 +369,7 @@ public final class Seats implements AutoCloseable {
     }
 
     private HeldSeat heldSeat(String id) {
-        return new HeldSeat(new Seat(id, address), disk, config, calls, loop, onChange);
+        return new HeldSeat(new Seat(id, address), disk, memo, config, calls, loop, onChange);
     }
 
     private CompletableFuture<Reply> later(Callable<Reply> work) {

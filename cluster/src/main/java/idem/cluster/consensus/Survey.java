@@ -62,11 +62,7 @@ final class Survey {
     /** Returns a floor if the answers suffice. */
     Optional<Fence.Floor> floor() {
         Seating seating = mostAdvanced().seating();
-        if (awaitsPartner()
-                || isSuperseded(self)
-                || !covers(seating.seats())
-                || (seating.isChanging() && !covers(seating.outgoing()))
-                || !ahead().isEmpty()) {
+        if (isContradicted() || !covers(seating.seats()) || (seating.isChanging() && !covers(seating.outgoing()))) {
             return Optional.empty();
         }
         long term = reports.values().stream()
@@ -74,6 +70,11 @@ final class Survey {
                 .max()
                 .orElseThrow();
         return Optional.of(new Fence.Floor(term, floorLog()));
+    }
+
+    /** Says whether there is a sign that the group has gone on without the logs that have been shown. */
+    boolean isContradicted() {
+        return awaitsPartner() || isSuperseded(self) || !ahead().isEmpty();
     }
 
     boolean showsHistory() {
@@ -107,6 +108,7 @@ final class Survey {
         return marks.entrySet().stream()
                 .filter(mark -> floor.isBefore(mark.getValue()))
                 .map(Map.Entry::getKey)
+                .sorted(Comparator.comparing(Address::toString))
                 .toList();
     }
 

@@ -2,6 +2,7 @@ package idem.cluster.node;
 
 import idem.cluster.consensus.SeatDisk;
 import idem.cluster.consensus.ratis.GrowthFile;
+import idem.cluster.consensus.ratis.MemoFile;
 import idem.cluster.consensus.ratis.PartnerFile;
 import idem.cluster.consensus.ratis.SeatFolders;
 import idem.cluster.index.ResultIndex;
@@ -63,6 +64,7 @@ public final class Node implements AutoCloseable {
         try (DataFolder folder = new DataFolder(data, config)) {
             if (folder.identity().history() == 0 && folder.era().equals(Era.FIRST)) {
                 new GrowthFile(NodeSettings.clusterFolder(config, data), address, Era.FIRST).delete();
+                new MemoFile(MemoFile.usualFolder(), config, address, Era.FIRST).delete();
                 SeatFolders.format(folder.control(), config, address);
             }
         }
@@ -105,8 +107,9 @@ public final class Node implements AutoCloseable {
         Path apart = NodeSettings.clusterFolder(settings.config(), settings.data());
         var partner = new PartnerFile(apart, settings.address(), transport.era());
         var growth = new GrowthFile(apart, settings.address(), transport.era());
-        var machine = new RealMachine(
-                new SeatFolders(data.control(), data.mark(), settings.config(), new Calls(transport), partner, growth));
+        var memo = new MemoFile(settings.memory(), settings.config(), settings.address(), transport.era());
+        var machine = new RealMachine(new SeatFolders(
+                data.control(), data.mark(), settings.config(), new Calls(transport), partner, growth, memo));
         member = new ClusterMember(settings.config(), who, transport, machine);
         watchdog = new Watchdog(
                 settings,

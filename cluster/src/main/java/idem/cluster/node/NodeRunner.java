@@ -1,6 +1,7 @@
 package idem.cluster.node;
 
 import idem.cluster.consensus.ratis.GrowthFile;
+import idem.cluster.consensus.ratis.MemoFile;
 import idem.cluster.transport.Era;
 import java.io.IOException;
 import java.time.Duration;
@@ -82,6 +83,7 @@ public final class NodeRunner implements AutoCloseable {
                 // The era may be the one that it was in, if the recovery kept a group that had been restored.
                 new GrowthFile(NodeSettings.clusterFolder(settings.config(), settings.data()), settings.address(), era)
                         .delete();
+                new MemoFile(settings.memory(), settings.config(), settings.address(), era).delete();
                 data.enter(era);
             }
             startNode();

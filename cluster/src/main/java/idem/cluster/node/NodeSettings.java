@@ -1,9 +1,11 @@
 package idem.cluster.node;
 
+import idem.cluster.consensus.ratis.MemoFile;
 import idem.cluster.transport.Address;
 import idem.cluster.transport.ClusterConfig;
 import java.nio.file.Path;
 import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /**
  * How to start a node.
@@ -13,6 +15,7 @@ import java.util.Objects;
  * @param cores how many threads run programs
  * @param allowFaults whether it obeys requests to delay or cut its own links, as tests make
  * @param ownsProcess whether it may restart the process that it runs in
+ * @param memory a folder that outlives the process and is never restored, or null if there is none; see {@link MemoFile}
  */
 public record NodeSettings(
         ClusterConfig config,
@@ -21,11 +24,32 @@ public record NodeSettings(
         Path data,
         int cores,
         boolean allowFaults,
-        boolean ownsProcess) {
+        boolean ownsProcess,
+        @Nullable Path memory) {
     public NodeSettings {
         if (cores < 1) {
             throw new IllegalArgumentException("a node needs at least one core, not " + cores);
         }
+    }
+
+    /** A node that is a process of its own uses the machine's memory. */
+    public NodeSettings(
+            ClusterConfig config,
+            Address address,
+            String machine,
+            Path data,
+            int cores,
+            boolean allowFaults,
+            boolean ownsProcess) {
+        this(
+                config,
+                address,
+                machine,
+                data,
+                cores,
+                allowFaults,
+                ownsProcess,
+                ownsProcess ? MemoFile.usualFolder() : null);
     }
 
     /** Returns where the node keeps what must not go back with its data. A cluster that has no folder uses the one above. */

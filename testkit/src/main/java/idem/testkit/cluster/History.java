@@ -56,6 +56,17 @@ final class History {
         }
     }
 
+    /** Returns the latest committed entry of a log, if any. */
+    Optional<LogEntry> committedOf(LogEntry last) {
+        LogEntry entry = last;
+        while (entry != null
+                && (entry.position.index() >= committed.size()
+                        || !committed.get((int) entry.position.index()).equals(entry))) {
+            entry = entry.previous;
+        }
+        return Optional.ofNullable(entry);
+    }
+
     Ledger ledger() {
         return committed.isEmpty() ? Ledger.EMPTY : committed.getLast().ledger;
     }

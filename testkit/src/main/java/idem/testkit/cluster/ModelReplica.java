@@ -20,6 +20,7 @@ import idem.cluster.time.Timeouts;
 import idem.cluster.transport.Transport;
 import idem.engine.wire.RecordCodec;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.HashSet;
 import java.util.List;
@@ -55,6 +56,7 @@ final class ModelReplica implements Replica {
     private Loop.Timer timeout = () -> {};
     private Ledger ledger = Ledger.EMPTY;
     private LogPosition applied = LogPosition.EMPTY;
+    private @Nullable Seating appliedSeating;
     private long heardNs;
     private boolean everLed;
     private boolean closed;
@@ -127,7 +129,10 @@ final class ModelReplica implements Replica {
 
     @Override
     public Optional<Seating> committedSeating() {
-        return Optional.ofNullable(leading).flatMap(ModelLeader::committedSeating);
+        return leading != null
+                ? leading.committedSeating()
+                : Optional.ofNullable(appliedSeating)
+                        .filter(seating -> seating.equals(seating()) && !seating.isChanging());
     }
 
     @Override
@@ -203,6 +208,9 @@ final class ModelReplica implements Replica {
             case RaftCall.Append append -> append(append);
             case RaftCall.TakeOver(long term) -> term == term() && stand(false);
         };
+        if (granted) {
+            promise(call);
+        }
         return RaftCall.ANSWERS.encode(new RaftCall.Answer(term(), granted));
     }
 
@@ -236,6 +244,9 @@ final class ModelReplica implements Replica {
                             }
                             RaftCall.Answer answer = RaftCall.ANSWERS.decode(body);
                             enter(answer.term());
+                            if (answer.granted()) {
+                                promise(call);
+                            }
                             return answer.granted();
                         },
                         loop);
@@ -258,6 +269,7 @@ final class ModelReplica implements Replica {
         world.history.committed(committed, seat.address());
         ledger = committed.ledger;
         applied = committed.position;
+        appliedSeating = committed.seating;
         onChange.run();
     }
 
@@ -265,6 +277,19 @@ final class ModelReplica implements Replica {
         return leading != null && leadingTerm() == term
                 ? step.apply(leading)
                 : CompletableFuture.failedFuture(new IOException("term " + term + " is over"));
+    }
+
+    /** Both ends of a call that was granted are bound by it. */
+    private void promise(RaftCall call) {
+        try {
+            if (call instanceof RaftCall.Append append) {
+                fence.promise(append.term(), world.history.entry(append.entry()).position);
+            } else if (call instanceof RaftCall.Vote vote && !vote.trial()) {
+                fence.promise(vote.term(), LogPosition.EMPTY);
+            }
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
     }
 
     private boolean heeds(RaftCall.Vote vote) {
@@ -299,6 +324,14 @@ final class ModelReplica implements Replica {
         if (sent.position.compareTo(state().log()) > 0) {
             save(term(), state().vote(), sent);
         }
+        // No follower's ledger is read, so it only learns how far the log is committed.
+        world.history
+                .committedOf(sent)
+                .filter(entry -> applied.isBefore(entry.position))
+                .ifPresent(entry -> {
+                    applied = entry.position;
+                    appliedSeating = entry.seating;
+                });
         followed = new Leader(term(), append.leader());
         heardNs = loop.nanoTime();
         everLed = true;

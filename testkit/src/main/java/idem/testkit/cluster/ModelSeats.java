@@ -2,6 +2,7 @@ package idem.testkit.cluster;
 
 import idem.cluster.consensus.Fence;
 import idem.cluster.consensus.Growth;
+import idem.cluster.consensus.Memo;
 import idem.cluster.consensus.Replica;
 import idem.cluster.consensus.SeatDisk;
 import idem.cluster.protocol.Mark;
@@ -104,6 +105,16 @@ final class ModelSeats implements SeatDisk {
     @Override
     public void keepGrowth(Growth growth) {
         server.growth = growth;
+    }
+
+    @Override
+    public Memo memo() {
+        return server.memo;
+    }
+
+    @Override
+    public void keepMemo(Memo memo) {
+        server.memo = memo;
     }
 
     @Override

@@ -1,6 +1,7 @@
 package idem.testkit.cluster;
 
 import idem.cluster.consensus.Growth;
+import idem.cluster.consensus.Memo;
 import idem.cluster.transport.Address;
 import java.util.HashMap;
 import java.util.Map;
@@ -19,6 +20,9 @@ final class Server {
     Address partner;
 
     Growth growth = Growth.NONE;
+
+    /** Outlives the disk and the process, but not a loss of power. */
+    Memo memo = Memo.NONE;
 
     /** How many times as long as a usual machine this one takes. */
     double slowness;

@@ -1,5 +1,6 @@
 package idem.testkit.cluster;
 
+import idem.cluster.consensus.Memo;
 import idem.cluster.protocol.Seat;
 import idem.cluster.transport.Address;
 import idem.cluster.transport.ClusterConfig;
@@ -104,6 +105,9 @@ final class World {
 
     /** Ends a server's process, and loses what it had not synced. */
     void kill(Server server, boolean powerStaysOn) {
+        if (!powerStaysOn) {
+            server.memo = Memo.NONE;
+        }
         SimulatedNode node = server.node;
         if (node != null) {
             server.node = null;

@@ -20,9 +20,7 @@ import org.junit.jupiter.api.parallel.ExecutionMode;
 class OpenGroupBugsTest {
     private static final String COMMITTED = "an entry was committed within two minutes";
 
-    /** The cluster's folder is marked only when a node votes for the first time. */
     @Test
-    @OpenBug(name = "two-old-disks-of-a-regrown-cluster", symptom = "was committed, and the leader of term")
     void twoOldDisksDoNotReviveTheThreeVotersThatAGroupOnceShrankTo() {
         Scene scene = idle(5);
         World world = scene.world;
@@ -107,7 +105,6 @@ class OpenGroupBugsTest {
     }
 
     @Test
-    @OpenBug(name = "a-majority-waits-for-one-dead-voter", symptom = COMMITTED)
     void oneOfThreeVotersMayRestartJustAfterAnotherHasFallenSilent() {
         Scene scene = idle(3);
         Server restarted = scene.followers().getLast();

@@ -25,6 +25,7 @@ import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
 import org.apache.ratis.proto.RaftProtos.InstallSnapshotReplyProto;
 import org.apache.ratis.proto.RaftProtos.InstallSnapshotRequestProto;
+import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 import org.apache.ratis.proto.RaftProtos.RaftRpcRequestProto;
 import org.apache.ratis.proto.RaftProtos.RequestVoteReplyProto;
 import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
@@ -101,19 +102,24 @@ final class CarriedRpc implements RaftServerRpc, ServerFactory {
                 RequestVoteRequestProto request = RequestVoteRequestProto.parseFrom(call.body());
                 require(admits(request));
                 String candidate = request.getServerRequest().getRequestorId().toStringUtf8();
-                yield call.kind() == Request.Raft.Kind.VOTE_FOR_ESTABLISHED && strangers.include(candidate)
-                        ? strangers.judge(request, logOf(request), server)
-                        : leaveToRatis(request, server);
+                RequestVoteReplyProto answer =
+                        call.kind() == Request.Raft.Kind.VOTE_FOR_ESTABLISHED && strangers.include(candidate)
+                                ? strangers.judge(request, logOf(request), server)
+                                : leaveToRatis(request, server);
+                fence.promise(vote.current().term(), LogPosition.EMPTY);
+                yield answer;
             }
             case APPEND -> {
                 AppendEntriesRequestProto request = AppendEntriesRequestProto.parseFrom(call.body());
                 follow(request.getLeaderTerm());
-                yield intake.append(request, server);
+                yield promising(request, intake.append(request, server));
             }
             case SNAPSHOT -> {
                 InstallSnapshotRequestProto request = InstallSnapshotRequestProto.parseFrom(call.body());
                 follow(request.getLeaderTerm());
-                yield intake.install(request, server);
+                InstallSnapshotReplyProto answer = intake.install(request, server);
+                fence.promise(request.getLeaderTerm(), own.get().log());
+                yield answer;
             }
             case ELECTION -> server.startLeaderElection(StartLeaderElectionRequestProto.parseFrom(call.body()));
         };
@@ -129,6 +135,7 @@ final class CarriedRpc implements RaftServerRpc, ServerFactory {
     public RequestVoteReplyProto requestVote(RequestVoteRequestProto request) throws IOException {
         require(admits(request) && fence.mayCampaign());
         recordVoteFor(request);
+        fence.promise(vote.current().term(), LogPosition.EMPTY);
         Request.Raft.Kind kind = own.get().seating().established().contains(seat)
                 ? Request.Raft.Kind.VOTE_FOR_ESTABLISHED
                 : Request.Raft.Kind.VOTE;
@@ -138,7 +145,9 @@ final class CarriedRpc implements RaftServerRpc, ServerFactory {
     @Override
     public AppendEntriesReplyProto appendEntries(AppendEntriesRequestProto request) throws IOException {
         lead(request.getLeaderTerm());
-        return AppendEntriesReplyProto.parseFrom(call(request.getServerRequest(), Request.Raft.Kind.APPEND, request));
+        return promising(
+                request,
+                AppendEntriesReplyProto.parseFrom(call(request.getServerRequest(), Request.Raft.Kind.APPEND, request)));
     }
 
     @Override
@@ -207,6 +216,24 @@ final class CarriedRpc implements RaftServerRpc, ServerFactory {
         require(fence.admitsLeader(leaderTerm));
         strangers.heardFromLeader();
         vote.record(leaderTerm, VoteFile.NOBODY);
+    }
+
+    /** A leader counts its own copy of an entry only with a follower's, so both promise it when that has been confirmed. */
+    private AppendEntriesReplyProto promising(AppendEntriesRequestProto request, AppendEntriesReplyProto reply)
+            throws IOException {
+        if (reply.getResult() == AppendEntriesReplyProto.AppendResult.SUCCESS) {
+            fence.promise(request.getLeaderTerm(), endOf(request));
+        }
+        return reply;
+    }
+
+    private static LogPosition endOf(AppendEntriesRequestProto request) {
+        if (request.getEntriesCount() > 0) {
+            LogEntryProto last = request.getEntriesList().getLast();
+            return new LogPosition(last.getTerm(), last.getIndex());
+        }
+        TermIndexProto previous = request.getPreviousLog();
+        return request.hasPreviousLog() ? new LogPosition(previous.getTerm(), previous.getIndex()) : LogPosition.EMPTY;
     }
 
     private void recordVoteFor(RequestVoteRequestProto request) throws IOException {

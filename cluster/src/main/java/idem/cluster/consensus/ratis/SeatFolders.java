@@ -2,6 +2,7 @@ package idem.cluster.consensus.ratis;
 
 import idem.cluster.consensus.Fence;
 import idem.cluster.consensus.Growth;
+import idem.cluster.consensus.Memo;
 import idem.cluster.consensus.Replica;
 import idem.cluster.consensus.SeatDisk;
 import idem.cluster.protocol.Calls;
@@ -49,6 +50,7 @@ public final class SeatFolders implements SeatDisk {
     private final Path markFile;
     private final PartnerFile partner;
     private final GrowthFile growth;
+    private final MemoFile memo;
     private final int founders;
     private final Calls calls;
     private final Reserve reserve;
@@ -59,11 +61,18 @@ public final class SeatFolders implements SeatDisk {
             Thread.ofPlatform().name("seat").daemon().factory());
 
     public SeatFolders(
-            Path root, Path markFile, ClusterConfig config, Calls calls, PartnerFile partner, GrowthFile growth)
+            Path root,
+            Path markFile,
+            ClusterConfig config,
+            Calls calls,
+            PartnerFile partner,
+            GrowthFile growth,
+            MemoFile memo)
             throws IOException {
         this.markFile = markFile;
         this.partner = partner;
         this.growth = growth;
+        this.memo = memo;
         this.root = Files.createDirectories(root);
         this.founders = config.founders().size();
         this.calls = calls;
@@ -196,6 +205,19 @@ public final class SeatFolders implements SeatDisk {
     }
 
     @Override
+    public Memo memo() {
+        return memo.read();
+    }
+
+    @Override
+    public void keepMemo(Memo next) throws IOException {
+        synchronized (memo) {
+            requireOpen();
+            memo.write(next);
+        }
+    }
+
+    @Override
     public void keepRoom() {
         unlessClosed(reserve::replenish);
     }
@@ -212,7 +234,9 @@ public final class SeatFolders implements SeatDisk {
 
     @Override
     public synchronized void close() {
-        threads.shutdown();
+        synchronized (memo) {
+            threads.shutdown();
+        }
     }
 
     /** Lists the folder and everything in it, parents first. A running server may rename files meanwhile. */

@@ -64,7 +64,8 @@ class CopiedSeatTest {
                     config,
                     calls,
                     new PartnerFile(folder, address, Era.FIRST),
-                    new GrowthFile(folder, address, Era.FIRST));
+                    new GrowthFile(folder, address, Era.FIRST),
+                    new MemoFile(null, config, address, Era.FIRST));
             try (var node = new Seats(disk, config, address, calls, own.loop(), () -> {})) {
                 node.start();
                 var _ = node.survey(new Request.Survey("0-0", seats.getLast()));

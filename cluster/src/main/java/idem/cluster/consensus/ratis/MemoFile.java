@@ -1,0 +1,102 @@
+package idem.cluster.consensus.ratis;
+
+import idem.cluster.consensus.Memo;
+import idem.cluster.transport.Address;
+import idem.cluster.transport.ClusterConfig;
+import idem.cluster.transport.DistinctLog;
+import idem.cluster.transport.Era;
+import idem.cluster.transport.Secrets;
+import idem.engine.wire.RecordCodec;
+import java.io.File;
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.LinkOption;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.time.Duration;
+import java.util.UUID;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Keeps a node's {@link Memo} in a file system that lives in memory, in the format of a {@link SealedFile}. A memo that
+ * can't be brought up to date is deleted, since having none costs only time.
+ */
+public final class MemoFile {
+    private static final Path SHARED_MEMORY = Path.of("/dev/shm");
+
+    /** Nobody deletes the memo of a node that never starts again, so any node deletes those that have lain this long. */
+    private static final Duration LAPSES_AFTER = Duration.ofDays(1);
+
+    private static final RecordCodec<Memo> MEMOS = RecordCodec.of(Memo.class);
+
+    private final @Nullable Path file;
+    private final DistinctLog log = new DistinctLog();
+
+    /** @param folder null for a node that keeps no memo */
+    public MemoFile(@Nullable Path folder, ClusterConfig config, Address node, Era era) {
+        byte[] key = (config.id() + " " + node + " " + era).getBytes(StandardCharsets.UTF_8);
+        file = folder == null
+                ? null
+                : folder.resolve(UUID.nameUUIDFromBytes(key).toString());
+    }
+
+    /** Returns this user's folder in the machine's memory, or null if there can be none that is that user's alone. */
+    public static @Nullable Path usualFolder() {
+        try {
+            if (!Files.getFileStore(SHARED_MEMORY).type().equals("tmpfs")) {
+                return null;
+            }
+            Object user = Files.getAttribute(Path.of("/proc/self"), "unix:uid");
+            Path folder = SHARED_MEMORY.resolve("idem-" + user);
+            if (Files.isSymbolicLink(folder)) {
+                return null;
+            }
+            Secrets.createPrivateFolder(folder);
+            return user.equals(Files.getAttribute(folder, "unix:uid", LinkOption.NOFOLLOW_LINKS)) ? folder : null;
+        } catch (IOException | UnsupportedOperationException none) {
+            return null;
+        }
+    }
+
+    /** Is for a node that begins or joins another history. */
+    public void delete() throws IOException {
+        if (file != null) {
+            Files.deleteIfExists(file);
+        }
+    }
+
+    Memo read() {
+        if (file == null) {
+            return Memo.NONE;
+        }
+        deleteLapsed(file.resolveSibling("."));
+        try {
+            return MEMOS.decode(SealedFile.read(file));
+        } catch (IOException missingOrDamaged) {
+            return Memo.NONE;
+        }
+    }
+
+    void write(Memo memo) throws IOException {
+        if (file != null) {
+            Path draft = file.resolveSibling(file.getFileName() + ".draft");
+            try {
+                Files.write(draft, SealedFile.seal(MEMOS.encode(memo)));
+                Files.move(draft, file, StandardCopyOption.ATOMIC_MOVE);
+            } catch (IOException e) {
+                log.report("could not write " + file + ", so after a restart this node may wait for all voters: " + e);
+                delete();
+            }
+        }
+    }
+
+    private static void deleteLapsed(Path folder) {
+        File[] memos = folder.toFile().listFiles();
+        for (File memo : memos == null ? new File[0] : memos) {
+            if (System.currentTimeMillis() - memo.lastModified() > LAPSES_AFTER.toMillis()) {
+                var _ = memo.delete();
+            }
+        }
+    }
+}
