@@ -90,6 +90,10 @@ public final class Fence {
         return admitsCandidate(0, log, true);
     }
 
+    public boolean isOpen() {
+        return floor != null;
+    }
+
     public boolean mayCampaign() {
         return nanoClock.getAsLong() - openedAtNs > CAMPAIGN_DELAY.toNanos();
     }

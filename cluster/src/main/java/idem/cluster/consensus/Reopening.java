@@ -78,7 +78,7 @@ final class Reopening {
     private CompletableFuture<Void> askThroughOthers(Survey survey) {
         List<Address> others =
                 survey.answered().stream().filter(node -> !node.equals(self)).toList();
-        return survey.floor().isPresent() || survey.isOfNewGroup()
+        return (survey.floor().isPresent() && survey.movedFellow().isEmpty()) || survey.isOfNewGroup()
                 ? CompletableFuture.completedFuture(null)
                 : ask(survey, survey.silent(), _ -> others);
     }

@@ -75,6 +75,20 @@ public interface Replica extends AutoCloseable {
     /** Answers a peer's call, and blocks until then. */
     byte[] deliver(Request.Raft call) throws IOException;
 
+    /**
+     * Sends some of this seat's log to an open seat whose log ends earlier, at {@code theirs}. That is safe at any time, and
+     * commits nothing. It may block.
+     *
+     * @param whole if not, it stops short of the latest configuration
+     */
+    void relay(Seat to, LogPosition theirs, boolean whole) throws IOException;
+
+    /**
+     * Logs, in a new term and with no leader, that another seat has taken the place of the second of a pair. This one is in
+     * every majority before and after, so the change needs no step between. It fails unless the log ends at {@code end}.
+     */
+    void pairWith(Seat other, LogPosition end, long term) throws IOException;
+
     /** Stands for election now, if it still follows that leader, instead of waiting for a timeout. It may block. */
     void succeed(Leader failed) throws IOException;
 

@@ -61,6 +61,7 @@ public final class Seats implements AutoCloseable {
     private final DiskMark mark;
     private final Reopening reopening;
     private final Stalemate stalemate;
+    private final Impasses impasses;
     private final DistinctLog log = new DistinctLog();
     private final AtomicBoolean surveying = new AtomicBoolean();
 
@@ -81,6 +82,7 @@ public final class Seats implements AutoCloseable {
         mark = new DiskMark(disk, memo, loop);
         reopening = new Reopening(address, calls, loop);
         stalemate = new Stalemate(address, PATIENCE, loop);
+        impasses = new Impasses(calls, loop, disk.io());
         ledAtNs = loop.nanoTime();
         disk.found().forEach(id -> held.put(id, heldSeat(id)));
     }
@@ -276,7 +278,7 @@ public final class Seats implements AutoCloseable {
             held.values().forEach(seat -> fences.put(seat, seat.fence()));
             var _ = Tasks.call(this::report, disk.io())
                     .thenCompose(own -> reopening.survey(own, disk.partner().orElse(null)))
-                    .thenAcceptAsync(survey -> conclude(survey, fences), disk.io())
+                    .thenComposeAsync(survey -> conclude(survey, fences), disk.io())
                     .whenComplete((_, _) ->
                             loop.after(forClosedSeat ? Duration.ZERO : SLOW_ROUND, () -> surveying.set(false)));
         }
@@ -293,7 +295,7 @@ public final class Seats implements AutoCloseable {
         return new NodeReport(seats, mark.get(), mark.position());
     }
 
-    private void conclude(Survey survey, Map<HeldSeat, Fence> fences) {
+    private CompletableFuture<Void> conclude(Survey survey, Map<HeldSeat, Fence> fences) {
         Optional<Fence.Floor> found = survey.floor();
         found.ifPresent(floor -> fences.forEach((seat, fence) -> seat.lower(fence, floor, survey.electorate())));
         boolean overdue = isLeaderlessFor(PATIENCE);
@@ -308,6 +310,9 @@ public final class Seats implements AutoCloseable {
                     .filter(seat -> seat.address().equals(address))
                     .forEach(seat -> remakeIfLost(seat.id(), found.get(), fences.keySet()));
         }
+        return CompletableFuture.allOf(voters().filter(_ -> overdue)
+                .map(voter -> impasses.resolve(voter, survey))
+                .toArray(CompletableFuture<?>[]::new));
     }
 
     /** A seat that was made or retired during the survey is not one that the survey counted as lost. */

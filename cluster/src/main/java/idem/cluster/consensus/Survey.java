@@ -62,7 +62,9 @@ final class Survey {
     /** Returns a floor if the answers suffice. */
     Optional<Fence.Floor> floor() {
         Seating seating = mostAdvanced().seating();
-        if (isContradicted() || !covers(seating.seats()) || (seating.isChanging() && !covers(seating.outgoing()))) {
+        if (isContradicted()
+                || !covers(whereFound(seating.seats()))
+                || (seating.isChanging() && !covers(seating.outgoing()))) {
             return Optional.empty();
         }
         long term = reports.values().stream()
@@ -75,6 +77,48 @@ final class Survey {
     /** Says whether there is a sign that the group has gone on without the logs that have been shown. */
     boolean isContradicted() {
         return awaitsPartner() || isSuperseded(self) || !ahead().isEmpty();
+    }
+
+    /** Lists the seats that a log is to be sent to, if it is the most advanced and its holder can't be elected for it. */
+    Map<Seat, LogPosition> behind(Seat holder) {
+        SeatReport best = mostAdvanced();
+        List<Seat> seats = best.seating().seats();
+        Map<Seat, LogPosition> behind = new LinkedHashMap<>();
+        if (isMostAdvanced(holder)
+                && !(seats.contains(holder) && best.seating().established().contains(holder))) {
+            reports.forEach((seat, held) -> {
+                if (seats.contains(seat) && held.report().log().isBefore(best.log())) {
+                    behind.put(seat, held.report().log());
+                }
+            });
+        }
+        return behind;
+    }
+
+    boolean isMostAdvanced(Seat seat) {
+        NodeReport.Held held = reports.get(seat);
+        return held != null && held.report().log().equals(mostAdvanced().log());
+    }
+
+    /**
+     * Finds the other seat of this node's pair at a new address, if the old one is silent. Every entry is on both seats, so
+     * even a copy may speak for it: if that is old, it is the one stale disk that a pair bears.
+     */
+    Optional<Seat> movedFellow() {
+        Seating seating = mostAdvanced().seating();
+        List<Seat> others = seating.seats().stream()
+                .filter(seat -> !seat.address().equals(self))
+                .toList();
+        if (seating.isChanging()
+                || seating.seats().size() != 2
+                || others.size() != 1
+                || marks.containsKey(others.getFirst().address())) {
+            return Optional.empty();
+        }
+        return reports.keySet().stream()
+                .filter(seat -> seat.id().equals(others.getFirst().id())
+                        && !seat.address().equals(self))
+                .findFirst();
     }
 
     boolean showsHistory() {
@@ -117,6 +161,13 @@ final class Survey {
         return answers.values().stream().anyMatch(other -> mark.isSupersededBy(other.mark()));
     }
 
+    private List<Seat> whereFound(List<Seat> seats) {
+        Optional<Seat> moved = movedFellow();
+        return seats.stream()
+                .map(seat -> moved.filter(found -> found.id().equals(seat.id())).orElse(seat))
+                .toList();
+    }
+
     /** A disk from when its node voted alone can't tell whether the group has grown since. */
     private boolean awaitsPartner() {
         List<Seat> seats = mostAdvanced().seating().seats();
@@ -126,12 +177,15 @@ final class Survey {
                 && seats.getFirst().address().equals(self);
     }
 
-    /** A seat that is only being filled may be ahead of all the voters, and could not be elected for that log. */
+    /**
+     * An incoming seat counts, since the leader may have ended the change and committed with it alone. One that is only being
+     * filled does not.
+     */
     private LogPosition floorLog() {
-        List<Seat> established = mostAdvanced().seating().established();
+        List<Seat> voters = whereFound(electorate());
         return reports.entrySet().stream()
                 .filter(seat ->
-                        established.contains(seat.getKey()) || seat.getValue().elected())
+                        voters.contains(seat.getKey()) || seat.getValue().elected())
                 .map(seat -> seat.getValue().report().log())
                 .reduce(LogPosition.EMPTY, LogPosition::max);
     }

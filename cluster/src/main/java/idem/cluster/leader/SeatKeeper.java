@@ -273,9 +273,12 @@ final class SeatKeeper {
                 .orElseGet(() -> hasLeft(seat, roster));
     }
 
-    /** Says, of a seat with no node at its address, whether that was removed or has moved. If not, it has yet to join. */
+    /**
+     * Says, of a seat with no node at its address, whether that was removed or has moved. If not, it has yet to join, as a
+     * founder may, and one of a pair that took its seat on moving there.
+     */
     private boolean hasLeft(Seat seat, Roster roster) {
-        return Seat.termOf(seat.id()) > 0
+        return (Seat.termOf(seat.id()) > 0 && seats.size() > 2)
                 || moved.contains(seat)
                 || roster.disks().stream().anyMatch(node -> node.address().equals(seat.address()));
     }

@@ -6,6 +6,7 @@ import idem.cluster.protocol.Reply;
 import idem.cluster.protocol.Request;
 import idem.cluster.time.Loop;
 import idem.cluster.time.Timeouts;
+import idem.cluster.transport.Address;
 import java.time.Duration;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -17,6 +18,9 @@ final class Joiner {
     private static final long LONGEST_PAUSE_MS = 500;
     /** The voters have an election to hold, so a whole cluster asks them who leads about this often, at most. */
     private static final int SEARCHES_PER_SECOND = 400;
+
+    /** Of the tries at one leader, one in this many goes through another voter, in case only the link is broken. */
+    private static final int TRIES_PER_DETOUR = 3;
 
     /** The node that joins. It is called on the loop. */
     interface Candidate {
@@ -39,6 +43,8 @@ final class Joiner {
     private int attempts;
 
     private long hintedTerm = -1;
+    private @Nullable Leader lastTried;
+    private int triesOfIt;
 
     Joiner(Calls calls, LeaderSearch search, Loop loop, Candidate applicant) {
         this.calls = calls;
@@ -55,6 +61,7 @@ final class Joiner {
     void seek() {
         if (!seeking) {
             seeking = true;
+            lastTried = null;
             pauseMs = FIRST_PAUSE_MS;
             attempt(search.find());
         }
@@ -75,10 +82,20 @@ final class Joiner {
 
     private void attempt(CompletableFuture<Optional<Leader>> found) {
         int attempt = ++attempts;
-        var _ = found.thenComposeAsync(
-                        leader -> calls.send(leader.orElseThrow().address(), applicant.application(), Timeouts.ANSWER),
-                        loop)
+        var _ = found.thenComposeAsync(leader -> applyTo(leader.orElseThrow()), loop)
                 .whenCompleteAsync((reply, _) -> conclude(attempt, reply), loop);
+    }
+
+    private CompletableFuture<Reply> applyTo(Leader leader) {
+        triesOfIt = leader.equals(lastTried) ? triesOfIt + 1 : 1;
+        lastTried = leader;
+        Request.Join join = applicant.application();
+        Optional<Address> through = triesOfIt % TRIES_PER_DETOUR == 0
+                ? search.goBetween(join.who().address(), leader.address())
+                : Optional.empty();
+        return through.isPresent()
+                ? calls.send(through.get(), new Request.JoinThrough(leader.address(), join), Timeouts.ANSWER)
+                : calls.send(leader.address(), join, Timeouts.ANSWER);
     }
 
     private void conclude(int attempt, @Nullable Reply reply) {
@@ -94,6 +111,9 @@ final class Joiner {
             }
         });
         pauseMs = Math.min(pauseMs * 3 / 2, LONGEST_PAUSE_MS);
+        if (reply != null) {
+            lastTried = null;
+        }
         if (reply != null && applicant.accepts(reply)) {
             stop();
             search.succeeded();

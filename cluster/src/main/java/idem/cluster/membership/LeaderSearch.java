@@ -71,6 +71,16 @@ public final class LeaderSearch {
         return calls.findLeader(asked, TIMEOUT);
     }
 
+    /** Draws a voter that may be able to reach the leader for a node that can't. */
+    Optional<Address> goBetween(Address self, Address leader) {
+        List<Address> others = voters.stream()
+                .filter(voter -> !voter.equals(self) && !voter.equals(leader))
+                .toList();
+        return others.isEmpty()
+                ? Optional.empty()
+                : Optional.of(others.get(loop.random().nextInt(others.size())));
+    }
+
     /** Takes note that a leader has answered, so that the next search starts afresh. */
     public void succeeded() {
         turn.set(0);

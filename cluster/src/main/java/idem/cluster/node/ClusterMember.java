@@ -14,6 +14,7 @@ import idem.cluster.protocol.Request;
 import idem.cluster.protocol.View;
 import idem.cluster.store.BlobStore;
 import idem.cluster.time.Loop;
+import idem.cluster.time.Timeouts;
 import idem.cluster.transport.Address;
 import idem.cluster.transport.ClusterConfig;
 import idem.cluster.transport.Label;
@@ -37,6 +38,7 @@ public final class ClusterMember implements AutoCloseable {
 
     private final Applicant who;
     private final Transport transport;
+    private final Calls calls;
     private final Machine machine;
     private final Loop loop;
     private final Loop storing;
@@ -52,7 +54,7 @@ public final class ClusterMember implements AutoCloseable {
         this.who = who;
         this.transport = transport;
         this.machine = machine;
-        Calls calls = new Calls(transport);
+        calls = new Calls(transport);
         Events events = new Events();
         loop = machine.newLoop("membership");
         storing = machine.newLoop("store");
@@ -72,7 +74,7 @@ public final class ClusterMember implements AutoCloseable {
 
     /** Returns at once. The node joins in the background, whenever it finds a leader. */
     public void start() {
-        new Calls(transport).serve(this::answer);
+        calls.serve(this::answer);
         transport.onMessage(Service.HOST, (_, label, packet) -> toHost(label, packet));
 
         transport.onMessage(Service.COORDINATOR, (_, label, packet) -> toCoordinator(label, packet));
@@ -140,6 +142,7 @@ public final class ClusterMember implements AutoCloseable {
                 now(new Reply.Redirect(leadership != null ? leadership.leader() : membership.currentLeader()));
             case Request.WhyNoLeader _ ->
                 now(seats().stalemate().<Reply>map(Reply.NotYet::new).orElseGet(Reply.Done::new));
+            case Request.JoinThrough through -> calls.send(through.leader(), through.join(), Timeouts.ANSWER);
             case Request.Identify _ -> now(new Reply.Identified(who));
             case Request.Raft call -> seats().deliver(call);
             case Request.Survey survey -> seats().survey(survey);

@@ -76,9 +76,10 @@ public final class Calls {
 
     private static Service serviceOf(Request request) {
         return switch (request) {
-            case Request.Raft raft -> raft.kind() == Request.Raft.Kind.SNAPSHOT ? Service.BULK_RAFT : Service.RAFT;
+            case Request.Raft raft -> raft.kind().isSnapshot() ? Service.BULK_RAFT : Service.RAFT;
             case Request.Survey _, Request.SurveyNode _, Request.TakeSeat _ -> Service.RAFT;
             case Request.Join _,
+                    Request.JoinThrough _,
                     Request.Seated _,
                     Request.Announce _,
                     Request.WhoLeads _,

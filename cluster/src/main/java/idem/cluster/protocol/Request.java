@@ -22,7 +22,14 @@ public sealed interface Request {
             VOTE_FOR_ESTABLISHED,
             APPEND,
             SNAPSHOT,
-            ELECTION
+            ELECTION,
+            /** Is an append from a seat that does not lead, and can't be elected for its log. */
+            RELAYED_LOG,
+            RELAYED_SNAPSHOT;
+
+            public boolean isSnapshot() {
+                return this == SNAPSHOT || this == RELAYED_SNAPSHOT;
+            }
         }
     }
 
@@ -34,6 +41,9 @@ public sealed interface Request {
 
     /** Asks a node to make an empty seat, which the leader will then fill and add to the group. */
     record TakeSeat(Seat seat) implements Request {}
+
+    /** Asks any node to put a request to join to the leader, for an applicant that can't reach that one. */
+    record JoinThrough(Address leader, Join join) implements Request {}
 
     record WhoLeads() implements Request {}
 

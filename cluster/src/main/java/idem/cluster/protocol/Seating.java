@@ -23,6 +23,14 @@ public record Seating(List<Seat> seats, List<Seat> outgoing) {
         return established().size() == 1 && established().getFirst().id().equals(id);
     }
 
+    /**
+     * Says whether a seat is leaving in a change to a pair. Nothing from that change on is committed unless both of the pair
+     * have it, so the leaving seat may vote for one of them that lacks it.
+     */
+    public boolean leavesAPair(Seat seat) {
+        return seats.size() == 2 && outgoing.contains(seat) && !seats.contains(seat);
+    }
+
     public List<Seat> all() {
         return Stream.concat(seats.stream(), outgoing.stream()).distinct().toList();
     }

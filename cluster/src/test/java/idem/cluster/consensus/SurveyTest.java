@@ -118,15 +118,34 @@ class SurveyTest {
     }
 
     @Test
-    void aSeatThatIsOnlyBeingFilledRaisesTheFloorOnlyIfItLeads() {
+    void aSeatThatIsOnlyBeingFilledDoesNotRaiseTheFloor() {
+        Seating old = new Seating(seats(0, 3), List.of());
+        Survey survey = survey(old, 0, List.of(Fate.RESTARTED, Fate.RESTARTED, Fate.RESTARTED));
+        add(survey, seats(3, 4).getFirst(), new SeatReport(2, COMMITTED, old, true));
+        assertThat(survey.floor()).contains(new Fence.Floor(2, OLD));
+    }
+
+    /** The leader may have ended the change, committed with the incoming seat alone, and then gone back. */
+    @Test
+    void anIncomingSeatRaisesTheFloor() {
         Seating old = new Seating(seats(0, 3), List.of());
         Seat incoming = seats(3, 4).getFirst();
         for (boolean elected : List.of(false, true)) {
             Survey survey = survey(old, 0, List.of(Fate.RESTARTED, Fate.RESTARTED, Fate.RESTARTED));
             var report = new SeatReport(2, COMMITTED, new Seating(seats(0, 4), old.seats()), true);
             survey.add(incoming.address(), holding(new NodeReport.Held(incoming.id(), report, elected, false)));
-            assertThat(survey.floor()).contains(new Fence.Floor(2, elected ? COMMITTED : OLD));
+            assertThat(survey.floor()).contains(new Fence.Floor(2, COMMITTED));
         }
+    }
+
+    /** The operator is told again whenever this list changes. */
+    @Test
+    void theDisksThatAreAheadAreListedInOneOrderWhicheverAnswersFirst() {
+        List<Seat> seats = seats(0, 3);
+        List<Address> others = List.of(seats.get(1).address(), seats.get(2).address());
+        Survey survey = surveyBy(seats.get(0), new SeatReport(1, OLD, new Seating(seats, List.of()), false));
+        others.reversed().forEach(node -> survey.add(node, new NodeReport(List.of(), Mark.NONE, COMMITTED)));
+        assertThat(survey.ahead()).isEqualTo(others);
     }
 
     @Test

@@ -37,6 +37,7 @@ import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Real nodes on loopback, in this process, whose disks a test can copy, restore, damage and wipe. */
 final class InProcessCluster implements AutoCloseable {
@@ -46,6 +47,7 @@ final class InProcessCluster implements AutoCloseable {
     final ClusterClient client;
 
     private final Path root;
+    private final @Nullable Path memory;
     private final Transport transport;
     private final Calls calls;
     private final List<Address> addresses = new ArrayList<>();
@@ -56,6 +58,12 @@ final class InProcessCluster implements AutoCloseable {
     }
 
     InProcessCluster(Path root, int founders, int directUpTo) throws IOException {
+        this(root, founders, directUpTo, null);
+    }
+
+    /** @param memory stands for the machines' memory. Without it, each kill is a loss of power. */
+    InProcessCluster(Path root, int founders, int directUpTo, @Nullable Path memory) throws IOException {
+        this.memory = memory;
         this.root = root;
         for (int i = 0; i < founders; i++) {
             newAddress();
@@ -96,8 +104,8 @@ final class InProcessCluster implements AutoCloseable {
         for (Address address : nodes) {
             running.put(
                     address,
-                    NodeRunner.start(
-                            new NodeSettings(config, address, address.toString(), data(address), 1, true, false)));
+                    NodeRunner.start(new NodeSettings(
+                            config, address, address.toString(), data(address), 1, true, false, memory)));
         }
     }
 

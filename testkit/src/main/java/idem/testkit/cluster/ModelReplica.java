@@ -22,6 +22,7 @@ import idem.engine.wire.RecordCodec;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.time.Duration;
+import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
@@ -198,6 +199,7 @@ final class ModelReplica implements Replica {
         boolean admitted = switch (call) {
             case RaftCall.Vote vote -> fence.admitsCandidate(vote.term(), vote.log(), vote.trial());
             case RaftCall.Append append -> fence.admitsLeader(append.term());
+            case RaftCall.Relay _ -> fence.isOpen();
             case RaftCall.TakeOver _ -> true;
         };
         if (!admitted || closed) {
@@ -206,12 +208,40 @@ final class ModelReplica implements Replica {
         boolean granted = switch (call) {
             case RaftCall.Vote vote -> heeds(vote) && (vote.trial() ? wouldVoteFor(vote) : voteFor(vote));
             case RaftCall.Append append -> append(append);
+            case RaftCall.Relay(int entry) -> advanceTo(world.history.entry(entry));
             case RaftCall.TakeOver(long term) -> term == term() && stand(false);
         };
         if (granted) {
             promise(call);
         }
         return RaftCall.ANSWERS.encode(new RaftCall.Answer(term(), granted));
+    }
+
+    @Override
+    public void relay(Seat to, LogPosition theirs, boolean whole) {
+        world.coverage.count("logs relayed");
+        Optional.ofNullable(whole ? state().last() : beforeConfiguration()).ifPresent(last -> {
+            var _ = call(to, new RaftCall.Relay(last.id));
+        });
+    }
+
+    @Override
+    public void pairWith(Seat other, LogPosition end, long term) throws IOException {
+        if (closed
+                || leading != null
+                || term <= term()
+                || !end.equals(state().log())
+                || !fence.admitsCandidate(term, end, false)) {
+            throw new IOException("this seat has moved on");
+        }
+        save(term, seat.id(), state().last());
+        var _ = log(
+                null,
+                new Seating(
+                        Stream.of(seat, other)
+                                .sorted(Comparator.comparing(Seat::id))
+                                .toList(),
+                        List.of()));
     }
 
     @Override
@@ -297,17 +327,33 @@ final class ModelReplica implements Replica {
                 || seating().seats().stream().anyMatch(known -> known.id().equals(vote.candidate()));
     }
 
+    private boolean suffices(RaftCall.Vote vote) {
+        boolean ofThePair = vote.established()
+                && seating().leavesAPair(seat)
+                && seating().seats().stream().anyMatch(known -> known.id().equals(vote.candidate()));
+        LogEntry binding = ofThePair ? beforeConfiguration() : state().last();
+        return binding == null || !vote.log().isBefore(binding.position);
+    }
+
+    private @Nullable LogEntry beforeConfiguration() {
+        LogEntry entry = state().last();
+        while (entry != null && entry.change != null) {
+            entry = entry.previous;
+        }
+        return entry == null ? null : entry.previous;
+    }
+
     private boolean wouldVoteFor(RaftCall.Vote vote) {
         boolean loyal = leading != null
                 || (followed != null
                         && loop.nanoTime() - heardNs < stretched(leastTimeout).toNanos());
-        return !loyal && vote.log().compareTo(state().log()) >= 0;
+        return !loyal && suffices(vote);
     }
 
     private boolean voteFor(RaftCall.Vote vote) {
         enter(vote.term());
         boolean free = state().vote().isEmpty() || state().vote().equals(vote.candidate());
-        if (vote.term() < term() || !free || vote.log().compareTo(state().log()) < 0) {
+        if (vote.term() < term() || !free || !suffices(vote)) {
             return false;
         }
         save(term(), vote.candidate(), state().last());
@@ -335,6 +381,16 @@ final class ModelReplica implements Replica {
         followed = new Leader(term(), append.leader());
         heardNs = loop.nanoTime();
         everLed = true;
+        awaitLeader();
+        return true;
+    }
+
+    private boolean advanceTo(LogEntry sent) {
+        if (leading != null || !state().log().isBefore(sent.position)) {
+            return false;
+        }
+        enter(sent.position.term());
+        save(term(), state().vote(), sent);
         awaitLeader();
         return true;
     }
@@ -368,14 +424,14 @@ final class ModelReplica implements Replica {
                         }
                     });
         }
-        var _ = won.thenRunAsync(() -> win(term, trial), loop);
+        var _ = won.thenRunAsync(() -> win(term, vote.log(), trial), loop);
         return true;
     }
 
     private boolean electItself() {
         if (fence.admitsLog(state().log())) {
             save(term() + 1, seat.id(), state().last());
-            win(term(), false);
+            win(term(), state().log(), false);
         } else {
             disk.spoilt.add(seat.id());
             close();
@@ -383,8 +439,8 @@ final class ModelReplica implements Replica {
         return true;
     }
 
-    private void win(long term, boolean trial) {
-        if (term != term() || closed || leading != null) {
+    private void win(long term, LogPosition log, boolean trial) {
+        if (term != term() || closed || leading != null || !log.equals(state().log())) {
             return;
         }
         if (trial) {

@@ -14,6 +14,9 @@ sealed interface RaftCall {
 
     record Append(long term, Address leader, int entry) implements RaftCall {}
 
+    /** Offers a log that no leader is sending. */
+    record Relay(int entry) implements RaftCall {}
+
     record TakeOver(long term) implements RaftCall {}
 
     record Answer(long term, boolean granted) {}

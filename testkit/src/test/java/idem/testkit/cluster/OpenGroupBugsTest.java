@@ -48,7 +48,6 @@ class OpenGroupBugsTest {
 
     /** The seat that is being removed may not stand, and refuses the shorter log of the one that may. */
     @Test
-    @OpenBug(name = "longest-log-on-a-leaving-seat", symptom = COMMITTED)
     void aLeaderMayFallWhileOnlyAnOutgoingSeatHasItsLastEntry() {
         Scene scene = idle(3);
         World world = scene.world;
@@ -69,7 +68,6 @@ class OpenGroupBugsTest {
 
     /** The fourth seat can't win without the one that has not heard of it, and refuses the shorter logs of the others. */
     @Test
-    @OpenBug(name = "longest-log-on-an-incoming-seat", symptom = COMMITTED)
     void aLeaderMayFallWhileOnlyANewSeatHasItsLastEntry() {
         Scene scene = idle(3);
         World world = scene.world;
@@ -118,7 +116,6 @@ class OpenGroupBugsTest {
     }
 
     @Test
-    @OpenBug(name = "one-of-two-voters-cannot-move", symptom = COMMITTED)
     void oneOfTwoVotersMayMove() {
         Scene scene = idle(2);
         World world = scene.world;
@@ -133,7 +130,6 @@ class OpenGroupBugsTest {
     }
 
     @Test
-    @OpenBug(name = "node-cut-from-the-leader-cannot-join", symptom = "it joined within two minutes")
     void aNodeJoinsThoughOnlyOthersReachTheLeader() {
         Scene scene = idle(5);
         World world = scene.world;

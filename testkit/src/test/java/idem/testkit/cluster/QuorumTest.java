@@ -3,7 +3,6 @@ package idem.testkit.cluster;
 import static idem.testkit.cluster.Scene.seconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import idem.bugs.OpenBug;
 import idem.cluster.protocol.Reply;
 import idem.cluster.protocol.Request;
 import idem.cluster.transport.ClusterConfig;
@@ -156,7 +155,6 @@ class QuorumTest {
 
     /** Ratis lets no seat stand once its own log says that it is leaving. */
     @Test
-    @OpenBug(name = "longest-log-on-a-leaving-seat", symptom = "a leader did not come")
     void aSeatThatAloneHasLoggedItsOwnLeavingDoesNotStopTheGroup() {
         Scene scene = idle(2);
         World world = scene.world;

@@ -19,6 +19,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutionException;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.apache.ratis.conf.Parameters;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
@@ -36,9 +37,11 @@ import org.apache.ratis.protocol.RaftPeer;
 import org.apache.ratis.protocol.RaftPeerId;
 import org.apache.ratis.rpc.RpcFactory;
 import org.apache.ratis.rpc.RpcType;
+import org.apache.ratis.server.DivisionInfo;
 import org.apache.ratis.server.RaftServer;
 import org.apache.ratis.server.RaftServerRpc;
 import org.apache.ratis.server.ServerFactory;
+import org.apache.ratis.server.raftlog.RaftLog;
 import org.apache.ratis.thirdparty.com.google.protobuf.MessageLite;
 
 /**
@@ -122,8 +125,23 @@ final class CarriedRpc implements RaftServerRpc, ServerFactory {
                 yield answer;
             }
             case ELECTION -> server.startLeaderElection(StartLeaderElectionRequestProto.parseFrom(call.body()));
+            case RELAYED_LOG -> {
+                AppendEntriesRequestProto batch = AppendEntriesRequestProto.parseFrom(call.body());
+                // Whatever is committed in a log is also in every log that ends later, so nothing is lost.
+                yield append(batch, log -> log.isBefore(endOf(batch)), server);
+            }
+            case RELAYED_SNAPSHOT -> installRelayed(InstallSnapshotRequestProto.parseFrom(call.body()), server);
         };
         return reply.toByteArray();
+    }
+
+    /** Logs entries that no leader has sent, if {@code fit} holds for the end of the log. */
+    AppendEntriesReplyProto append(AppendEntriesRequestProto batch, Predicate<LogPosition> fit, RaftServer server)
+            throws IOException {
+        AppendEntriesRequestProto beat = heartbeatFor(batch.getServerRequest(), endOf(batch), server);
+        AppendEntriesRequestProto request = batch.toBuilder().mergeFrom(beat).build();
+        return intake.withoutLeader(
+                beat, server, () -> fit.test(own.get().log()), () -> intake.append(request, server));
     }
 
     boolean isLogInDoubt() {
@@ -196,6 +214,43 @@ final class CarriedRpc implements RaftServerRpc, ServerFactory {
     @Override
     public void close() {}
 
+    private InstallSnapshotReplyProto installRelayed(InstallSnapshotRequestProto chunk, RaftServer server)
+            throws IOException {
+        TermIndexProto last = chunk.getSnapshotChunk().getTermIndex();
+        var end = new LogPosition(last.getTerm(), last.getIndex());
+        AppendEntriesRequestProto beat = heartbeatFor(chunk.getServerRequest(), end, server);
+        InstallSnapshotRequestProto request = chunk.toBuilder()
+                .setServerRequest(beat.getServerRequest())
+                .setLeaderTerm(beat.getLeaderTerm())
+                .build();
+        return intake.withoutLeader(
+                beat, server, () -> own.get().log().isBefore(end), () -> intake.install(request, server));
+    }
+
+    /** Ratis takes entries only from a leader of its own term or a later one, and heeds only one leader in a term. */
+    private AppendEntriesRequestProto heartbeatFor(RaftRpcRequestProto sent, LogPosition end, RaftServer server)
+            throws IOException {
+        require(fence.isOpen());
+        DivisionInfo info =
+                server.getDivision(server.getGroupIds().iterator().next()).getInfo();
+        RaftPeerId leader = info.getLeaderId();
+        if (info.isLeader()) {
+            throw new IOException("seat " + seat.id() + " leads");
+        }
+        long term = Math.max(info.getCurrentTerm(), end.term());
+        vote.record(term, VoteFile.NOBODY);
+        return AppendEntriesRequestProto.newBuilder()
+                .setServerRequest(
+                        leader == null
+                                ? sent
+                                : sent.toBuilder()
+                                        .setRequestorId(leader.toByteString())
+                                        .build())
+                .setLeaderTerm(term)
+                .setLeaderCommit(RaftLog.INVALID_LOG_INDEX)
+                .build();
+    }
+
     /** A candidate ignores a vote from a seat that owns to an empty log. Here the fence has judged whether that is safe. */
     private RequestVoteReplyProto leaveToRatis(RequestVoteRequestProto request, RaftServer server) throws IOException {
         Newcomer.wakeFor(request, server);
@@ -258,7 +313,7 @@ final class CarriedRpc implements RaftServerRpc, ServerFactory {
         }
     }
 
-    private byte[] call(RaftRpcRequestProto header, Request.Raft.Kind kind, MessageLite body) throws IOException {
+    byte[] call(RaftRpcRequestProto header, Request.Raft.Kind kind, MessageLite body) throws IOException {
         RaftPeerId peer = RaftPeerId.valueOf(header.getReplyId());
         Address address = Optional.ofNullable(introduced.get(peer))
                 .or(() -> configured.apply(peer))
@@ -267,8 +322,7 @@ final class CarriedRpc implements RaftServerRpc, ServerFactory {
         CompletableFuture<Reply> reply = calls.send(address, request, Timeouts.ANSWER);
         try {
             // Ratis tries a snapshot again with no pause, which would spin for as long as a follower is down.
-            return ((Reply.Raft) (kind == Request.Raft.Kind.SNAPSHOT ? calls.failingSlowly(reply) : reply).get())
-                    .body();
+            return ((Reply.Raft) (kind.isSnapshot() ? calls.failingSlowly(reply) : reply).get()).body();
         } catch (ExecutionException e) {
             throw new IOException("seat " + peer + " at " + address + " did not answer", e.getCause());
         } catch (InterruptedException e) {

@@ -9,6 +9,7 @@ import java.util.concurrent.CompletionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.Lock;
 import java.util.concurrent.locks.ReentrantLock;
+import java.util.function.BooleanSupplier;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
 import org.apache.ratis.proto.RaftProtos.InstallSnapshotReplyProto;
@@ -55,6 +56,26 @@ final class Intake {
 
     InstallSnapshotReplyProto install(InstallSnapshotRequestProto request, RaftServer server) throws IOException {
         return alone(() -> server.installSnapshot(request));
+    }
+
+    /**
+     * Makes a write that comes from no leader, if the seat's log is fit for it. The seat is first made a follower in the
+     * heartbeat's term, so that neither it nor an earlier leader can change the log between the test and the write.
+     */
+    <T> T withoutLeader(
+            AppendEntriesRequestProto heartbeat,
+            RaftServer server,
+            BooleanSupplier fit,
+            CheckedSupplier<T, IOException> write)
+            throws IOException {
+        return alone(() -> {
+            if (!fit.getAsBoolean()
+                    || heartbeat(heartbeat, server).getResult() != AppendEntriesReplyProto.AppendResult.SUCCESS
+                    || !fit.getAsBoolean()) {
+                throw new IOException("this seat has moved on");
+            }
+            return write.get();
+        });
     }
 
     /** Says whether the log in memory may differ from that on the disk, because a write has failed part of the way. */

@@ -1,7 +1,9 @@
 package idem.cluster.consensus.ratis;
 
 import idem.cluster.protocol.LogPosition;
+import idem.cluster.protocol.Seat;
 import idem.cluster.protocol.SeatReport;
+import idem.cluster.protocol.Seating;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.function.LongSupplier;
@@ -20,17 +22,28 @@ import org.apache.ratis.server.raftlog.RaftLog;
  *
  * <p>Only a candidate that is established by its own log gets here. One that is still on its way into the group could be
  * elected by seats that have never heard of it, and then no survey would find it.
+ *
+ * <p>It also judges for a seat that {@link Seating#leavesAPair}, which asks less of the pair's logs than Ratis would.
  */
 final class Strangers {
     /** A seat that has heard from a leader this recently tells candidates not to stand, as Ratis does. */
     private static final Duration LOYALTY = RatisSettings.leastElectionTimeout(0);
 
+    private final Seat self;
     private final VoteFile vote;
+    private final Supplier<LogPosition> beforeChange;
     private final Supplier<SeatReport> own;
     private final LongSupplier nanoClock;
     private volatile long ledAtNs;
 
-    Strangers(VoteFile vote, Supplier<SeatReport> own, LongSupplier nanoClock) {
+    Strangers(
+            Seat self,
+            VoteFile vote,
+            Supplier<SeatReport> own,
+            Supplier<LogPosition> beforeChange,
+            LongSupplier nanoClock) {
+        this.self = self;
+        this.beforeChange = beforeChange;
         this.nanoClock = nanoClock;
         ledAtNs = nanoClock.getAsLong() - LOYALTY.toNanos();
         this.vote = vote;
@@ -42,14 +55,15 @@ final class Strangers {
     }
 
     boolean include(String candidate) {
-        return own.get().seating().seats().stream().noneMatch(seat -> seat.id().equals(candidate));
+        Seating seating = own.get().seating();
+        return !names(seating, candidate) || seating.leavesAPair(self);
     }
 
     RequestVoteReplyProto judge(RequestVoteRequestProto request, LogPosition log, RaftServer server)
             throws IOException {
         RaftServer.Division seat =
                 server.getDivision(server.getGroupIds().iterator().next());
-        boolean granted = !log.isBefore(own.get().log())
+        boolean granted = suffices(log, request)
                 && (request.getPreVote()
                         ? !seat.getInfo().isLeader() && nanoClock.getAsLong() - ledAtNs > LOYALTY.toNanos()
                         : voteFor(request, log, server, seat));
@@ -63,6 +77,19 @@ final class Strangers {
                         .setSuccess(granted))
                 .setTerm(seat.getInfo().getCurrentTerm())
                 .build();
+    }
+
+    private boolean suffices(LogPosition log, RequestVoteRequestProto request) {
+        SeatReport held = own.get();
+        boolean ofThePair = held.seating().leavesAPair(self)
+                && names(
+                        held.seating(),
+                        request.getServerRequest().getRequestorId().toStringUtf8());
+        return !log.isBefore(ofThePair ? beforeChange.get() : held.log());
+    }
+
+    private static boolean names(Seating seating, String id) {
+        return seating.seats().stream().anyMatch(seat -> seat.id().equals(id));
     }
 
     /** A heartbeat in the candidate's name moves Ratis on to its term, after which no earlier leader can add to the log. */
@@ -82,9 +109,7 @@ final class Strangers {
                 .build());
         // This monitor is Ratis's lock, under which the log changes.
         synchronized (seat) {
-            return seat.getInfo().getCurrentTerm() == term
-                    && seat.getInfo().isFollower()
-                    && !log.isBefore(own.get().log());
+            return seat.getInfo().getCurrentTerm() == term && seat.getInfo().isFollower() && suffices(log, request);
         }
     }
 }

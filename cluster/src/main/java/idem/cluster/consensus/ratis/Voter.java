@@ -35,6 +35,9 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.LockSupport;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
+import org.apache.ratis.proto.RaftProtos.LogEntryProto;
+import org.apache.ratis.proto.RaftProtos.RaftConfigurationProto;
 import org.apache.ratis.proto.RaftProtos.RaftGroupIdProto;
 import org.apache.ratis.proto.RaftProtos.RaftRpcRequestProto;
 import org.apache.ratis.proto.RaftProtos.StartLeaderElectionRequestProto;
@@ -103,7 +106,7 @@ final class Voter implements Replica {
                 fence,
                 files,
                 this::report,
-                new Strangers(files.vote(), this::report, System::nanoTime),
+                new Strangers(seat, files.vote(), this::report, this::beforeConfiguration, System::nanoTime),
                 this::addressOf);
         this.machine = new LedgerMachine(files, () -> fence.admitsLog(report().log()), onChange);
         this.calls = calls;
@@ -269,7 +272,7 @@ final class Voter implements Replica {
     public byte[] deliver(Request.Raft call) throws IOException {
         requireSoundDisk();
         byte[] reply = rpc.deliver(call, server);
-        if (call.kind() == Request.Raft.Kind.SNAPSHOT) {
+        if (call.kind().isSnapshot()) {
             syncSnapshots();
         }
         requireSoundDisk();
@@ -296,6 +299,31 @@ final class Voter implements Replica {
                 .map(address -> new Leader(term, address));
     }
 
+    @Override
+    public void relay(Seat to, LogPosition theirs, boolean whole) throws IOException {
+        new LogRelay(division, rpc, header(server.getId(), RaftPeerId.valueOf(to.id())))
+                .send(theirs, whole ? report().log() : beforeConfiguration());
+    }
+
+    /** The vote keeps any other seat from leading in that term, and so from logging another entry at that position. */
+    @Override
+    public void pairWith(Seat other, LogPosition end, long term) throws IOException {
+        if (!fence.admitsCandidate(term, end, false) || !files.vote().record(term, seat.id())) {
+            throw new IOException("term " + term + " is taken");
+        }
+        var pair = RaftConfigurationProto.newBuilder();
+        peers(List.of(seat, other)).forEach(peer -> pair.addPeers(peer.getRaftPeerProto()));
+        AppendEntriesRequestProto entry = AppendEntriesRequestProto.newBuilder()
+                .setServerRequest(header(RaftPeerId.valueOf(other.id()), server.getId()))
+                .setPreviousLog(TermIndex.valueOf(end.term(), end.index()).toProto())
+                .addEntries(LogEntryProto.newBuilder()
+                        .setTerm(term)
+                        .setIndex(end.index() + 1)
+                        .setConfigurationEntry(pair))
+                .build();
+        var _ = rpc.append(entry, end::equals, server);
+    }
+
     /** It does so as if the leader had handed over. */
     @Override
     public void succeed(Leader dead) throws IOException {
@@ -303,10 +331,7 @@ final class Voter implements Replica {
         TermIndex last = lastEntry();
         if (leader != null && last != null && followed().equals(Optional.of(dead))) {
             server.startLeaderElection(StartLeaderElectionRequestProto.newBuilder()
-                    .setServerRequest(RaftRpcRequestProto.newBuilder()
-                            .setRequestorId(leader.toByteString())
-                            .setReplyId(server.getId().toByteString())
-                            .setRaftGroupId(RaftGroupIdProto.newBuilder().setId(GROUP.toByteString())))
+                    .setServerRequest(header(leader, server.getId()))
                     .setLeaderLastEntry(last.toProto())
                     .build());
         }
@@ -379,6 +404,16 @@ final class Voter implements Replica {
         }
     }
 
+    /** Returns the position before the latest configuration, or the end of the log if that has been trimmed. */
+    private LogPosition beforeConfiguration() {
+        long index = division.getRaftConf().getLogEntryIndex() - 1;
+        SnapshotInfo snapshot = machine.getLatestSnapshot();
+        TermIndex before = snapshot != null && snapshot.getIndex() == index
+                ? snapshot.getTermIndex()
+                : division.getRaftLog().getTermIndex(index);
+        return positionOf(before != null ? before : lastEntry());
+    }
+
     private @Nullable TermIndex lastEntry() {
         TermIndex logged = division.getRaftLog().getLastEntryTermIndex();
         SnapshotInfo snapshot = machine.getLatestSnapshot();
@@ -398,6 +433,14 @@ final class Voter implements Replica {
 
     private Optional<Address> addressOf(RaftPeerId id) {
         return Optional.ofNullable(division.getRaftConf().getPeer(id)).map(peer -> Address.parse(peer.getAddress()));
+    }
+
+    private static RaftRpcRequestProto header(RaftPeerId from, RaftPeerId to) {
+        return RaftRpcRequestProto.newBuilder()
+                .setRequestorId(from.toByteString())
+                .setReplyId(to.toByteString())
+                .setRaftGroupId(RaftGroupIdProto.newBuilder().setId(GROUP.toByteString()))
+                .build();
     }
 
     private static LogPosition positionOf(@Nullable TermIndex entry) {

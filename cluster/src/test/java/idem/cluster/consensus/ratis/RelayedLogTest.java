@@ -1,0 +1,238 @@
+package idem.cluster.consensus.ratis;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import idem.cluster.consensus.Replica;
+import idem.cluster.consensus.Seats;
+import idem.cluster.ledger.Entry;
+import idem.cluster.protocol.Calls;
+import idem.cluster.protocol.Reply;
+import idem.cluster.protocol.Request;
+import idem.cluster.protocol.Seat;
+import idem.cluster.transport.Address;
+import idem.cluster.transport.ClusterConfig;
+import idem.cluster.transport.Era;
+import idem.cluster.transport.FreePorts;
+import idem.cluster.transport.Transport;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Optional;
+import java.util.Random;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
+import java.util.stream.IntStream;
+import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
+import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
+import org.apache.ratis.thirdparty.com.google.protobuf.InvalidProtocolBufferException;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.api.parallel.Execution;
+import org.junit.jupiter.api.parallel.ExecutionMode;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A leader of Ratis falls in a change of seats, and leaves the longest log on a seat that can't be elected. */
+@Execution(ExecutionMode.CONCURRENT)
+class RelayedLogTest {
+    private static final Duration PATIENCE = Duration.ofSeconds(60);
+    private static final long UNHELD = Long.MAX_VALUE;
+
+    @TempDir
+    Path root;
+
+    private final List<Member> members = new ArrayList<>();
+
+    @AfterEach
+    void stop() {
+        members.forEach(Member::close);
+    }
+
+    /** With enough entries, the leaving seat has trimmed those that the other lacks. */
+    @ParameterizedTest
+    @ValueSource(ints = {1, 1300})
+    void oneOfThreeIsLeavingAndTheOneThatStaysIsBehind(int missed) throws Exception {
+        found(3, 0);
+        Member leader = members.get(0);
+        Member leaving = members.get(1);
+        members.get(2).holdAt(leader.end());
+        var bulky = new Entry.Suspect(Collections.nCopies(8000, 0));
+        IntStream.range(1, missed).mapToObj(_ -> leader.propose(bulky)).toList().forEach(CompletableFuture::join);
+        leader.propose(new Entry.SkipRuns(7)).join();
+
+        leader.reseatWithout(leaving);
+        await(() -> leaving.voter().seating().isChanging());
+
+        assertThat(successorOf(leader).ledger().lastRun()).isEqualTo(7);
+    }
+
+    @Test
+    void oneOfFourIsLeaving() throws Exception {
+        found(4, 0);
+        Member leader = members.get(0);
+        Member leaving = members.get(1);
+        leader.propose(new Entry.SkipRuns(7)).join();
+        members.subList(2, 4).forEach(staying -> staying.holdAt(leader.end()));
+
+        leader.reseatWithout(leaving);
+        await(() -> leaving.voter().seating().isChanging());
+
+        assertThat(successorOf(leader).ledger().lastRun()).isEqualTo(7);
+    }
+
+    @Test
+    void aFourthIsComingInOfWhichOneFollowerHasHeard() throws Exception {
+        found(3, 1);
+        Member leader = members.get(0);
+        Member told = members.get(1);
+        Member incoming = members.get(3);
+        leader.propose(new Entry.SkipRuns(7)).join();
+        long end = leader.end();
+        told.holdAt(end + 1);
+        members.get(2).holdAt(end);
+        Seat seat = Seat.create(leader.voter().leadingTerm(), incoming.address, new Random());
+        incoming.seats.take(seat).join();
+        List<Seat> seats = new ArrayList<>(leader.voter().seating().seats());
+        seats.add(seat);
+
+        var _ = leader.voter().reseat(leader.voter().leadingTerm(), seats);
+        await(() -> told.end() == end + 1);
+        var _ = leader.propose(new Entry.SkipRuns(0));
+        await(() -> incoming.end() == end + 2);
+
+        assertThat(successorOf(leader).ledger().lastRun()).isEqualTo(7);
+    }
+
+    /** Puts the leader first, once every voter has its whole log. */
+    private void found(int voters, int spares) throws Exception {
+        List<Address> addresses = FreePorts.onLoopback(voters + spares);
+        ClusterConfig config = ClusterConfig.onLoopback(addresses.subList(0, voters));
+        for (Address address : addresses) {
+            members.add(new Member(config, address));
+        }
+        await(() -> leader().filter(leader -> members.stream()
+                        .limit(voters)
+                        .allMatch(member -> member.seats
+                                .voters()
+                                .anyMatch(voter -> voter.report()
+                                        .log()
+                                        .equals(leader.voter().applied()))))
+                .isPresent());
+        Collections.swap(members, 0, members.indexOf(leader().orElseThrow()));
+    }
+
+    private Replica successorOf(Member fallen) throws InterruptedException {
+        members.remove(fallen);
+        fallen.close();
+        members.forEach(member -> member.holdAt(UNHELD));
+        await(() -> leader().isPresent());
+        return leader().orElseThrow().voter();
+    }
+
+    private Optional<Member> leader() {
+        return members.stream()
+                .filter(member -> member.seats.leading().isPresent())
+                .findAny();
+    }
+
+    private static void await(BooleanSupplier condition) throws InterruptedException {
+        for (long startNs = System.nanoTime(); !condition.getAsBoolean(); Thread.sleep(20)) {
+            assertThat(Duration.ofNanos(System.nanoTime() - startNs))
+                    .as("the wait")
+                    .isLessThan(PATIENCE);
+        }
+    }
+
+    private final class Member {
+        final Address address;
+        final Seats seats;
+        private final Transport transport;
+        private volatile long heldAt = UNHELD;
+
+        Member(ClusterConfig config, Address address) throws IOException {
+            this.address = address;
+            Path folder = root.resolve("node-" + address.port());
+            transport = Transport.listen(config, address, 1, false);
+            SeatFolders.format(folder, config, address);
+            var calls = new Calls(transport);
+            var disk = new SeatFolders(
+                    folder,
+                    folder.resolve("mark"),
+                    config,
+                    calls,
+                    new PartnerFile(root, address, Era.FIRST),
+                    new GrowthFile(root, address, Era.FIRST),
+                    new MemoFile(null, config, address, Era.FIRST));
+            seats = new Seats(disk, config, address, calls, transport.loop(), () -> {});
+            calls.serve(this::answer);
+            seats.start();
+        }
+
+        /** From now on it logs nothing beyond an index, and confirms nothing, but still answers its leader. */
+        void holdAt(long index) {
+            heldAt = index;
+        }
+
+        Replica voter() {
+            return seats.voters().findAny().orElseThrow();
+        }
+
+        long end() {
+            return voter().report().log().index();
+        }
+
+        CompletableFuture<?> propose(Entry entry) {
+            return voter().propose(voter().leadingTerm(), entry);
+        }
+
+        void reseatWithout(Member other) {
+            List<Seat> rest = new ArrayList<>(voter().seating().seats());
+            rest.remove(other.voter().seat());
+            var _ = voter().reseat(voter().leadingTerm(), rest);
+        }
+
+        void close() {
+            transport.close();
+            seats.close();
+        }
+
+        private CompletableFuture<Reply> answer(Request request) {
+            return switch (request) {
+                case Request.Survey survey -> seats.survey(survey);
+                case Request.SurveyNode survey -> seats.survey(survey);
+                case Request.Raft call when heldAt != UNHELD && call.kind() == Request.Raft.Kind.APPEND -> held(call);
+                case Request.Raft call
+                when heldAt == UNHELD || call.kind() != Request.Raft.Kind.SNAPSHOT -> seats.deliver(call);
+                default -> CompletableFuture.failedFuture(new IOException("not now"));
+            };
+        }
+
+        private CompletableFuture<Reply> held(Request.Raft call) {
+            try {
+                AppendEntriesRequestProto sent = AppendEntriesRequestProto.parseFrom(call.body());
+                byte[] taken = sent.toBuilder()
+                        .clearEntries()
+                        .addAllEntries(sent.getEntriesList().stream()
+                                .filter(entry -> entry.getIndex() <= heldAt)
+                                .toList())
+                        .build()
+                        .toByteArray();
+                Reply unconfirmed = new Reply.Raft(AppendEntriesReplyProto.newBuilder()
+                        .setResult(AppendEntriesReplyProto.AppendResult.SUCCESS)
+                        .setTerm(sent.getLeaderTerm())
+                        .setNextIndex(sent.getPreviousLog().getIndex() + 1)
+                        .build()
+                        .toByteArray());
+                return seats.deliver(new Request.Raft(call.seat(), call.kind(), taken))
+                        .thenCompose(_ -> transport.loop().pause(Duration.ofMillis(50)))
+                        .thenApply(_ -> unconfirmed);
+            } catch (InvalidProtocolBufferException e) {
+                return CompletableFuture.failedFuture(e);
+            }
+        }
+    }
+}

@@ -1,0 +1,99 @@
+package idem.cluster.node;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import idem.cluster.transport.Address;
+import idem.cluster.transport.ClusterConfig;
+import idem.cluster.transport.Faults;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.api.parallel.Execution;
+import org.junit.jupiter.api.parallel.ExecutionMode;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Real nodes that restart on machines which stay up. */
+@Execution(ExecutionMode.CONCURRENT)
+class MemoTest {
+    /** Longer than a seat takes to give up on its survey, to take the floor in its memo, and to be elected. */
+    private static final Duration LONG_ENOUGH_TO_GO_WRONG = Duration.ofSeconds(10);
+
+    @TempDir
+    Path root;
+
+    @TempDir
+    Path memory;
+
+    @ParameterizedTest
+    @ValueSource(ints = {3, 5})
+    void aMajorityGoesOnWithoutTheRest(int voters) throws IOException {
+        try (var cluster = found(voters)) {
+            cluster.record("saved");
+            cluster.kill(cluster.addresses());
+
+            cluster.start(cluster.addresses().subList(0, voters / 2 + 1));
+
+            assertThat(cluster.recorded()).containsExactly("saved");
+        }
+    }
+
+    /** Either of the two that held the run may have been the leader, whose promise is its own copy. */
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void anOldDiskDoesNotHelpToElectALogWithoutWhatItHadConfirmed(boolean ofLeader) throws IOException {
+        try (var cluster = found(3)) {
+            Address leader = cluster.client.status().leader().address();
+            List<Address> followers = cluster.addresses().stream()
+                    .filter(node -> !node.equals(leader))
+                    .toList();
+            Address behind = followers.getFirst();
+            Address old = ofLeader ? leader : followers.getLast();
+            Address sound = ofLeader ? followers.getLast() : leader;
+            Path backup = cluster.backUp(old);
+            Set<Address> all = Set.copyOf(cluster.addresses());
+            cluster.setFaults(behind, Faults.NONE.withCuts(all, all));
+            cluster.record("saved");
+            cluster.kill(cluster.addresses());
+            cluster.restore(old, backup);
+
+            cluster.start(List.of(old, behind));
+            assertThat(cluster.answersWithin(LONG_ENOUGH_TO_GO_WRONG)).isFalse();
+            cluster.start(List.of(sound));
+            assertThat(cluster.recorded()).containsExactly("saved");
+        }
+    }
+
+    @Test
+    void aFounderKnowsOfItsGrowthThoughTheClustersFolderWentBackWithItsData() throws IOException {
+        try (var cluster = found(1)) {
+            List<Address> founder = cluster.addresses();
+            Path backup = cluster.backUp(founder.getFirst());
+            List<Address> later = List.of(cluster.newAddress(), cluster.newAddress());
+            cluster.start(later);
+            cluster.awaitSettled(3);
+            cluster.record("saved");
+            cluster.kill(cluster.addresses());
+            cluster.restore(founder.getFirst(), backup);
+            try (Stream<Path> files = Files.list(root)) {
+                files.filter(file -> file.getFileName().toString().matches("(partner|growth)-.*"))
+                        .forEach(file -> file.toFile().delete());
+            }
+
+            cluster.start(founder);
+            assertThat(cluster.answersWithin(LONG_ENOUGH_TO_GO_WRONG)).isFalse();
+            cluster.start(later);
+            assertThat(cluster.recorded()).containsExactly("saved");
+        }
+    }
+
+    private InProcessCluster found(int founders) throws IOException {
+        return new InProcessCluster(root, founders, ClusterConfig.USUAL_DIRECT_UP_TO, memory);
+    }
+}
