@@ -162,7 +162,8 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [leader-whose-syncs-hang-stays](bug-leader-whose-syncs-hang-stays.md): A leader whose syncs hung kept its office.
 - [lone-founder-rolled-back-simulated](bug-lone-founder-rolled-back-simulated.md): The simulator no longer drew the fault that began a second history.
 - [lone-founder-second-history](bug-lone-founder-second-history.md): A founder's old disk began a second history.
-- [longest-log-on-a-leaving-seat](bug-longest-log-on-a-leaving-seat.md): The longest log may be on a seat that cannot be elected.
+- [longest-log-on-a-leaving-seat](bug-longest-log-on-a-leaving-seat.md): The longest log was on a seat that was leaving.
+- [longest-log-on-an-incoming-seat](bug-longest-log-on-an-incoming-seat.md): The longest log was on a seat that was not yet in.
 - [loopback-id-told-to-any-listener](bug-loopback-id-told-to-any-listener.md): A local cluster's only secret was sent to whoever listened on one of its ports.
 - [lost-leaders-log-renumbers-runs](bug-lost-leaders-log-renumbers-runs.md): A dead leader's uncommitted entries renumbered saved runs.
 - [manifest-forges-the-verdict](bug-manifest-forges-the-verdict.md): A manifest could make `verify` display "identical".
@@ -176,6 +177,7 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [moved-voter-leaves-a-ghost-seat](bug-moved-voter-leaves-a-ghost-seat.md): A voter that moved left a seat that nothing removed.
 - [multi-release-library-runs-old-code](bug-multi-release-library-runs-old-code.md): A multi-release library ran its oldest classes.
 - [nested-futures-resend-history](bug-nested-futures-resend-history.md): A chain of futures is sent whole with every message.
+- [node-cut-from-the-leader-cannot-join](bug-node-cut-from-the-leader-cannot-join.md): A node that was cut from the leader could not join.
 - [oasis-accepts-broken-tables](bug-oasis-accepts-broken-tables.md): `oasis` took repeated and missing rows.
 - [oasis-ignores-zipped-settings](bug-oasis-ignores-zipped-settings.md): `oasis` passed over `settings.csv.gz`.
 - [oasis-pays-layers-many-times](bug-oasis-pays-layers-many-times.md): `oasis` overpaid policies with layers below the top level.
@@ -188,6 +190,7 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [one-dead-one-restarted-stops-cluster](bug-one-dead-one-restarted-stops-cluster.md): With one of three dead, restarting another stopped the cluster.
 - [one-large-object-takes-node-after-node](bug-one-large-object-takes-node-after-node.md): An object that is too large fills node after node.
 - [one-machine-holds-a-majority-of-seats](bug-one-machine-holds-a-majority-of-seats.md): One machine of three held a majority of the seats.
+- [one-of-two-voters-cannot-move](bug-one-of-two-voters-cannot-move.md): One of two voters could not move.
 - [one-slow-node-blinds-the-detector](bug-one-slow-node-blinds-the-detector.md): One slow node delays the verdicts on all the others.
 - [original-disk-turned-away-by-its-backup](bug-original-disk-turned-away-by-its-backup.md): A disk is turned away by its own backup (open in part).
 - [out-inside-input-fails-verify](bug-out-inside-input-fails-verify.md): With `--out` inside `--input`, `verify` called a sound run different.
@@ -248,9 +251,10 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [stream-ignores-credit](bug-stream-ignores-credit.md): Requests from a stream are never held back.
 - [substitute-skips-an-override](bug-substitute-skips-an-override.md): A rewrite skipped the program's own override of a JDK method.
 - [trap-in-an-initializer-is-silent](bug-trap-in-an-initializer-is-silent.md): A forbidden call in a library's initializer silently changed the answer.
+- [two-machines-go-back-whole](bug-two-machines-go-back-whole.md): Two machines that go back whole revive the three voters of their time.
 - [two-nodes-one-empty-disk-never-returns](bug-two-nodes-one-empty-disk-never-returns.md): In a cluster of two, an empty disk never caught up.
 - [two-old-disks-lose-saved-run](bug-two-old-disks-lose-saved-run.md): Two old disks of five, and a slow third node, lost a saved run.
-- [two-old-disks-of-a-regrown-cluster](bug-two-old-disks-of-a-regrown-cluster.md): Two old disks revive a group that had grown again.
+- [two-old-disks-of-a-regrown-cluster](bug-two-old-disks-of-a-regrown-cluster.md): Two old disks revived a group that had grown again.
 - [two-old-founders-of-a-grown-cluster](bug-two-old-founders-of-a-grown-cluster.md): Two old disks among the first three voters revived that group.
 - [two-ups-lose-the-nodes](bug-two-ups-lose-the-nodes.md): After two `cluster up`s at once, `down` could not stop the nodes.
 - [unlike-jdk-objects-are-the-same](bug-unlike-jdk-objects-are-the-same.md): == was true for some of the JDK's objects that are not the same.

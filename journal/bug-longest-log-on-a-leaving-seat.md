@@ -1,14 +1,19 @@
-# The longest log may be on a seat that cannot be elected
-
-**This is open.**
+# The longest log was on a seat that was leaving
 
 **Found by** an independent review, in its model of the control group.
 
-**How it shows.** In the simulator, one of two voters is being removed, and has just logged that. Both lose power, and the leader comes back without the entry. There is
-never a leader. Nothing is lost, and `idem cluster recover` is the way out.
+**How it showed.** In the simulator, a voter was being removed, and had just logged that. The leader died, or came back without the entry. There was never a leader again.
 
-**Cause.** Ratis lets no seat stand once its own log says that it is leaving, and the other seat's log is behind the floor. A seat on its way in can be stranded likewise.
+**Cause.** Ratis lets no seat stand once its own log says that it is leaving, and that seat votes for no shorter log.
 
-**Fix.** Not tried. It needs a way to copy a log without electing its holder.
+**Fix.** After 3 s without a leader, a seat that has the most advanced log and can't be elected sends it to the others (`Impasses`, `LogRelay`), with its snapshot if need be. An open seat takes it only if its own
+log then ends later, so nothing committed is lost, and nobody counts the copy.
 
-**Test.** `QuorumTest.aSeatThatAloneHasLoggedItsOwnLeavingDoesNotStopTheGroup`, which is expected to fail.
+That does not help three voters that are becoming two, if the dead leader is one of the two. But nothing from that change on is committed without both. So the leaving seat sends only what came before the change, and
+votes for one of the pair that has that much. If the survivor has logged the change too, the group is a pair, and waits.
+
+Both rules were put into the model, without its exceptions for these waits. It found a wait without the first, and with both no wait and no second history.
+
+**Test.** `RelayedLogTest` on Ratis, `OpenGroupBugsTest.aLeaderMayFallWhileOnlyAnOutgoingSeatHasItsLastEntry` and `QuorumTest.aSeatThatAloneHasLoggedItsOwnLeavingDoesNotStopTheGroup`.
+
+**Cost.** Two more kinds of call between seats.

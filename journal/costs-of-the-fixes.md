@@ -32,6 +32,7 @@ These do more work than before:
 ## Availability
 - After a power cut, a group of four or five voters waits until there is a node at every voter's address, or for `idem cluster recover`.
 - A cluster that meets a disk which knows more than its voters stops serving until it is recovered, and that ends its running runs.
+- Voters that are all restored from before a node last joined them, or returned to them, need `idem cluster recover`.
 - A lone voter grows only if it can write to the cluster's folder.
 - A voter whose syncs or control thread hang for 5 s is out of the cluster until they end.
 - A run whose checkpoint is on absent machines waits for them for 210 s, or for as long as it has run, where it waited 30 s.

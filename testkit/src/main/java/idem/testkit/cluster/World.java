@@ -63,7 +63,7 @@ final class World {
 
     Server addServer() {
         double slowness = 1 + (SPEED_SPREAD - 1) * dice.upTo(1000) / 1000;
-        var server = new Server(new Address("host" + servers.size(), 7000), newDisk(), slowness);
+        var server = new Server(new Address("host" + byAddress.size(), 7000), newDisk(), slowness);
         servers.add(server);
         byAddress.put(server.address, server);
         return server;

@@ -16,7 +16,9 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 
@@ -42,6 +44,7 @@ final class GroupFaults {
     private final World world;
     private final Client client;
     private final Dice dice;
+    private final boolean harsh;
     private final List<Kind> kinds = new ArrayList<>(List.of(Kind.KILL));
     private final List<Server> unborn = new ArrayList<>();
     private final Map<Server, List<ModelDisk>> backups = new HashMap<>();
@@ -58,7 +61,9 @@ final class GroupFaults {
     private boolean removing;
     private long lastEndsNs;
 
-    GroupFaults(World world, Client client) {
+    /** @param harsh whether leaders also fall in changes of seats, and only the present voters limit the stale disks */
+    GroupFaults(World world, Client client, boolean harsh) {
+        this.harsh = harsh;
         this.world = world;
         this.client = client;
         dice = world.dice;
@@ -81,6 +86,10 @@ final class GroupFaults {
         committed = entry.position;
         votesAlone =
                 entry.seating.seats().size() == 1 || entry.seating.outgoing().size() == 1;
+        if (harsh) {
+            everVoted.clear();
+            note(new Seating(entry.seating.established(), List.of()));
+        }
         note(entry.seating);
         if (entry.change instanceof Entry.Remove(int disk)) {
             Server gone = world.serverAt(entry.ledger.roster().disks().get(disk).address());
@@ -98,10 +107,45 @@ final class GroupFaults {
             world.timeline.after(dice.upTo(gapNs), () -> {
                 left--;
                 strike(dice.pick(kinds), dice.pick(world.servers));
+                if (harsh && left > 0 && !committed.equals(LogPosition.EMPTY) && dice.oneIn(2)) {
+                    inNextChange(world, world.timeline.nowNs() + gapNs, this::fell);
+                }
                 Server saved = dice.pick(world.servers);
                 backups.computeIfAbsent(saved, _ -> new ArrayList<>()).add(saved.disk.copy());
                 awaitNext();
             });
+        }
+    }
+
+    /** Cuts the leader from some nodes once it has begun a change of seats, and hands it over a moment later. */
+    static void inNextChange(World world, long untilNs, Consumer<Server> fall) {
+        Optional<Server> changing = world.servers.stream()
+                .filter(server -> server.node != null
+                        && server.disk.seats.values().stream()
+                                .map(SeatState::last)
+                                .anyMatch(last -> last != null
+                                        && last.seating.isChanging()
+                                        && world.history.end().isBefore(last.position)))
+                .findFirst();
+        long latencyNs = world.conditions.latencyNs();
+        if (changing.isPresent()) {
+            List<Server> leader = List.of(world.leader());
+            world.cut(
+                    leader,
+                    world.servers.stream().filter(_ -> world.dice.oneIn(2)).toList(),
+                    seconds(2));
+            world.timeline.after(world.dice.upTo(8 * latencyNs), () -> fall.accept(leader.getFirst()));
+        } else if (world.timeline.nowNs() < untilNs) {
+            world.timeline.after(Math.max(latencyNs / 2, seconds(0.0005)), () -> inNextChange(world, untilNs, fall));
+        }
+    }
+
+    private void fell(Server leader) {
+        if (world.servers.contains(leader)) {
+            kill(leader);
+            if (dice.oneIn(2)) {
+                spoil(leader);
+            }
         }
     }
 
@@ -160,6 +204,7 @@ final class GroupFaults {
             server.disk.seats.values().stream()
                     .map(SeatState::last)
                     .filter(Objects::nonNull)
+                    .filter(last -> !harsh || !last.position.isBefore(committed))
                     .forEach(last -> note(last.seating));
         }
         Predicate<Address> stale = node -> node.equals(victim.address)

@@ -12,7 +12,8 @@ import idem.testkit.simulation.Dice;
 import idem.testkit.simulation.Subject;
 import idem.testkit.simulation.Verdict;
 import java.util.List;
-import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * Random schedules of {@link GroupFaults}, on clusters founded with one to five nodes. The property {@code idem.schedules}
@@ -23,11 +24,12 @@ class GroupSchedulesTest {
     private static final int THREADS = Math.min(6, Runtime.getRuntime().availableProcessors());
     private static final long PATIENCE_NS = seconds(400);
 
-    @Test
-    void thereIsOneHistoryAndInTheEndALeader() {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void thereIsOneHistoryAndInTheEndALeader(boolean harsh) {
         Subject subject = Periods.on(2, 2);
         Campaign campaign = Campaign.run(
-                seed -> ClusterSimulation.onOwnThread(() -> play(subject, seed)),
+                seed -> ClusterSimulation.onOwnThread(() -> play(subject, seed, harsh)),
                 Integer.getInteger("idem.skip", 0),
                 SCHEDULES,
                 THREADS);
@@ -37,16 +39,48 @@ class GroupSchedulesTest {
         }
     }
 
-    private static Verdict play(Subject subject, long seed) {
+    private static Verdict play(Subject subject, long seed, boolean harsh) {
         var dice = new Dice(seed);
         var simulation = new ClusterSimulation(
                 subject, Conditions.draw(dice).on(dice.between(1, 5)), ClusterConfig.USUAL_DIRECT_UP_TO, seed);
-        var faults = new GroupFaults(simulation.world, simulation.client);
+        var faults = new GroupFaults(simulation.world, simulation.client, harsh);
         if (simulation.await("the faults did not end", 2 * PATIENCE_NS, faults::areOver)
                 && simulation.await("the cluster did not settle", PATIENCE_NS, simulation::isSettled)) {
-            strikeForGood(simulation);
+            if (harsh) {
+                strikeHarshlyForGood(simulation);
+            } else {
+                strikeForGood(simulation);
+            }
         }
         return simulation.verdict();
+    }
+
+    /** Moves one of a pair, fells a leader as the group grows, or restarts a bare majority on machines that stay up. */
+    private static void strikeHarshlyForGood(ClusterSimulation simulation) {
+        World world = simulation.world;
+        simulation.holdsWithin(seconds(5), () -> false);
+        List<Server> voters = world.dice.shuffled(world.history.seats().stream()
+                .map(seat -> world.serverAt(seat.address()))
+                .toList());
+        if (voters.size() == 2) {
+            // Clients find the cluster through its first node.
+            Server left = voters.get(voters.getFirst().equals(world.servers.getFirst()) ? 1 : 0);
+            voters.stream()
+                    .filter(voter -> voter.equals(left) || world.dice.oneIn(2))
+                    .forEach(voter -> world.kill(voter, false));
+            world.servers.remove(left);
+            world.addServer().disk = left.disk;
+            world.servers.forEach(world::boot);
+        } else if (voters.size() == 3 || (voters.size() == 4 && world.dice.oneIn(2))) {
+            world.boot(world.addServer());
+            GroupFaults.inNextChange(world, world.timeline.nowNs() + seconds(10), leader -> world.kill(leader, false));
+            simulation.holdsWithin(seconds(11), () -> false);
+        } else {
+            voters.forEach(voter -> world.kill(voter, true));
+            voters.subList(0, voters.size() / 2 + 1).forEach(world::boot);
+        }
+        var committed = simulation.client.ask(new Request.SkipRuns(0), Reply.Done.class);
+        simulation.await("nothing was committed", PATIENCE_NS, committed::isDone);
     }
 
     /** Leaves a machine dead or a link cut, and then restarts a node, or both ends of the link. */

@@ -4,6 +4,7 @@ import static idem.testkit.cluster.Scene.seconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import idem.bugs.OpenBug;
+import idem.cluster.consensus.Growth;
 import idem.cluster.protocol.LogPosition;
 import idem.cluster.protocol.Reply;
 import idem.cluster.protocol.Request;
@@ -15,7 +16,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
 
-/** States in which the control group forgets, or waits although it need not. */
+/** States in which the control group forgot, or waited with a sound majority. Those that are marked can't be helped. */
 @Execution(ExecutionMode.CONCURRENT)
 class OpenGroupBugsTest {
     private static final String COMMITTED = "an entry was committed within two minutes";
@@ -42,6 +43,30 @@ class OpenGroupBugsTest {
         stale.getFirst().disk = backups.getFirst();
         stale.getLast().disk = backups.getLast();
         world.others(returning).forEach(world::boot);
+
+        scene.pass(15);
+    }
+
+    /** The three founders' machines hold just what they would if the group had never grown. */
+    @Test
+    @OpenBug(name = "two-machines-go-back-whole", symptom = "was committed, and the leader of term")
+    void twoMachinesThatGoBackWholeDoNotReviveTheirThreeVoters() {
+        Scene scene = idle(3);
+        World world = scene.world;
+        List<Server> founders = List.copyOf(world.servers);
+        List<Server> stale = List.of(world.leader(), scene.followers().getFirst());
+        List<ModelDisk> backups =
+                stale.stream().map(server -> server.disk.copy()).toList();
+        world.kill(scene.followers().getLast(), false);
+        List<Server> later = List.of(world.addServer(), world.addServer(), world.addServer());
+        later.forEach(world::boot);
+        scene.await("the later voters", 30, () -> scene.voters().containsAll(later));
+
+        scene.cutPower();
+        stale.getFirst().disk = backups.getFirst();
+        stale.getLast().disk = backups.getLast();
+        stale.forEach(server -> server.growth = Growth.NONE);
+        founders.forEach(world::boot);
 
         scene.pass(15);
     }
@@ -97,6 +122,17 @@ class OpenGroupBugsTest {
         List<Server> returning = scene.followers();
 
         scene.cutPower();
+        returning.forEach(scene.world::boot);
+
+        assertCommits(scene);
+    }
+
+    @Test
+    void fourOfFiveVotersGoOnIfTheirMachinesStayedUp() {
+        Scene scene = idle(5);
+        List<Server> returning = scene.followers();
+
+        scene.voters().forEach(voter -> scene.world.kill(voter, true));
         returning.forEach(scene.world::boot);
 
         assertCommits(scene);
