@@ -9,6 +9,7 @@ import idem.cluster.ledger.NodeRecord;
 import idem.cluster.membership.Directory;
 import idem.cluster.membership.Membership;
 import idem.cluster.protocol.Calls;
+import idem.cluster.protocol.IndexSummary;
 import idem.cluster.protocol.Reply;
 import idem.cluster.protocol.Request;
 import idem.cluster.protocol.View;
@@ -21,7 +22,9 @@ import idem.cluster.transport.Label;
 import idem.cluster.transport.LinkListener;
 import idem.cluster.transport.Service;
 import idem.cluster.transport.Transport;
+import idem.engine.ports.BlobRef;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -34,6 +37,7 @@ import org.slf4j.LoggerFactory;
  * store, and the hosts of runs. It is handed its network and its machine, so the simulator runs just what a real node does.
  */
 public final class ClusterMember implements AutoCloseable {
+    private static final Duration TIME_TO_READ_A_DISK = Duration.ofSeconds(30);
     private static final Logger LOG = LoggerFactory.getLogger(ClusterMember.class);
 
     private final Applicant who;
@@ -98,9 +102,10 @@ public final class ClusterMember implements AutoCloseable {
         return membership;
     }
 
-    /** See {@link ControlLoop#caughtUp()}. */
-    CompletableFuture<?> controlCaughtUp() {
-        return control.caughtUp();
+    /** See {@link ControlLoop#caughtUp()} and {@link BlobStore#overdueWrites()}. */
+    CompletableFuture<?> caughtUp() {
+        BlobStore now = store;
+        return now == null ? control.caughtUp() : CompletableFuture.allOf(control.caughtUp(), now.overdueWrites());
     }
 
     Seats seats() {
@@ -160,6 +165,16 @@ public final class ClusterMember implements AutoCloseable {
         };
     }
 
+    private CompletableFuture<Boolean> mayHoldMoreThan(Address twin) {
+        return machine.answer(new Request.Inventory())
+                .thenCombine(
+                        new Calls(transport).send(twin, new Request.Inventory(), TIME_TO_READ_A_DISK),
+                        (here, there) -> here instanceof Reply.Inventory own
+                                && there instanceof Reply.Inventory other
+                                && own.contents().mayHoldMoreThan(other.contents()))
+                .exceptionally(_ -> true);
+    }
+
     private void toHost(Label label, byte[] packet) {
         Hosts now = hosts;
         if (now != null) {
@@ -189,6 +204,11 @@ public final class ClusterMember implements AutoCloseable {
     /** Connects the parts, which know each other only by these interfaces. */
     private final class Events implements Membership.Listener, LinkListener, RunPorts {
         @Override
+        public IndexSummary index() {
+            return machine.index().summary();
+        }
+
+        @Override
         public void joined(NodeRecord self, long history) throws IOException {
             machine.joined(history);
             if (store == null) {
@@ -208,6 +228,7 @@ public final class ClusterMember implements AutoCloseable {
         public void viewed(View view) {
             Hosts joined = Objects.requireNonNull(hosts);
             joined.follow(view);
+            machine.votersAre(view.voters());
             Directory directory = membership.directory();
             indexFollower.viewed(
                     view,
@@ -221,6 +242,25 @@ public final class ClusterMember implements AutoCloseable {
             LOG.error("the node at {} can't join: {}", who.address(), why);
             stopHosting();
             refusal.complete(why);
+        }
+
+        /** Which of the two started first says nothing of which has more. */
+        @Override
+        public void copied(Reply.Copied verdict) {
+            stopHosting();
+            var _ = (verdict.wanted() ? CompletableFuture.completedFuture(true) : mayHoldMoreThan(verdict.twin()))
+                    .thenAcceptAsync(
+                            wanted -> {
+                                if (wanted) {
+                                    machine.becomeAnotherDisk();
+                                } else {
+                                    refused(
+                                            "its data folder and that of the live node at " + verdict.twin()
+                                                    + " are copies of one, and it has no result that the other lacks; stop that one first, or"
+                                                    + " delete only `identity`, `identity.mirror` and `control` here, so that it joins as a new disk");
+                                }
+                            },
+                            loop);
         }
 
         @Override
@@ -247,6 +287,16 @@ public final class ClusterMember implements AutoCloseable {
         @Override
         public Optional<Ports> forRun(long run, String identity) {
             return hosts().map(joined -> joined.ports(run, identity));
+        }
+
+        @Override
+        public CompletableFuture<Optional<String>> check(BlobRef plan, BlobRef originals) {
+            BlobStore blobs = store;
+            return blobs == null
+                    ? CompletableFuture.failedFuture(new IllegalStateException("the leader has yet to join"))
+                    : blobs.get(plan)
+                            .thenCompose(planBytes -> blobs.get(originals)
+                                    .thenCompose(originalBytes -> machine.check(planBytes, originalBytes)));
         }
     }
 }

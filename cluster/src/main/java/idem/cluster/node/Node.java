@@ -17,6 +17,7 @@ import idem.cluster.store.BlobFolder;
 import idem.cluster.store.Disk;
 import idem.cluster.store.Volume;
 import idem.cluster.time.Loop;
+import idem.cluster.time.Tasks;
 import idem.cluster.time.ThreadLoop;
 import idem.cluster.transport.Address;
 import idem.cluster.transport.ClusterConfig;
@@ -25,6 +26,7 @@ import idem.cluster.transport.LinkListener;
 import idem.cluster.transport.Transport;
 import idem.engine.host.HostSettings;
 import idem.engine.host.RunHost;
+import idem.engine.plan.SecondCheck;
 import idem.engine.ports.BlobRef;
 import idem.engine.ports.Blobs;
 import idem.engine.ports.Network;
@@ -54,6 +56,7 @@ public final class Node implements AutoCloseable {
     private final Watchdog watchdog;
     private final WarmUp warmUp;
     private final CompletableFuture<Era> laterEra = new CompletableFuture<>();
+    private final CompletableFuture<Void> copied = new CompletableFuture<>();
     private volatile @Nullable String disabledClass;
 
     /**
@@ -76,9 +79,17 @@ public final class Node implements AutoCloseable {
         DataFolder data = new DataFolder(settings.data(), settings.config());
         Transport transport = null;
         try {
+            // The disk missed that recovery, or has been restored from before it.
+            if (settings.config().era().isAfter(data.era())) {
+                data.enter(settings.config().era());
+            }
             int threads = Math.clamp(settings.cores() / 4, 1, 8);
             transport = Transport.listen(
-                    settings.config().in(data.era()), settings.address(), threads, settings.allowFaults());
+                    settings.config().in(data.era()),
+                    settings.address(),
+                    threads,
+                    settings.allowFaults(),
+                    () -> data.identity().history() != 0);
             return new Node(settings, data, transport);
         } catch (IOException | RuntimeException e) {
             if (transport != null) {
@@ -115,13 +126,15 @@ public final class Node implements AutoCloseable {
                 settings,
                 data,
                 transport,
+                member.membership().health(),
                 this::breakdown,
-                member::controlCaughtUp,
+                member::caughtUp,
                 workers.suspects(),
                 System::nanoTime);
         warmUp = new WarmUp(settings.config(), member, this::newHost);
 
         transport.addListener(machine);
+        member.membership().alsoSeekAt(machine.notes.knownNodes());
         member.start();
         watchdog.start();
     }
@@ -143,6 +156,11 @@ public final class Node implements AutoCloseable {
     /** Completes when the node hears that the cluster has been recovered without it. It should then be closed. */
     CompletableFuture<Era> laterEra() {
         return laterEra;
+    }
+
+    /** Completes when the node is to join as a new disk, beside a copy of its folder. It should then be closed. */
+    CompletableFuture<Void> copied() {
+        return copied;
     }
 
     @Override
@@ -207,6 +225,8 @@ public final class Node implements AutoCloseable {
     private final class RealMachine implements Machine, LinkListener {
         private final SeatDisk seats;
         private final ResultIndex index;
+        private final ClusterNotes notes = new ClusterNotes(settings.config(), transport.loop());
+        private final Object checking = new Object();
 
         RealMachine(SeatDisk seats) throws IOException {
             index = data.openIndex();
@@ -246,6 +266,12 @@ public final class Node implements AutoCloseable {
         @Override
         public void joined(long history) throws IOException {
             data.joined(history);
+            notes.joinedIn(transport.era());
+        }
+
+        @Override
+        public void votersAre(List<Address> voters) {
+            notes.votersAre(voters);
         }
 
         @Override
@@ -254,8 +280,26 @@ public final class Node implements AutoCloseable {
         }
 
         @Override
+        public void becomeAnotherDisk() {
+            var _ = transport.loop().offload(() -> copied.complete(null));
+        }
+
+        @Override
         public Volume openVolume() throws IOException {
             return new BlobFolder(data.blobs(), System::nanoTime);
+        }
+
+        /** One at a time, since each may need much of a small heap. */
+        @Override
+        public CompletableFuture<Optional<String>> check(byte[] plan, byte[] originals) {
+            return Tasks.call(
+                    () -> {
+                        synchronized (checking) {
+                            warmUp.close();
+                            return SecondCheck.objectionTo(plan, originals);
+                        }
+                    },
+                    Thread.ofPlatform().name("second-check").daemon()::start);
         }
 
         @Override

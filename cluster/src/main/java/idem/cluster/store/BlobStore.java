@@ -71,6 +71,11 @@ public final class BlobStore implements AutoCloseable {
         runs.computeIfAbsent(run, RunBlobs::new).identity = identity;
     }
 
+    /** Fetches a blob that is not yet any run's, as {@link Blobs#get} does. */
+    public CompletableFuture<byte[]> get(BlobRef blob) {
+        return operations.start(get -> Get.start(get, disks, blob));
+    }
+
     /** Says that every node will want this blob, so that {@link Blobs#get} takes it from a neighbour. */
     public void spread(BlobRef blob) {
         var _ = spread.fetch(blob);
@@ -79,6 +84,11 @@ public final class BlobStore implements AutoCloseable {
     /** Says why, if something that a run stores from here waits because too many disks refuse it. */
     public Optional<String> shortage() {
         return shortages.values().stream().findAny();
+    }
+
+    /** Completes once the writes to this disk have ended that are taking too long by now. */
+    public CompletableFuture<?> overdueWrites() {
+        return service.overdueWrites();
     }
 
     /** Cancels a run's operations and deletes its checkpoints from this disk. The run must have ended for good. */

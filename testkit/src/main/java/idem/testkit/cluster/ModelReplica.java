@@ -51,6 +51,7 @@ final class ModelReplica implements Replica {
     private final Fence fence;
     private final Runnable onChange;
     private final Duration leastTimeout;
+    private final Duration allowance;
 
     private @Nullable ModelLeader leading;
     private @Nullable Leader followed;
@@ -78,6 +79,7 @@ final class ModelReplica implements Replica {
         this.onChange = onChange;
         calls = new Calls(transport);
         loop = transport.loop();
+        allowance = calls.allowance();
         leastTimeout =
                 RatisSettings.leastElectionTimeout(world.config.founders().size());
         awaitLeader();
@@ -158,6 +160,12 @@ final class ModelReplica implements Replica {
     }
 
     @Override
+    public Set<Long> draws() {
+        LogEntry last = state().last();
+        return last == null ? Set.of() : last.ledger.roster().lineage().draws();
+    }
+
+    @Override
     public Optional<Leader> followed() {
         return Optional.ofNullable(followed);
     }
@@ -172,10 +180,16 @@ final class ModelReplica implements Replica {
         return true;
     }
 
-    /** The model's timeouts follow the delay without a restart. */
     @Override
-    public boolean isMistimed() {
-        return false;
+    public boolean hasLeader() {
+        return leading != null
+                || (followed != null
+                        && loop.nanoTime() - heardNs < stretched(leastTimeout).toNanos());
+    }
+
+    @Override
+    public Duration allowance() {
+        return allowance;
     }
 
     @Override
@@ -265,7 +279,11 @@ final class ModelReplica implements Replica {
 
     /** Yields whether the call was granted. It does so on the loop, having heeded any later term. */
     CompletableFuture<Boolean> call(Seat to, RaftCall call) {
-        var request = new Request.Raft(to.id(), Request.Raft.Kind.APPEND, RaftCall.CALLS.encode(call));
+        var request = new Request.Raft(
+                to.id(),
+                Request.Raft.Kind.APPEND,
+                RaftCall.CALLS.encode(call),
+                call instanceof RaftCall.Vote || call instanceof RaftCall.Relay ? draws() : Set.of());
         return calls.send(to.address(), request, Timeouts.ANSWER)
                 .handleAsync(
                         (reply, _) -> {
@@ -344,10 +362,7 @@ final class ModelReplica implements Replica {
     }
 
     private boolean wouldVoteFor(RaftCall.Vote vote) {
-        boolean loyal = leading != null
-                || (followed != null
-                        && loop.nanoTime() - heardNs < stretched(leastTimeout).toNanos());
-        return !loyal && suffices(vote);
+        return !hasLeader() && suffices(vote);
     }
 
     private boolean voteFor(RaftCall.Vote vote) {
@@ -452,7 +467,7 @@ final class ModelReplica implements Replica {
             ModelLeader elected = leading;
             elected.begin();
             // Nobody proposes to a leader that has yet to commit, so Ratis is idle, and sees that it lacks a majority.
-            loop.after(leastTimeout.multipliedBy(2).plus(calls.allowance()), () -> {
+            loop.after(leastTimeout.multipliedBy(2).plus(allowance), () -> {
                 if (elected.equals(leading) && !elected.isReady()) {
                     stepDown();
                 }
@@ -483,13 +498,13 @@ final class ModelReplica implements Replica {
         timeout.cancel();
         if (!closed && leading == null) {
             Duration least = everLed ? leastTimeout : Duration.ofMillis(FIRST_TIMEOUT_MS);
-            long spreadMs = TIMEOUT_SPREAD_MS + calls.allowance().toMillis() / 2;
+            long spreadMs = TIMEOUT_SPREAD_MS + allowance.toMillis() / 2;
             timeout = loop.after(stretched(least).plusMillis(loop.random().nextLong(spreadMs)), () -> stand(true));
         }
     }
 
     private Duration stretched(Duration least) {
-        return least.plus(calls.allowance().dividedBy(2));
+        return least.plus(allowance.dividedBy(2));
     }
 
     private long term() {

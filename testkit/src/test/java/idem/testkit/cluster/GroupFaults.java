@@ -208,6 +208,7 @@ final class GroupFaults {
                     .forEach(last -> note(last.seating));
         }
         Predicate<Address> stale = node -> node.equals(victim.address)
+                || (harsh && lacksItsSeat(node))
                 || spoiltAt.getOrDefault(node, LogPosition.EMPTY)
                                 .compareTo(world.serverAt(node).disk.mark.log())
                         >= 0;
@@ -217,6 +218,13 @@ final class GroupFaults {
                 && everVoted.stream()
                         .allMatch(voters -> voters.size() == 1
                                 || voters.stream().filter(stale).count() <= voters.size() / 2);
+    }
+
+    /** A node may have joined again, and a change that is under way still count on the seat that it lost. */
+    private boolean lacksItsSeat(Address node) {
+        return world.history.seats().stream()
+                .anyMatch(seat -> seat.address().equals(node)
+                        && !world.serverAt(node).disk.seats.containsKey(seat.id()));
     }
 
     private long durationNs() {

@@ -98,6 +98,13 @@ public final class SeatFolders implements SeatDisk {
         new Reserve(root).giveUp();
     }
 
+    /** The files stay, since a node must write them before it joins, and its disk may be too full for new ones. */
+    public static void clearMark(Path markFile) throws IOException {
+        if (MirroredFile.exists(markFile)) {
+            MirroredFile.write(markFile, MARKS.encode(Mark.NONE));
+        }
+    }
+
     @Override
     public Executor io() {
         return threads;

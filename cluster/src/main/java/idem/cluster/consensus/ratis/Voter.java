@@ -69,12 +69,10 @@ final class Voter implements Replica {
 
     private final Seat seat;
     private final Fence fence;
-    private final Calls calls;
-
-    /** The allowance for the network's delay that the server was started with. */
     private final Duration allowance;
 
     private final WatchedThreads threads = new WatchedThreads();
+    private final LoggedDraws draws = new LoggedDraws();
     private final CarriedRpc rpc;
     private final SeatStorage files;
     private final LedgerMachine machine;
@@ -106,10 +104,10 @@ final class Voter implements Replica {
                 fence,
                 files,
                 this::report,
+                this::draws,
                 new Strangers(seat, files.vote(), this::report, this::beforeConfiguration, System::nanoTime),
                 this::addressOf);
         this.machine = new LedgerMachine(files, () -> fence.admitsLog(report().log()), onChange);
-        this.calls = calls;
         this.allowance = calls.allowance();
         this.server = RaftServer.newBuilder()
                 .setServerId(RaftPeerId.valueOf(seat.id()))
@@ -239,9 +237,14 @@ final class Voter implements Replica {
     }
 
     @Override
-    public boolean isMistimed() {
+    public boolean hasLeader() {
         DivisionInfo info = division.getInfo();
-        return !info.isLeader() && info.getLeaderId() == null && !RatisSettings.suit(allowance, calls.allowance());
+        return info.isLeader() || info.getLeaderId() != null;
+    }
+
+    @Override
+    public Duration allowance() {
+        return allowance;
     }
 
     @Override
@@ -283,6 +286,11 @@ final class Voter implements Replica {
     public SeatReport report() {
         LogPosition log = positionOf(lastEntry());
         return new SeatReport(division.getInfo().getCurrentTerm(), log, seating(), fence.isCurrent(log));
+    }
+
+    @Override
+    public Set<Long> draws() {
+        return draws.of(division.getRaftLog(), machine);
     }
 
     @Override
