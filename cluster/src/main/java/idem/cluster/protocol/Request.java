@@ -18,7 +18,7 @@ public sealed interface Request {
     /**
      * One of Ratis's own calls, as a protocol buffer.
      *
-     * @param draws a candidate's {@link idem.cluster.consensus.Replica#draws}, and otherwise none
+     * @param draws the {@link idem.cluster.consensus.Replica#draws} of a candidate or of a relayed log, and otherwise none
      */
     record Raft(String seat, Kind kind, byte[] body, Set<Long> draws) implements Request {
         public Raft(String seat, Kind kind, byte[] body) {
