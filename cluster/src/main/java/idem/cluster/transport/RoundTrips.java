@@ -4,6 +4,7 @@ import java.time.Duration;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Learns from answers, the late ones too, how much longer than usual this process must wait for a peer. That is nothing on
@@ -39,13 +40,13 @@ public final class RoundTrips {
     }
 
     private final Map<Key, Delay> delays = new ConcurrentHashMap<>();
-    private final Address self;
+    private final @Nullable Address self;
     private final LongSupplier nanoClock;
 
     /** When the last call of the control group was made that another process answered quickly. */
     private volatile long quickNs;
 
-    RoundTrips(Address self, LongSupplier nanoClock) {
+    RoundTrips(@Nullable Address self, LongSupplier nanoClock) {
         this.self = self;
         quickNs = nanoClock.getAsLong();
         this.nanoClock = nanoClock;
