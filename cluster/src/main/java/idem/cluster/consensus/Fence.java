@@ -13,6 +13,8 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Fence {
     /**
+     * Covers all that a seat has promised.
+     *
      * @param term the seat takes no part in this term or an earlier one, since it may have voted in them already
      * @param log the seat helps to elect nobody whose log ends before this, itself included
      */
