@@ -1,6 +1,7 @@
 package idem.testkit.cluster;
 
 import idem.cluster.consensus.Memo;
+import idem.cluster.ledger.Standing;
 import idem.cluster.protocol.Seat;
 import idem.cluster.transport.Address;
 import idem.cluster.transport.ClusterConfig;
@@ -96,10 +97,11 @@ final class World {
             server.powered = true;
             server.node = new SimulatedNode(this, server);
             server.node.member.start();
-            var _ = server.node
-                    .member
-                    .refusal()
-                    .thenAccept(why -> breach(Promise.PROGRESS).accept(server.address + " was turned away: " + why));
+            var _ = server.node.member.refusal().thenAccept(why -> {
+                if (!wasRemoved(server.disk)) {
+                    breach(Promise.PROGRESS).accept(server.address + " was turned away: " + why);
+                }
+            });
         }
     }
 
@@ -163,6 +165,14 @@ final class World {
     /** Counts the disks that have it now. */
     long copiesOf(String sha256) {
         return servers.stream().filter(server -> server.disk.hasLasting(sha256)).count();
+    }
+
+    private boolean wasRemoved(ModelDisk disk) {
+        return history.ledger()
+                .roster()
+                .withFolder(disk.folder)
+                .filter(node -> node.standing() == Standing.REMOVED)
+                .isPresent();
     }
 
     Consumer<String> breach(Promise promise) {
