@@ -18,7 +18,7 @@ public sealed interface Request {
     /**
      * One of Ratis's own calls, as a protocol buffer.
      *
-     * @param draws a candidate's {@link idem.cluster.consensus.Replica#draws}, and otherwise none
+     * @param draws the {@link idem.cluster.consensus.Replica#draws} of a candidate or of a relayed log, and otherwise none
      */
     record Raft(String seat, Kind kind, byte[] body, Set<Long> draws) implements Request {
         public Raft(String seat, Kind kind, byte[] body) {
@@ -31,7 +31,18 @@ public sealed interface Request {
             VOTE_FOR_ESTABLISHED,
             APPEND,
             SNAPSHOT,
-            ELECTION
+            ELECTION,
+            /** Is an append from a seat that does not lead, and can't be elected for its log. */
+            RELAYED_LOG,
+            RELAYED_SNAPSHOT;
+
+            public boolean isRelayed() {
+                return this == RELAYED_LOG || this == RELAYED_SNAPSHOT;
+            }
+
+            public boolean isSnapshot() {
+                return this == SNAPSHOT || this == RELAYED_SNAPSHOT;
+            }
         }
     }
 
@@ -43,6 +54,9 @@ public sealed interface Request {
 
     /** Asks a node to make an empty seat, which the leader will then fill and add to the group. */
     record TakeSeat(Seat seat) implements Request {}
+
+    /** Asks any node to put a request to join to the leader, for an applicant that can't reach that one. */
+    record JoinThrough(Address leader, Join join) implements Request {}
 
     record WhoLeads() implements Request {}
 

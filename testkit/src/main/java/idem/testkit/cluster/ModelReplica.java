@@ -20,7 +20,9 @@ import idem.cluster.time.Timeouts;
 import idem.cluster.transport.Transport;
 import idem.engine.wire.RecordCodec;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.time.Duration;
+import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
@@ -56,6 +58,7 @@ final class ModelReplica implements Replica {
     private Loop.Timer timeout = () -> {};
     private Ledger ledger = Ledger.EMPTY;
     private LogPosition applied = LogPosition.EMPTY;
+    private @Nullable Seating appliedSeating;
     private long heardNs;
     private boolean everLed;
     private boolean closed;
@@ -129,7 +132,10 @@ final class ModelReplica implements Replica {
 
     @Override
     public Optional<Seating> committedSeating() {
-        return Optional.ofNullable(leading).flatMap(ModelLeader::committedSeating);
+        return leading != null
+                ? leading.committedSeating()
+                : Optional.ofNullable(appliedSeating)
+                        .filter(seating -> seating.equals(seating()) && !seating.isChanging());
     }
 
     @Override
@@ -207,6 +213,7 @@ final class ModelReplica implements Replica {
         boolean admitted = switch (call) {
             case RaftCall.Vote vote -> fence.admitsCandidate(vote.term(), vote.log(), vote.trial());
             case RaftCall.Append append -> fence.admitsLeader(append.term());
+            case RaftCall.Relay _ -> fence.isOpen();
             case RaftCall.TakeOver _ -> true;
         };
         if (!admitted || closed) {
@@ -215,9 +222,40 @@ final class ModelReplica implements Replica {
         boolean granted = switch (call) {
             case RaftCall.Vote vote -> heeds(vote) && (vote.trial() ? wouldVoteFor(vote) : voteFor(vote));
             case RaftCall.Append append -> append(append);
+            case RaftCall.Relay(int entry) -> advanceTo(world.history.entry(entry));
             case RaftCall.TakeOver(long term) -> term == term() && stand(false);
         };
+        if (granted) {
+            promise(call);
+        }
         return RaftCall.ANSWERS.encode(new RaftCall.Answer(term(), granted));
+    }
+
+    @Override
+    public void relay(Seat to, LogPosition theirs, boolean whole) {
+        world.coverage.count("logs relayed");
+        Optional.ofNullable(whole ? state().last() : beforeConfiguration()).ifPresent(last -> {
+            var _ = call(to, new RaftCall.Relay(last.id));
+        });
+    }
+
+    @Override
+    public void pairWith(Seat other, LogPosition end, long term) throws IOException {
+        if (closed
+                || leading != null
+                || term <= term()
+                || !end.equals(state().log())
+                || !fence.admitsCandidate(term, end, false)) {
+            throw new IOException("this seat has moved on");
+        }
+        save(term, seat.id(), state().last());
+        var _ = log(
+                null,
+                new Seating(
+                        Stream.of(seat, other)
+                                .sorted(Comparator.comparing(Seat::id))
+                                .toList(),
+                        List.of()));
     }
 
     @Override
@@ -245,7 +283,7 @@ final class ModelReplica implements Replica {
                 to.id(),
                 Request.Raft.Kind.APPEND,
                 RaftCall.CALLS.encode(call),
-                call instanceof RaftCall.Vote ? draws() : Set.of());
+                call instanceof RaftCall.Vote || call instanceof RaftCall.Relay ? draws() : Set.of());
         return calls.send(to.address(), request, Timeouts.ANSWER)
                 .handleAsync(
                         (reply, _) -> {
@@ -254,6 +292,9 @@ final class ModelReplica implements Replica {
                             }
                             RaftCall.Answer answer = RaftCall.ANSWERS.decode(body);
                             enter(answer.term());
+                            if (answer.granted()) {
+                                promise(call);
+                            }
                             return answer.granted();
                         },
                         loop);
@@ -276,6 +317,7 @@ final class ModelReplica implements Replica {
         world.history.committed(committed, seat.address());
         ledger = committed.ledger;
         applied = committed.position;
+        appliedSeating = committed.seating;
         onChange.run();
     }
 
@@ -285,19 +327,48 @@ final class ModelReplica implements Replica {
                 : CompletableFuture.failedFuture(new IOException("term " + term + " is over"));
     }
 
+    /** Both ends of a call that was granted are bound by it. */
+    private void promise(RaftCall call) {
+        try {
+            if (call instanceof RaftCall.Append append) {
+                fence.promise(append.term(), world.history.entry(append.entry()).position);
+            } else if (call instanceof RaftCall.Vote vote && !vote.trial()) {
+                fence.promise(vote.term(), LogPosition.EMPTY);
+            }
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
     private boolean heeds(RaftCall.Vote vote) {
         return vote.established()
                 || seating().seats().stream().anyMatch(known -> known.id().equals(vote.candidate()));
     }
 
+    private boolean suffices(RaftCall.Vote vote) {
+        boolean ofThePair = vote.established()
+                && seating().leavesAPair(seat)
+                && seating().seats().stream().anyMatch(known -> known.id().equals(vote.candidate()));
+        LogEntry binding = ofThePair ? beforeConfiguration() : state().last();
+        return binding == null || !vote.log().isBefore(binding.position);
+    }
+
+    private @Nullable LogEntry beforeConfiguration() {
+        LogEntry entry = state().last();
+        while (entry != null && entry.change != null) {
+            entry = entry.previous;
+        }
+        return entry == null ? null : entry.previous;
+    }
+
     private boolean wouldVoteFor(RaftCall.Vote vote) {
-        return !hasLeader() && vote.log().compareTo(state().log()) >= 0;
+        return !hasLeader() && suffices(vote);
     }
 
     private boolean voteFor(RaftCall.Vote vote) {
         enter(vote.term());
         boolean free = state().vote().isEmpty() || state().vote().equals(vote.candidate());
-        if (vote.term() < term() || !free || vote.log().compareTo(state().log()) < 0) {
+        if (vote.term() < term() || !free || !suffices(vote)) {
             return false;
         }
         save(term(), vote.candidate(), state().last());
@@ -314,9 +385,27 @@ final class ModelReplica implements Replica {
         if (sent.position.compareTo(state().log()) > 0) {
             save(term(), state().vote(), sent);
         }
+        // No follower's ledger is read, so it only learns how far the log is committed.
+        world.history
+                .committedOf(sent)
+                .filter(entry -> applied.isBefore(entry.position))
+                .ifPresent(entry -> {
+                    applied = entry.position;
+                    appliedSeating = entry.seating;
+                });
         followed = new Leader(term(), append.leader());
         heardNs = loop.nanoTime();
         everLed = true;
+        awaitLeader();
+        return true;
+    }
+
+    private boolean advanceTo(LogEntry sent) {
+        if (leading != null || !state().log().isBefore(sent.position)) {
+            return false;
+        }
+        enter(sent.position.term());
+        save(term(), state().vote(), sent);
         awaitLeader();
         return true;
     }
@@ -350,14 +439,14 @@ final class ModelReplica implements Replica {
                         }
                     });
         }
-        var _ = won.thenRunAsync(() -> win(term, trial), loop);
+        var _ = won.thenRunAsync(() -> win(term, vote.log(), trial), loop);
         return true;
     }
 
     private boolean electItself() {
         if (fence.admitsLog(state().log())) {
             save(term() + 1, seat.id(), state().last());
-            win(term(), false);
+            win(term(), state().log(), false);
         } else {
             disk.spoilt.add(seat.id());
             close();
@@ -365,8 +454,8 @@ final class ModelReplica implements Replica {
         return true;
     }
 
-    private void win(long term, boolean trial) {
-        if (term != term() || closed || leading != null) {
+    private void win(long term, LogPosition log, boolean trial) {
+        if (term != term() || closed || leading != null || !log.equals(state().log())) {
             return;
         }
         if (trial) {

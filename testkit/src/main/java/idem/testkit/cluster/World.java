@@ -1,5 +1,7 @@
 package idem.testkit.cluster;
 
+import idem.cluster.consensus.Memo;
+import idem.cluster.ledger.Standing;
 import idem.cluster.protocol.Seat;
 import idem.cluster.transport.Address;
 import idem.cluster.transport.ClusterConfig;
@@ -62,7 +64,7 @@ final class World {
 
     Server addServer() {
         double slowness = 1 + (SPEED_SPREAD - 1) * dice.upTo(1000) / 1000;
-        var server = new Server(new Address("host" + servers.size(), 7000), newDisk(), slowness);
+        var server = new Server(new Address("host" + byAddress.size(), 7000), newDisk(), slowness);
         servers.add(server);
         byAddress.put(server.address, server);
         return server;
@@ -95,15 +97,19 @@ final class World {
             server.powered = true;
             server.node = new SimulatedNode(this, server);
             server.node.member.start();
-            var _ = server.node
-                    .member
-                    .refusal()
-                    .thenAccept(why -> breach(Promise.PROGRESS).accept(server.address + " was turned away: " + why));
+            var _ = server.node.member.refusal().thenAccept(why -> {
+                if (!wasRemoved(server.disk)) {
+                    breach(Promise.PROGRESS).accept(server.address + " was turned away: " + why);
+                }
+            });
         }
     }
 
     /** Ends a server's process, and loses what it had not synced. */
     void kill(Server server, boolean powerStaysOn) {
+        if (!powerStaysOn) {
+            server.memo = Memo.NONE;
+        }
         SimulatedNode node = server.node;
         if (node != null) {
             server.node = null;
@@ -159,6 +165,14 @@ final class World {
     /** Counts the disks that have it now. */
     long copiesOf(String sha256) {
         return servers.stream().filter(server -> server.disk.hasLasting(sha256)).count();
+    }
+
+    private boolean wasRemoved(ModelDisk disk) {
+        return history.ledger()
+                .roster()
+                .withFolder(disk.folder)
+                .filter(node -> node.standing() == Standing.REMOVED)
+                .isPresent();
     }
 
     Consumer<String> breach(Promise promise) {
