@@ -12,6 +12,6 @@ so one new array that is larger than the map beside it is enough. A weight that 
 Neighbours: the array behind a `StringBuilder`, `BitSet`, `ByteBuffer` or `BigInteger` is a guest like any other. Shared values and the values of futures are weighed too. What is dropped while nothing grows still stays for
 up to 16 images, as the documents say, but takes no more than it did alive.
 
-**Test.** `OpenMemoryBugsTest.aPagedStateLetsGoOfTheArraysThatItHasDropped`, and `PagedGraphTest.externalsThatWereDroppedGoOnceTheyHoldMuch`. The reviewer's script exits with 0.
+**Test.** `OpenMemoryBugsTest.aPagedStateLetsGoOfTheArraysThatItHasDropped`, and `PagedGraphTest.externalsThatWereDroppedGoOnceTheyHoldMuch`.
 
 **Cost.** More sweeps, each of which follows new arrays or values of at least eight bytes for each cell that it walks. The time was not measured. No format changed.
