@@ -61,8 +61,10 @@ class DashboardTest {
                 .containsIgnoringCase("Content-Disposition: attachment")
                 .containsIgnoringCase("Content-Type: application/octet-stream")
                 .endsWith("\r\n\r\n" + Jam.MARKUP);
-        assertThat(request("GET /runs/1/results/../../page.js", "localhost")).startsWith("HTTP/1.1 404");
-        assertThat(request("GET /runs/7", "localhost")).startsWith("HTTP/1.1 404");
+        assertThat(request("GET " + server.address().getPath() + "runs/1/results/../../page.js", "localhost"))
+                .startsWith("HTTP/1.1 404");
+        assertThat(request("GET " + server.address().getPath() + "runs/7", "localhost"))
+                .startsWith("HTTP/1.1 404");
     }
 
     @Test
@@ -72,6 +74,13 @@ class DashboardTest {
                 .doesNotContain(Jam.MARKUP);
         assertThat(request("GET /", "evil.example"))
                 .doesNotContain(server.address().getPath());
+    }
+
+    @Test
+    void norCanTheySeeItsNameOrItsHash() throws IOException {
+        assertThat(request("GET /runs/1", "localhost")).startsWith("HTTP/1.1 403");
+        assertThat(request("GET /status", "localhost")).startsWith("HTTP/1.1 403");
+        assertThat(request("GET /metrics", "localhost")).doesNotContain("page.html");
     }
 
     @Test
@@ -85,8 +94,8 @@ class DashboardTest {
 
     @Test
     void otherSitesAndOtherMethodsAreTurnedAway() throws IOException {
-        assertThat(request("GET /status", "evil.example")).startsWith("HTTP/1.1 403");
-        assertThat(request("GET /status", "localhost.evil.example:7780")).startsWith("HTTP/1.1 403");
+        assertThat(request("GET /metrics", "evil.example")).startsWith("HTTP/1.1 403");
+        assertThat(request("GET /metrics", "localhost.evil.example:7780")).startsWith("HTTP/1.1 403");
         assertThat(request("POST /status", "localhost")).startsWith("HTTP/1.1 405");
     }
 

@@ -19,10 +19,12 @@ import java.util.regex.Pattern;
 
 /**
  * Answers GET requests from this machine, and from no web page but its own. Any of the machine's users can call it, so
- * it gives a download only under a path that begins with a secret, which is in its {@link #address}.
+ * it gives all but the metrics only under a path that begins with a secret, which is in its {@link #address}.
  */
 public final class LoopbackServer implements AutoCloseable {
     private static final String HOST = "127.0.0.1";
+    private static final String METRICS = "/metrics";
+    private static final String OPEN_THE_ADDRESS = "open the whole address that `idem dashboard` printed";
 
     /**
      * A hostile site can point its own name at loopback (DNS rebinding), but the browser still sends that name. Any port
@@ -52,7 +54,7 @@ public final class LoopbackServer implements AutoCloseable {
         return openAddress().resolve(secretPath);
     }
 
-    /** Returns where everything but the downloads is, at every start. */
+    /** Returns the address without the secret, which is the same at every start. */
     public URI openAddress() {
         return URI.create("http://" + HOST + ":" + server.getAddress().getPort() + "/");
     }
@@ -86,7 +88,7 @@ public final class LoopbackServer implements AutoCloseable {
     private Response answer(HttpExchange exchange) {
         List<String> hosts = exchange.getRequestHeaders().getOrDefault("Host", List.of());
         if (hosts.size() != 1 || !OWN_NAMES.matcher(hosts.getFirst()).matches()) {
-            return Response.text(HttpURLConnection.HTTP_FORBIDDEN, "open this page as " + openAddress());
+            return Response.text(HttpURLConnection.HTTP_FORBIDDEN, OPEN_THE_ADDRESS);
         }
         if (!List.of("GET", "HEAD").contains(exchange.getRequestMethod())) {
             exchange.getResponseHeaders().set("Allow", "GET, HEAD");
@@ -97,12 +99,10 @@ public final class LoopbackServer implements AutoCloseable {
             if (beginsWithSecret(path)) {
                 return routes.apply(path.substring(secretPath.length() - 1));
             }
-            Response response = routes.apply(path);
-            return response.type().equals(Response.DOWNLOAD)
-                    ? Response.text(
-                            HttpURLConnection.HTTP_FORBIDDEN,
-                            "to download results, open the whole address that `idem dashboard` printed")
-                    : response;
+            // Even the hash of a short result gives it away.
+            return path.equals(METRICS)
+                    ? routes.apply(path)
+                    : Response.text(HttpURLConnection.HTTP_FORBIDDEN, OPEN_THE_ADDRESS);
         } catch (ClusterException e) {
             return Response.text(HttpURLConnection.HTTP_UNAVAILABLE, String.valueOf(e.getMessage()));
         }
