@@ -114,6 +114,7 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [broken-link-and-restart-of-three](bug-broken-link-and-restart-of-three.md): One cut link, and a restart of its ends, stopped three nodes.
 - [caught-exception-in-a-constant](bug-caught-exception-in-a-constant.md): A constant that holds a caught exception failed every run on a cluster.
 - [charset-without-a-name](bug-charset-without-a-name.md): A reader for some charsets could be saved, and never restored.
+- [check-accepts-what-cannot-travel](bug-check-accepts-what-cannot-travel.md): The check accepted two values that no executor can send.
 - [check-calls-a-constant-map](bug-check-calls-a-constant-map.md): The check called a constant map's methods, and blamed an initializer.
 - [checkpoint-copies-shared-records](bug-checkpoint-copies-shared-records.md): A checkpoint copied a shared list for each holder.
 - [child-waits-only-on-cluster](bug-child-waits-only-on-cluster.md): A child was left waiting only on a cluster.

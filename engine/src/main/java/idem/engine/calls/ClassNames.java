@@ -1,26 +1,16 @@
 package idem.engine.calls;
 
-import idem.api.Future;
-import idem.api.Sender;
+import idem.verifier.graph.ValueTypes;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.lang.module.ModuleReader;
 import java.lang.module.ResolvedModule;
-import java.math.BigDecimal;
-import java.math.BigInteger;
-import java.time.Instant;
-import java.time.LocalDate;
 import java.util.ArrayList;
 import java.util.Collection;
-import java.util.HashMap;
 import java.util.HashSet;
-import java.util.LinkedHashMap;
-import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
-import java.util.UUID;
 import java.util.stream.Stream;
 
 /**
@@ -29,33 +19,6 @@ import java.util.stream.Stream;
  */
 final class ClassNames {
     private static final int MAX_DIMENSIONS = 255;
-
-    /** Beside primitives, boxes, enums and a program's own types, these are what an array of copies can be made of. */
-    private static final List<Class<?>> ELEMENT_TYPES = List.of(
-            Object.class,
-            Number.class,
-            Comparable.class,
-            CharSequence.class,
-            Record.class,
-            Enum.class,
-            String.class,
-            BigInteger.class,
-            BigDecimal.class,
-            LocalDate.class,
-            Instant.class,
-            UUID.class,
-            Collection.class,
-            List.class,
-            ArrayList.class,
-            Set.class,
-            HashSet.class,
-            LinkedHashSet.class,
-            Map.class,
-            HashMap.class,
-            LinkedHashMap.class,
-            Optional.class,
-            Future.class,
-            Sender.class);
 
     private final ClassLoader loader;
     private final Set<String> programClasses;
@@ -92,12 +55,12 @@ final class ClassNames {
                 || isKnownEnum(named)
                 || isProgramClass(named)
                 || Primitives.BOXES.contains(named)
-                || ELEMENT_TYPES.contains(named);
+                || ValueTypes.ELEMENT_TYPES.contains(named);
     }
 
     Class<?> find(long hash) {
         List<String> likely = new ArrayList<>(programClasses);
-        for (List<Class<?>> types : List.of(ELEMENT_TYPES, Primitives.BOXES)) {
+        for (List<Class<?>> types : List.of(ValueTypes.ELEMENT_TYPES, Primitives.BOXES)) {
             for (Class<?> type : types) {
                 likely.add(type.getName());
             }

@@ -1,6 +1,7 @@
 package idem.verifier.graph;
 
 import idem.api.Future;
+import idem.api.Sender;
 import idem.verifier.heap.Nature;
 import java.lang.reflect.GenericArrayType;
 import java.lang.reflect.ParameterizedType;
@@ -8,10 +9,16 @@ import java.lang.reflect.RecordComponent;
 import java.lang.reflect.Type;
 import java.lang.reflect.TypeVariable;
 import java.lang.reflect.WildcardType;
+import java.math.BigDecimal;
+import java.math.BigInteger;
 import java.time.Instant;
 import java.time.LocalDate;
 import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -23,6 +30,33 @@ import java.util.UUID;
  * stand for values, and each use of it must then supply values. So recursive types need no special care.
  */
 public final class ValueTypes {
+    /** Beside primitives, boxes, enums and a program's own types, these are what an array of copies can be made of. */
+    public static final List<Class<?>> ELEMENT_TYPES = List.of(
+            Object.class,
+            Number.class,
+            Comparable.class,
+            CharSequence.class,
+            Record.class,
+            Enum.class,
+            String.class,
+            BigInteger.class,
+            BigDecimal.class,
+            LocalDate.class,
+            Instant.class,
+            UUID.class,
+            Collection.class,
+            List.class,
+            ArrayList.class,
+            Set.class,
+            HashSet.class,
+            LinkedHashSet.class,
+            Map.class,
+            HashMap.class,
+            LinkedHashMap.class,
+            Optional.class,
+            Future.class,
+            Sender.class);
+
     private static final Set<Class<?>> DATES_AND_IDS = Set.of(LocalDate.class, Instant.class, UUID.class);
     private static final Set<Class<?>> CONTAINERS =
             Set.of(List.class, Set.class, Map.class, Optional.class, Future.class);

@@ -3,6 +3,7 @@ package idem.verifier.rewrite;
 import idem.verifier.runtime.Records;
 import java.util.ArrayList;
 import java.util.List;
+import org.objectweb.asm.MethodTooLargeException;
 import org.objectweb.asm.Opcodes;
 import org.objectweb.asm.Type;
 import org.objectweb.asm.tree.ClassNode;
@@ -11,11 +12,17 @@ import org.objectweb.asm.tree.MethodNode;
 
 /** Adds a constructor that sets each instance field from a parameter and does nothing else. */
 final class RawConstructor {
+    /** A method handle can call no constructor whose parameters, with {@code this}, take more. */
+    private static final int MOST_WORDS = 254;
+
     private RawConstructor() {}
 
     /** Adds the constructor that {@link Records#rawConstructor} finds. */
     static void addToRecord(ClassNode record) {
-        add(record, Opcodes.ACC_SYNTHETIC, Type.getType(Records.Raw.class));
+        String descriptor = add(record, Opcodes.ACC_SYNTHETIC, Type.getType(Records.Raw.class));
+        if (Type.getArgumentsAndReturnSizes(descriptor) >> 2 > MOST_WORDS) {
+            throw new MethodTooLargeException(record.name, "<init>", descriptor, 0);
+        }
     }
 
     /** {@return the descriptor of the constructor added} */

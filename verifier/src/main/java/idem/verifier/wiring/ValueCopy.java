@@ -3,6 +3,7 @@ package idem.verifier.wiring;
 import idem.api.Future;
 import idem.api.Sender;
 import idem.api.spi.Misuse;
+import idem.verifier.ProgramLoader;
 import idem.verifier.graph.ValueTypes;
 import idem.verifier.heap.Layout;
 import idem.verifier.heap.RawFields;
@@ -57,7 +58,8 @@ final class ValueCopy {
         }
         UnaryOperator<@Nullable Object> part = original -> copy(original, depth + 1);
         return switch (value) {
-            case Object[] elements -> copyArray(elements, depth);
+            case Object[] elements ->
+                canBeElement(elements.getClass().componentType()) ? copyArray(elements, depth) : reject(value);
             case Object array when array.getClass().isArray() -> copyPrimitives(array);
             case Record record
             when record instanceof Identified || record instanceof Future || record instanceof Sender ->
@@ -70,6 +72,14 @@ final class ValueCopy {
             case Optional<?> optional -> optional.map(part);
             default -> reject(value);
         };
+    }
+
+    private static boolean canBeElement(Class<?> type) {
+        return type.isArray()
+                ? canBeElement(type.componentType())
+                : ValueTypes.isScalar(type)
+                        || ValueTypes.ELEMENT_TYPES.contains(type)
+                        || type.getClassLoader() instanceof ProgramLoader;
     }
 
     private @Nullable Object reject(@Nullable Object value) {
