@@ -15,6 +15,7 @@ import idem.cluster.transport.Reach;
 import idem.cluster.transport.Transport;
 import idem.cluster.transport.TurnedAwayException;
 import java.io.IOException;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -100,7 +101,7 @@ final class ClusterRecoverCommand extends Subcommand {
         var unfinished = new UnfinishedRecovery(cluster.folder());
         unfinished.begin(recovery.survivors().nodes(), stderr());
         Recovery.Report done = recovery.carryOut(submitted.lastNumber());
-        unfinished.end();
+        unfinished.end(stderr());
         ClusterStatus status = done.status();
         List<String> deeds = new ArrayList<>();
         for (RunStatus run : status.runs()) {
@@ -120,12 +121,10 @@ final class ClusterRecoverCommand extends Subcommand {
         // A local cluster finds each node's folder by its place among the founders.
         if (!LocalCluster.hasBeenUp(cluster.folder())
                 && Collections.disjoint(config.founders(), done.found().nodes())) {
-            ClusterConfig.addFounders(cluster.folder(), status.voters());
-            deeds.add("none of the first nodes is left, so " + cluster.folder() + " now names the new voters too;"
-                    + " copy it to every client and node");
+            deeds.add(nameNewFounders(cluster.folder(), config, status.voters()));
         }
         List<SubmissionLog.Submission> lost = submitted.forgottenBy(status);
-        submitted.strikeOut(lost);
+        submitted.strikeOut(lost, stderr());
         return print(
                 new RecoveryReport(
                         done.kept(),
@@ -134,6 +133,23 @@ final class ClusterRecoverCommand extends Subcommand {
                                 .toList()),
                 recovery,
                 deeds);
+    }
+
+    /** The recovery is done, and its report is given only once, so no failure to write may end the command. */
+    static String nameNewFounders(Path folder, ClusterConfig config, List<Address> voters) {
+        try {
+            ClusterConfig.addFounders(folder, voters);
+            return "none of the first nodes is left, so " + folder + " now names the new voters too;"
+                    + " copy it to every client and node";
+        } catch (IOException e) {
+            return Stream.concat(voters.stream(), config.founders().stream())
+                    .map(Address::toString)
+                    .collect(Collectors.joining(
+                            ",",
+                            "none of the first nodes is left, and " + folder
+                                    + " can't be written; add the line founders=",
+                            " to cluster.properties for every client and node"));
+        }
     }
 
     private void noteEra(ClusterConfig config, Era era) {

@@ -3,6 +3,7 @@ package idem.cli;
 import idem.cluster.client.ClusterClient;
 import idem.cluster.client.ClusterException;
 import idem.engine.ports.BlobGoneException;
+import idem.engine.ports.BlobRef;
 import idem.engine.run.SavedResult;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -16,19 +17,31 @@ import java.util.concurrent.CompletionException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /** Fetches results into a folder in the background, so that a slow one does not hide when the next is saved. */
 final class Downloads implements AutoCloseable {
     private static final int AT_ONCE = 4;
 
-    private final ClusterClient client;
+    private final Function<BlobRef, byte[]> source;
+    private final Predicate<BlobRef> hasLiveHolder;
     private final ExecutorService threads =
             Executors.newFixedThreadPool(AT_ONCE, Thread.ofPlatform().daemon().factory());
     private final Map<String, CompletableFuture<?>> started = new LinkedHashMap<>();
 
+    /** Why a result whose holders were all down could not be fetched. The others of that kind are then not waited for in turn. */
+    private volatile @Nullable ClusterException away;
+
     Downloads(ClusterClient client) {
-        this.client = client;
+        this(client::fetch, client::hasLiveHolder);
+    }
+
+    Downloads(Function<BlobRef, byte[]> source, Predicate<BlobRef> hasLiveHolder) {
+        this.source = source;
+        this.hasLiveHolder = hasLiveHolder;
     }
 
     void start(SavedResult result, OutOption out) {
@@ -40,7 +53,7 @@ final class Downloads implements AutoCloseable {
         CompletableFuture<?> download = CompletableFuture.runAsync(
                 () -> {
                     try {
-                        out.write(result.name(), client.fetch(result.blob()));
+                        out.write(result.name(), fetch(result.blob()));
                     } catch (IOException e) {
                         throw new UncheckedIOException(e);
                     }
@@ -92,5 +105,20 @@ final class Downloads implements AutoCloseable {
     @Override
     public void close() {
         threads.shutdownNow();
+    }
+
+    private byte[] fetch(BlobRef blob) {
+        ClusterException earlier = away;
+        if (earlier != null && !hasLiveHolder.test(blob)) {
+            throw earlier;
+        }
+        try {
+            return source.apply(blob);
+        } catch (ClusterException e) {
+            if (!(e.getCause() instanceof BlobGoneException) && !hasLiveHolder.test(blob)) {
+                away = e;
+            }
+            throw e;
+        }
     }
 }

@@ -9,6 +9,7 @@ import java.io.PrintWriter;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -107,15 +108,25 @@ final class SubmissionLog {
     }
 
     /** Strikes out runs that a recovery has reported as lost, so that nothing warns of them again. */
-    void strikeOut(List<Submission> lost) throws IOException {
-        if (!lost.isEmpty() && Files.isWritable(file)) {
-            Set<String> lines = lost.stream().map(Submission::toString).collect(Collectors.toSet());
+    void strikeOut(List<Submission> lost, PrintWriter err) {
+        if (lost.isEmpty() || !Files.isWritable(file)) {
+            return;
+        }
+        Set<String> lines = lost.stream().map(Submission::toString).collect(Collectors.toSet());
+        Path draft = file.resolveSibling("submitted.draft");
+        try {
             Files.write(
-                    file,
+                    draft,
                     Files.readAllLines(file, StandardCharsets.ISO_8859_1).stream()
                             .map(line -> lines.contains(line) ? "lost " + line : line)
                             .toList(),
-                    StandardCharsets.ISO_8859_1);
+                    StandardCharsets.ISO_8859_1,
+                    StandardOpenOption.CREATE,
+                    StandardOpenOption.TRUNCATE_EXISTING,
+                    StandardOpenOption.SYNC);
+            Files.move(draft, file, StandardCopyOption.ATOMIC_MOVE);
+        } catch (IOException e) {
+            err.println("warning: " + file + " can't be written, so commands will go on warning of the lost runs");
         }
     }
 }

@@ -43,7 +43,13 @@ final class UnfinishedRecovery {
         }
     }
 
-    void end() throws IOException {
-        Files.deleteIfExists(file);
+    void end(PrintWriter err) {
+        try {
+            if (Files.exists(file)) {
+                Files.delete(file);
+            }
+        } catch (IOException e) {
+            err.println("warning: " + file + " can't be deleted, so the next recovery asks its nodes too");
+        }
     }
 }

@@ -155,6 +155,20 @@ class RecoverCommandTest {
     }
 
     @Test
+    void resultsFromDisksThatDoNotShowTheRunsEndAreNotTakenForAll() throws IOException {
+        Path endless = Files.createDirectory(folder.resolve("endless"));
+        Files.writeString(endless.resolve("settings.csv"), "key,value\nrequests,100000000000\n");
+        succeed("cluster", "up", "--nodes", 1, "--heap", "256m", "--cores", 1);
+        succeed("submit", "tally", "--input", endless, "--detach");
+        succeed("cluster", "down");
+
+        Invocation read = invoke("results", "--data", data(0), "--out", folder.resolve("some"));
+
+        assertThat(read.exitCode()).isEqualTo(ExitCode.RUN_FAILED);
+        assertThat(read.err()).contains("may not be all of its results");
+    }
+
+    @Test
     void aRecoveryAsksTheNodesThatAnUnfinishedOneHadBegunToMove() throws IOException {
         succeed("cluster", "up", "--nodes", 1, "--heap", "256m", "--cores", 1);
         Address moved = FreePorts.onLoopback(1).getFirst();

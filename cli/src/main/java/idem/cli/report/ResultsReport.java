@@ -19,6 +19,7 @@ import java.util.stream.Stream;
 public record ResultsReport(
         long run, String identity, String phase, String error, List<SavedResult> results, Map<String, String> remarks) {
     public static final String UNCONFIRMED = "unconfirmed";
+    public static final String END_UNKNOWN = "end unknown";
     public static final String MISSING = "missing";
     public static final String DISPUTED = "disputed";
 
@@ -65,10 +66,14 @@ public record ResultsReport(
                 .filter(_ -> remarks.containsValue(MISSING));
     }
 
-    /** Says why the run saved only some of its results, if it is known to have stopped short. */
+    /** Says why these may be only some of the results, unless the run has finished or is still running. */
     public Optional<String> failure() {
         if (phase.equals(StatusReport.word(Phase.FAILED))) {
             return Optional.of("run " + run + " failed, so these may not be all of its results: " + error);
+        }
+        if (phase.equals(END_UNKNOWN)) {
+            return Optional.of(
+                    "these folders don't show that run " + run + " finished, so these may not be all of its results");
         }
         return Optional.of("run " + run + " was cancelled, so these may not be all of its results")
                 .filter(_ -> phase.equals(StatusReport.word(Phase.CANCELLED)));

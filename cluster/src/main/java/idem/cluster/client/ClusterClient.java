@@ -261,7 +261,12 @@ public final class ClusterClient implements AutoCloseable {
         return transfer(blobs.fetch(blob), blob.size(), "fetch blob " + blob.sha256(), () -> {});
     }
 
-    /** Does the same, but returns nothing if no disk holds the blob any more. */
+    /** Says whether any disk that a blob names was live when the cluster was last asked. */
+    public boolean hasLiveHolder(BlobRef blob) {
+        return line.directory().live().stream().anyMatch(disk -> blob.holders().contains(disk.id()));
+    }
+
+    /** Does the same as {@link #fetch}, but returns nothing if no disk holds the blob any more. */
     public Optional<byte[]> fetchUnlessGone(BlobRef blob) {
         try {
             // A recovery gives no holder to a blob that it did not find.

@@ -1,0 +1,43 @@
+package idem.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import idem.cluster.client.ClusterException;
+import idem.engine.ports.BlobRef;
+import idem.engine.run.SavedResult;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Predicate;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import picocli.CommandLine;
+
+class DownloadsTest {
+    @Test
+    void resultsWhoseHoldersAreDownAreWaitedForOnceAndTheOthersAreFetched(@TempDir Path folder) throws IOException {
+        OutOption out = CommandLine.populateCommand(new OutOption(), "--out", folder.toString());
+        Predicate<BlobRef> isLive = blob -> blob.holders().contains(1);
+        var waits = new AtomicInteger();
+        try (var downloads = new Downloads(
+                blob -> {
+                    if (isLive.test(blob)) {
+                        return new byte[1];
+                    }
+                    waits.incrementAndGet();
+                    throw new ClusterException("could not fetch it in 60 s");
+                },
+                isLive)) {
+            for (int i = 0; i <= 60; i++) {
+                downloads.start(new SavedResult("r" + i, new BlobRef("0".repeat(64), 1, List.of(i / 60))), out);
+            }
+
+            assertThatThrownBy(downloads::awaitSurvivors).hasMessageContaining("in 60 s");
+        }
+
+        assertThat(waits).hasValueLessThanOrEqualTo(4);
+        assertThat(folder.resolve("r60")).hasSize(1);
+    }
+}
