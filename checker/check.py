@@ -2,6 +2,7 @@
 import collections, copy, functools, re
 
 Sight = collections.namedtuple("Sight", "event number identity name phase count saved listed error")
+STATE_GONE = r"every copy of the (program|state that the wiring made from its input) is lost \(.*?\)"
 
 
 def accepted_as(submission):
@@ -26,6 +27,10 @@ def sights(event):
                              saved=event["files"])
 
 
+def live_in(status):
+    return [node for node in status["json"]["nodes"] if node["standing"] == "live"]
+
+
 def told(event):
     where = "" if event.get("at") is None else f" beside node {event['at']}"
     return f"`{' '.join([event['op'], *event.get('args', [])[:1]])}`{where} at {event['t0']:.1f}-{event['t1']:.1f} s"
@@ -43,7 +48,7 @@ def check(events):
     references = {e["job"]: e for e in of("reference")}
     job_of = lambda name: name.split("~")[0]
     halts = lambda name: name and references.get(job_of(name), {}).get("rc") == 1
-    doom = lambda name: name and re.fullmatch("Serving-(memory|stack)", job_of(name))
+    doom = lambda name: name and re.fullmatch("Serving-(memory|stack|endless)", job_of(name))
     # From the loss of the control group until the recovery that has every disk, answers may lack what was saved.
     forgetful = lambda e: any(a["t0"] < e["t1"] and e["t0"] < a["t1"] for a in of("amnesia"))
     every = [sight for event in events for sight in sights(event)]
@@ -92,7 +97,10 @@ def check(events):
                     need(s.count == len(reference["files"]), "P1", f"{run} finished with {s.count} results: {told(s.event)}")
                     need(s.event.get("manifest") in (None, reference["manifest"]), "D13", f"{run}: {told(s.event)}")
             error = next((x.error for x in seen if x.error), "")
-            if doom(name) and s.error and not renewed(s):
+            if doom(name) and doom(name)[1] == "endless":
+                gone = any(e["kind"] == "lost_state" and min(x.event["t0"] for x in seen) < e["t0"] < s.event["t1"] for e in of("fault"))
+                need(s.phase != "failed" or (gone and re.search(STATE_GONE, error)), "P5", f"{run} ({name}) failed: {error}")
+            elif doom(name) and s.error and not renewed(s):
                 need(s.phase != "failed" or doom(name)[1] in s.error, "D24", f"{run} ({name}) failed otherwise: {error}")
             elif not doom(name) and not renewed(s):
                 promise = "P3" if "OUT OF TURN" in error else "D24" if re.search("out of (memory|stack)", error) else "U1"
@@ -150,7 +158,8 @@ def check(events):
         need(rc != 0 or (answer and not answer.get("exit_code")), "D11", said)
         if not any(e["t1"] > g["t0"] for g in of("new_group")):
             need("forgotten" not in e["err"] and not answer.get("forgotten_runs"), "U3", said)
-        need(forgetful(e) or not re.search("no intact copy|is lost|is gone|not found", e["err"]), "P2", said)
+        words = re.sub(STATE_GONE, "", e["err"]) if any(f["kind"] == "lost_state" for f in of("fault")) else e["err"]
+        need(forgetful(e) or not re.search("no intact copy|is lost|is gone|not found", words), "P2", said)
         need("not deterministic" not in e["err"], "P1", said)
         if e["op"] == "submit" and rc == 1 and not accepted_as(e) and "~" in e["args"][0]:
             made = {s.identity for s in every if s.name == e["args"][0] and s.identity}
@@ -202,6 +211,21 @@ def check(events):
         for before, after in zip(within[0], within[-1]) if len(within) > 10 else ():
             need(after["phase"] != "running" or after["results"] > before["results"], e["promise"],
                  f"run {after['run']} ({after['name']}) saved nothing from {e['t0'] + 10:.0f} to {e['t1']:.0f} s, while {e['why']}")
+    for e in of("drained"):
+        need(not e["short"], "D10", f"nodes {e['nodes']} were drained, and {len(e['short'])} of their results lack copies that stay")
+    for e in of("kill"):
+        back = min((s["t0"] for s in of("start") if s["node"] == e["node"] and s["t0"] >= e["t0"]), default=float("inf"))
+        during = [s for s in listings_of_runs if e["t1"] < s["t0"] and s["t1"] < back]
+        for s in (s for s in during if s["t0"] > during[0]["t1"] + 20):  # By then a leader has had 20 s to notice.
+            need(not any(n["address"] == f"10.77.{e['node']}.2:7700" for n in live_in(s)), "D27",
+                 f"node {e['node']} was killed at {e['t1']:.1f} s, and is live in {told(s)}")
+    for e in (e for e in of("calm_ends") if e["whole"]):
+        *_, whole = (s for s in listings_of_runs if s["t1"] <= e["t1"])
+        for s in (s for s in listings_of_runs if s["t0"] >= e["t1"]):
+            need({n["address"] for n in live_in(s)} >= {n["address"] for n in live_in(whole)}, "D27",
+                 f"in the calm, a healthy node is not live in {told(s)}")
+    for e in of("healed"):
+        need(e["whole"], "D5", f"the cluster was not seen whole in the 90 s before {e['t1']:.0f} s")
     for e in of("rejoined"):
         need(e["whole"], "D5", f"a restarted node had not rejoined after 100 s, while {e['why']}")
     for e in of("calm_ends"):
@@ -243,7 +267,14 @@ def plant_mistakes(events):
         ("a stopped run that runs again", "D4", lambda r: old_run(r).update(phase="running")),
         ("a run that vanishes", "U3", lambda r: last(r, "status")["json"]["runs"].pop(0)),
         ("exit code 0 with a file missing", "D11", lambda r: fetch(r)["files"].popitem()),
-        ("a run that never ends", "U1", lambda r: next(e for e in r if e["op"] == "calm_ends").update(stuck=[1]))]
+        ("a run that never ends", "U1", lambda r: next(e for e in r if e["op"] == "calm_ends").update(stuck=[1])),
+        ("a sound run that fails", "U1", lambda r: old_run(r).update(phase="failed")),
+        ("a cancel that nobody asked for", "D4", lambda r: fetch(r)["json"].update(phase="cancelled")),
+        ("another manifest", "D13", lambda r: fetch(r).update(manifest="0")),
+        ("another report", "D14", lambda r: follow(r)["json"].update(report="x")),
+        ("a stack trace", "D11", lambda r: fetch(r).update(err="x\n\tat y")),
+        ("a healthy node that is suspected", "D27", lambda r: live_in(last(r, "status"))[0].update(standing="suspected")),
+        ("data folders without the results", "D16", lambda r: [e.update(files={}) for e in r if e.get("offline")])]
     before = set(check(events)[0])
     for way, promise, spoil in ways:
         record = copy.deepcopy(events)

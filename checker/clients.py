@@ -3,6 +3,7 @@ import concurrent.futures, glob, os, random, re, threading
 from lab import HERE, sh
 
 ONCE = "Counting-once"  # It is run only at the start, so that no later run can make good the loss of its results.
+ENDLESS = "Serving-endless"  # Only a scenario that will stop it submits this.
 
 
 def draw_jobs(rng, scale):
@@ -21,11 +22,12 @@ def draw_jobs(rng, scale):
             "catloss": None, "fanout": dict(holders=50000, forwarders=pick([100, 1000]), filled=pick([0, 1])),
             "tally": dict(requests=3000000, reports=30), "tangle": dict(seed=seed(), task_odds=20), "Racing": {},
             "Serving-a": serving(), "Serving-b": serving(), "Serving-memory": serving(), "Serving-stack": serving(),
-            ONCE: dict(seed=seed(), senders=3, sinks=1, keys=500, rounds=30, each=100, work=1)}
+            ONCE: dict(seed=seed(), senders=3, sinks=1, keys=500, rounds=30, each=100, work=1),
+            ENDLESS: serving(), "Formatting": dict(seed=seed(), desks=6, pages=int(12 * scale), work=100000)}
 
 
 # These run to their end on the reference. A cluster is also given their doom, and must fail them having saved nothing else.
-DOOMS = {"Serving-memory": ["--set=doom=1"], "Serving-stack": ["--set=doom=2"]}
+DOOMS = {"Serving-memory": ["--set=doom=1"], "Serving-stack": ["--set=doom=2"], ENDLESS: ["--set=doom=3"]}
 
 
 class Clients:
@@ -84,7 +86,7 @@ class Clients:
         return [run for run in self.lab.status()["json"]["runs"] if phase in (None, run["phase"])]
 
     def submitter(self, rng, **how):
-        job, way = rng.choice([job for job in self.jobs if job != ONCE]), rng.random()
+        job, way = rng.choice([job for job in self.jobs if job not in (ONCE, ENDLESS)]), rng.random()
         if len(self.runs("running")) >= self.most_running or not self.submitting:
             return
         if rng.random() < self.cancelling:

@@ -50,6 +50,10 @@ class Faults:
             self.lab.start(node, warm_up=rng.choice([0] * 9 + [5]))
             self.wait(rng, 0, gap)
 
+    def healed(self):
+        """Waits for a whole cluster. The record says if there was none, so that a scenario can't end early and pass."""
+        return self.lab.note("healed", whole=self.lab.await_whole(self.members, 90))["whole"]
+
     # Random faults.
 
     def kill(self, rng, count=None, kind="kill"):
@@ -280,7 +284,7 @@ class Faults:
     def new_and_wiped(self, minutes):
         """Just as a restarted voter is given a new, empty seat, another voter loses its disk, and the rest may restart."""
         rng, deadline = random.Random(self.seed), self.lab.now() + 60 * minutes
-        while self.lab.now() < deadline and self.lab.await_whole(self.members, 90):
+        while self.lab.now() < deadline and self.healed():
             time.sleep(3)
             new, wiped = rng.sample(self.having(lambda n: n["role"] != "worker"), 2)
             self.keep_copy(rng, wiped)

@@ -1,11 +1,14 @@
 """Real node processes, each in a network namespace of its own, and a record of all that is done to them or asked of them."""
-import fcntl, glob, hashlib, json, os, shutil, signal, struct, subprocess, sys, threading, time
+import collections, fcntl, glob, hashlib, json, os, shutil, signal, struct, subprocess, sys, threading, time
 
 HERE = os.path.dirname(os.path.abspath(__file__))
 DELAYS_MS = 20, 100, 350, 900
 EXT4_SHUTDOWN, WITHOUT_FLUSHING = 0x8004587D, 2
 QUIET, NO_JIT = "-XX:-UsePerfData -Xlog:disable", "-XX:TieredStopAtLevel=1"
 CLIENT_JVM = f"-Xmx700m -XX:+UseSerialGC {QUIET} {NO_JIT}"
+UNLIKE_JVMS = ("-Duser.language=tr -Duser.country=TR -Duser.timezone=Asia/Kathmandu -XX:TieredStopAtLevel=4",
+               "-Duser.language=ar -Duser.country=EG -Duser.timezone=Pacific/Apia -XX:TieredStopAtLevel=4 -XX:MaxVectorSize=16",
+               "-Duser.language=de -Duser.country=DE -Dfile.encoding=ISO-8859-1")
 
 
 def isolate():
@@ -59,7 +62,8 @@ def manifest_digest(path):
 
 
 class Lab:
-    def __init__(self, scratch, heap="500m", cores=1, jit=False, app=None, own_disks=False, open_files=None):
+    def __init__(self, scratch, heap="500m", cores=1, jit=False, app=None, own_disks=False, open_files=None, unlike=False, hosts=None):
+        self.unlike, self.hosts = unlike, hosts
         self.own_disks, self.open_files, self.machines, self.delays = own_disks, open_files, {}, None
         self.dir, self.cores, self.began = scratch, cores, time.monotonic()
         self.node_jvm = f"-Xmx{heap} -XX:ActiveProcessorCount={max(2, cores)} -XX:-UsePerfData {'' if jit else NO_JIT}"
@@ -196,11 +200,13 @@ class Lab:
         self.note("start", node=node)
         self.set_machine(node)
         limit = ["prlimit", f"--nofile={self.open_files}"] if self.open_files else []
+        machine = ["--machine", f"host{node % self.hosts}"] if self.hosts else []
+        jvm = f"{self.node_jvm} {UNLIKE_JVMS[node % len(UNLIKE_JVMS)]}" if self.unlike else self.node_jvm
         self.nodes[node] = subprocess.Popen(
             [*self.inside(node), *limit, self.idem, "node", "--cluster", self.conf, "--address", self.address(node), "--data",
-             self.data(node), "--cores", str(self.cores), "--warm-up", str(warm_up), *["--found"] * found],
+             self.data(node), "--cores", str(self.cores), "--warm-up", str(warm_up), *machine, *["--found"] * found],
             stdout=open(f"{self.dir}/node{node}.log", "a"), stderr=subprocess.STDOUT, start_new_session=True,
-            env={**os.environ, "IDEM_JAVA_OPTS": self.node_jvm, "LD_PRELOAD": f"{self.dir}/machine.so",
+            env={**os.environ, "IDEM_JAVA_OPTS": jvm, "LD_PRELOAD": f"{self.dir}/machine.so",
                  "MACHINE_STATE": f"{self.dir}/machine{node}"})
 
     def signal(self, node, number):
@@ -217,6 +223,19 @@ class Lab:
         for node, process in victims:
             process.wait()
             self.note("kill", node=node, rc=process.returncode)
+
+    def intact_copies(self, nodes):
+        return collections.Counter(name for node in nodes
+                                   for name, sha in hashes(f"{self.data(node)}/blobs/copies").items() if name == sha)
+
+    def await_copies(self, nodes, results, limit):
+        wanted, deadline = min(3, len(nodes)), self.now() + limit
+        while True:
+            copies = self.intact_copies(nodes)
+            short = sorted(sha for sha in results if copies[sha] < wanted)
+            if not short or self.now() > deadline:
+                return self.note("copies", wanted=wanted, short=short)
+            time.sleep(2)
 
     def copy_disk(self, node):
         """Returns a copy of a node's data folder at one instant."""
@@ -253,7 +272,8 @@ class Lab:
         words = [*op.split(), *map(str, args), "--json", *["--out", output] * out]
         t0, jvm = self.now(), f"-Xmx1g {QUIET}" if op in ("reference", "verify") else self.client_jvm
         process = subprocess.Popen([*self.inside(at), self.idem, *words], stdout=subprocess.PIPE, stderr=subprocess.PIPE,
-                                   text=True, env={**os.environ, "IDEM_JAVA_OPTS": jvm, "IDEM_CLUSTER": folder})
+                                   text=True, env={**os.environ, "IDEM_JAVA_OPTS": jvm, "IDEM_CLUSTER": folder},
+                                   start_new_session=True)  # Linux shares CPU out by session, and each node has one.
         for seconds, number in zip(nap or (), (signal.SIGSTOP, signal.SIGCONT)):
             time.sleep(seconds)
             process.send_signal(number)

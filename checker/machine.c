@@ -1,4 +1,4 @@
-// Preloaded into a node, this hangs its disk and moves its clock, as the file $MACHINE_STATE says at each call.
+// Preloaded into a node, this hangs its disk, skips its syncs and moves its clock, as the file $MACHINE_STATE says at each call.
 #define _GNU_SOURCE
 #include <dlfcn.h>
 #include <fcntl.h>
@@ -10,7 +10,7 @@
 #include <time.h>
 #include <unistd.h>
 
-enum { WELL, SYNCS_HANG, ALL_HANGS };
+enum { SYNCS_LIE = -1, WELL, SYNCS_HANG, ALL_HANGS };
 
 struct state {
     int64_t disk, device, clock_seconds;
@@ -34,8 +34,8 @@ static void hang(int fd, int from) {
 
 #define REAL(name) ({ static __typeof__(name) *real; real ? real : (real = dlsym(RTLD_NEXT, #name)); })
 
-int fsync(int fd) { return hang(fd, SYNCS_HANG), REAL(fsync)(fd); }
-int fdatasync(int fd) { return hang(fd, SYNCS_HANG), REAL(fdatasync)(fd); }
+int fsync(int fd) { return hang(fd, SYNCS_HANG), state->disk == SYNCS_LIE ? 0 : REAL(fsync)(fd); }
+int fdatasync(int fd) { return hang(fd, SYNCS_HANG), state->disk == SYNCS_LIE ? 0 : REAL(fdatasync)(fd); }
 ssize_t read(int fd, void *to, size_t n) { return hang(fd, ALL_HANGS), REAL(read)(fd, to, n); }
 ssize_t write(int fd, const void *from, size_t n) { return hang(fd, ALL_HANGS), REAL(write)(fd, from, n); }
 ssize_t pread64(int fd, void *to, size_t n, off64_t at) { return hang(fd, ALL_HANGS), REAL(pread64)(fd, to, n, at); }

@@ -1,9 +1,11 @@
 """The scenarios that need more than the faults of processes and links, and the list of them all."""
-import contextlib, os, random, resource, shutil, signal, socket, subprocess, time, urllib.error, urllib.request
+import contextlib, glob, os, random, resource, shutil, signal, socket, subprocess, time, urllib.error, urllib.request
 import lab as labs
+from clients import ENDLESS
 from faults import Faults, both_ways
 
-SYNCS_HANG, ALL_HANGS = 1, 2
+SYNCS_LIE, SYNCS_HANG, ALL_HANGS = -1, 1, 2
+KINDS_OF_FILE = "index", "log_*", "identity*", "mark*", "vote*", "raft-meta*"
 
 
 class Scenarios(Faults):
@@ -35,7 +37,9 @@ class Scenarios(Faults):
     def service(self, rng):
         node = self.choose(rng, 1)[0]
         self.say("drain", [node])
-        self.operate("cluster drain", node)
+        saved = self.saved()
+        if self.operate("cluster drain", node) and not self.lab.own_disks:  # Those may be unmounted just now.
+            self.note_copies_that_stay(saved, [node])
         self.insist("cluster drain", node, "--undo")
 
     # Slowness and absence.
@@ -78,7 +82,7 @@ class Scenarios(Faults):
     def reseated(self, minutes):
         """Seats change hands a few times. Then all restart, at different times, and one has its disk from before that."""
         rng, deadline = random.Random(self.seed), self.lab.now() + 60 * minutes
-        while self.lab.now() < deadline and self.lab.await_whole(self.members, 90):
+        while self.lab.now() < deadline and self.healed():
             old = rng.choice(self.voters())
             copy = self.lab.copy_disk(old)
             for node in rng.sample([n for n in self.voters() if n != old], rng.randint(1, len(self.voters()) - 1)):
@@ -120,8 +124,20 @@ class Scenarios(Faults):
         self.pace = 0.5
         self.at_random(minutes, ["power_cut"], 1, 14)
 
-    def power_cut(self, rng):
-        with self.taking(self.choose(rng, rng.choice([1, 2, len(self.members), len(self.members)]))) as nodes:
+    def lying_disks(self, minutes):
+        """A control, which must break P2: no disk heeds a sync, a run ends, and the power fails."""
+        [labs.sh("sync", "-f", self.lab.disk(node)) for node in self.members]
+        [self.lab.set_machine(node, disk=SYNCS_LIE) for node in self.members]
+        self.save_something()
+        self.power_cut(random.Random(self.seed), len(self.members))
+
+    def power_storm(self, minutes):
+        """Power cuts, while links are cut, nodes are paused and the cluster is resized."""
+        self.pace = 0.5
+        self.at_random(minutes, ["power_cut"] * 3 + ["partition", "one_way", "pause", "service"], 2, 10)
+
+    def power_cut(self, rng, count=None):
+        with self.taking(self.choose(rng, count or rng.choice([1, 2, len(self.members), len(self.members)]))) as nodes:
             self.say("power_cut", nodes)
             [self.lab.signal(node, signal.SIGSTOP) for node in nodes]
             time.sleep(0.02)
@@ -135,7 +151,7 @@ class Scenarios(Faults):
         """Each way in which a disk goes bad, one at a time, and then more at random."""
         rng, deadline = random.Random(self.seed), self.lab.now() + 60 * minutes
         kinds = [self.full_disk, self.rot, self.hung_disk, self.dead_disk, self.unreadable, self.hung_syncs, self.all_full]
-        while (kinds or self.lab.now() < deadline) and self.lab.await_whole(self.members, 90):
+        while (kinds or self.lab.now() < deadline) and self.healed():
             (kinds.pop(0) if kinds else rng.choice([self.full_disk, self.dead_disk, self.power_cut]))(rng)
 
     def full_disk(self, rng, nodes=None):
@@ -191,6 +207,131 @@ class Scenarios(Faults):
             os.symlink("/proc/self/mem", path + ".new")  # Reading its first page gives an I/O error.
             os.replace(path + ".new", path)
         self.spoil_copies(rng, "unreadable", fail_reads)
+
+    def damaged_files(self, minutes):
+        """Each kind of file in turn is damaged on one disk, with its second copy, while that node or all are down."""
+        rng = random.Random(self.seed)
+        for kind in rng.sample(KINDS_OF_FILE, len(KINDS_OF_FILE)):
+            if not self.healed():
+                return
+            node, how = self.choose(rng, 1)[0], rng.choice(["flipped", "cut", "deleted"])
+            down = rng.choice([[node], list(self.members)])
+            self.lab.kill(*down)
+            paths = glob.glob(f"{self.lab.data(node)}/**/{kind}", recursive=True)
+            self.say("damaged_file", [node], file=kind, how=how, files=len(paths), down=down)
+            for path in paths:
+                with open(path, "r+b") as file:
+                    at = rng.randrange(max(1, len(file.read().rstrip(b"\0"))))
+                    if how == "flipped":
+                        os.pwrite(file.fileno(), bytes(byte ^ 0x55 for byte in os.pread(file.fileno(), 1, at)), at)
+                    else:
+                        file.truncate(at) if how == "cut" else os.remove(path)
+            self.restart(rng, down)
+            time.sleep(5)
+
+    def disk_after_disk(self, minutes):
+        """Every disk is lost, one after another's repair: under its running node, while that is down, and by a removal."""
+        rng = random.Random(self.seed)
+        def repaired():
+            time.sleep(5)
+            return self.healed() and not self.lab.await_copies(self.members, self.saved() | self.clients.first_results, 90)["short"]
+        if not repaired():
+            return
+        self.say("vanished_disk", [0])
+        os.rename(self.lab.data(0), self.lab.fresh("copy0-"))
+        time.sleep(10)
+        if not repaired():
+            return
+        self.lab.kill(1)
+        self.harm_disk(rng, 1, None)
+        self.lab.start(1)
+        if not repaired():
+            return
+        self.add(rng)
+        if not self.healed():
+            return
+        self.rot(rng)
+        self.unreadable(rng)
+        saved, leaving, staying = self.saved() | self.clients.first_results, [1, 2], [0, 3]
+        self.say("remove", leaving)
+        with self.taking(leaving):
+            if self.lab.ask("cluster remove", *map(self.lab.address, leaving), client="operator", must="D10", why="two nodes stayed")["rc"]:
+                return
+            self.note_copies_that_stay(saved, leaving)
+            self.members[:] = staying
+            self.lab.kill(*leaving)
+        for node in leaving:
+            self.lab.note("removed", address=self.lab.address(node))
+            self.lab.replace_disk(node)
+
+    def note_copies_that_stay(self, saved, leaving):
+        staying = [node for node in self.members if node not in leaving]
+        copies, held = self.lab.intact_copies(staying), self.lab.intact_copies(leaving)
+        self.lab.note("drained", nodes=leaving, short=sorted(sha for sha in saved if held[sha] and copies[sha] < min(2, len(staying))))
+
+    def shared_machines(self, minutes):
+        """One node grows to six, on three machines. One machine loses its disks, and then the founder's is away."""
+        rng = random.Random(self.seed)
+        self.add(rng, self.size - 1)
+        for host in 1, 0:
+            if not self.healed():
+                return
+            self.save_something()
+            time.sleep(10)
+            nodes = [node for node in self.members if node % self.lab.hosts == host]
+            self.say("lost_machine", nodes)
+            self.lab.kill(*nodes)
+            [self.lab.replace_disk(node) for node in nodes if host != 0]
+            self.must_save("D33", "one machine of three was away")
+            self.restart(rng, nodes)
+
+    # State.
+
+    def blobs(self, pattern="*"):
+        return {path for node in self.members for path in glob.glob(f"{self.lab.data(node)}/blobs/copies/{pattern}")}
+
+    def restart_without(self, rng, kind, paths):
+        self.lab.kill(*self.members)
+        self.say(kind, self.members, files=len([os.remove(path) for path in paths()]))
+        self.restart(rng, self.members)
+
+    def lost_state(self, minutes):
+        """Every checkpoint is destroyed, twice. An endless loop is moved and loses its initial state; another is cancelled."""
+        rng, checkpoints = random.Random(self.seed), lambda: self.blobs("*_*")
+        def await_checkpoint(before):
+            deadline = self.lab.now() + 60
+            while checkpoints() <= before and self.lab.now() < deadline:
+                time.sleep(0.2)
+            time.sleep(1.5)
+        for _ in range(2):
+            self.clients.submit(self.clients.any_job(), "--detach")
+            await_checkpoint(checkpoints())
+            self.restart_without(rng, "lost_checkpoints", checkpoints)
+            self.healed()
+        with self.without_submissions():
+            time.sleep(10)
+            deadline = self.lab.now() + 120
+            while self.lab.ask("status")["rc"] == 0 and self.clients.runs("running") and self.lab.now() < deadline:
+                time.sleep(1)
+            kept = {os.path.basename(path) for path in self.blobs()} - {os.path.basename(path) for path in checkpoints()}
+            kept |= {sha for e in list(self.lab.events) if e["op"] == "reference" for sha in e["files"].values()}
+            self.clients.submit(ENDLESS, "--detach")
+            time.sleep(10)
+            self.lab.ask("status")
+            for node in self.having(lambda n: n.get("shards"))[:2]:
+                self.say("drain", [node])
+                self.lab.ask("cluster drain", self.lab.address(node), "--timeout", 90, must="D29", why="an object looped")
+                self.insist("cluster drain", node, "--undo")
+            self.restart_without(rng, "lost_state", lambda: [p for p in self.blobs() if os.path.basename(p) not in kept])
+            self.healed()
+            looping = self.clients.submit(ENDLESS, "--detach")["json"]["run"]
+            time.sleep(10)
+            self.lab.ask("cancel", looping, must="D29", why="an object looped")
+
+    def unlike_machines(self, minutes):
+        """Shards are moved and restored among nodes that differ in locale, time zone, charset, JIT and vector width."""
+        self.pace = 0.3
+        self.at_random(minutes, ["service", "kill"], 1, 8)
 
     # Recoveries.
 
@@ -313,4 +454,7 @@ SCENARIOS = {"storm": (5, None, {}), "back_to_back": (5, None, {}), "grow": (7, 
              "recovered": (5, None, {}), "restored": (3, None, {}), "strangers": (3, None, dict(open_files=512)),
              "founder_rolled_back": (3, 1, {}), "new_and_wiped": (3, None, {}), "one_wiped": (2, None, {}),
              "dead_and_restarted": (3, None, {}), "two_old_disks": (5, None, {}), "replaced_voters": (5, None, {}),
-             "removed_beside_dead": (3, None, {}), "silent_and_restarted": (3, None, {}), "one_stays_down": (5, None, {})}
+             "removed_beside_dead": (3, None, {}), "silent_and_restarted": (3, None, {}), "one_stays_down": (5, None, {}),
+             "power_storm": (5, None, dict(own_disks=True)), "lying_disks": (3, None, dict(own_disks=True)),
+             "damaged_files": (3, None, {}), "disk_after_disk": (3, None, {}), "lost_state": (3, None, {}),
+             "shared_machines": (6, 1, dict(hosts=3)), "unlike_machines": (3, None, dict(unlike=True))}

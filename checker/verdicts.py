@@ -9,8 +9,8 @@ scenarios = lambda pattern: lambda e: e["op"] == "options" and re.fullmatch(patt
 
 # Rows that are other rows in some circumstance: the events that are that circumstance, the rows, and words of the breach.
 DERIVED = {
-    "P5": (faults("partition|one_way|links|lost_majority"), WRONG, ""),
-    "U2": (faults("old_disk|empty_disk"), f"{LOST}|{STOPPED}|D1|D3|D4", ""),
+    "P5": (faults("partition|one_way|links|lost_majority|lost_state"), WRONG, ""),
+    "U2": (faults("old_disk|empty_disk|vanished_disk"), f"{LOST}|{STOPPED}|D1|D3|D4", ""),
     "U4": (faults("long_kill"), "U4", ""),
     "U5": (jobs("fanout"), f"{WRONG}|U1", "fanout"),
     "U6": (jobs("tally"), f"{WRONG}|U1", "tally"),
@@ -24,11 +24,14 @@ DERIVED = {
     "D15": (jobs("Counting|Passing|Circling|catloss|tangle"), WRONG, "Counting|Passing|Circling|catloss|tangle"),
     "D17": (scenarios("recovered|restored"), f"{WRONG}|{LOST}|{STOPPED}|D3", ""),
     "D18": (scenarios("founder_rolled_back|two_old_disks|replaced_voters|reseated"), f"{LOST}|D1|D3", ""),
-    "D20": (scenarios("power_cuts|bad_disks"), f"{LOST}|{STOPPED}|D7|D9", ""),
+    "D19": (lambda e: faults("lost_checkpoints|lost_state")(e) and e["files"], f"{WRONG}|{STOPPED}|P5", ""),
+    "D20": (scenarios("power_cuts|power_storm|bad_disks|damaged_files"), f"{LOST}|{STOPPED}|D7|D9", ""),
     "D23": (jobs("Counting|tally"), "U1", "have not ended"),
     "D24": (scenarios("neighbours"), f"{WRONG}|{STOPPED}", ""),
+    "D25": (scenarios("unlike_machines"), WRONG, ""),
     "D26": (faults("clock"), f"{WRONG}|{LOST}|{STOPPED}", SOUND_RUNS),
     "D32": (lambda e: e["op"] in ("submit", "results") and e["rc"] == "killed" and e.get("files"), "D32", ""),
+    "D33": (faults("lost_machine"), f"{LOST}|{STOPPED}", ""),
     "L1": (scenarios("founder_rolled_back"), f"{LOST}|D1|D3", ""),
     "L2": (scenarios("two_old_disks"), f"{LOST}|D1|D3", ""),
     "L4": (scenarios(".*_and_restarted"), f"{STOPPED}|U4", ""),

@@ -5,12 +5,14 @@ import java.util.function.Supplier;
 
 /**
  * Waits in the middle of its methods, serves other requests there, and publishes whatever exception reaches it. So it
- * shows what a move, a cancel or another run has left on a worker. With a doom it runs out of memory or stack half way.
+ * shows what a move, a cancel or another run has left on a worker. With a doom it runs out of memory or stack half way,
+ * or loops for ever.
  */
 public final class Serving implements Program {
     private static final int ORDERS = 300;
     private static final int MEMORY = 1;
     private static final int STACK = 2;
+    private static final int ENDLESS = 3;
 
     interface Till {
         Future<Long> close(int day);
@@ -79,6 +81,9 @@ public final class Serving implements Program {
                 takings += new long[1 << 30].length;
             } else if (doom == STACK) {
                 takings += new Nest(0).inner == null ? 0 : 1;
+            }
+            while (doom == ENDLESS) {
+                takings = Kit.mix(takings);
             }
         }
     }
