@@ -239,6 +239,17 @@ class Faults:
         self.pace = 0.35
         self.at_random(minutes, self.EVERY * 2 + ["kill_all"], 3, 2)
 
+    def aimed(self, minutes):
+        """One short fault at a time, and only while a run is running. A storm can keep a large cluster from starting any."""
+        self.pace = 0.5
+        self.at_random(minutes, ["strike_a_run"], 1, 8)
+
+    def strike_a_run(self, rng):
+        while not self.clients.runs("running") and not self.over.wait(0.5):
+            pass
+        if not self.over.is_set():
+            rng.choice([lambda rng: self.kill(rng, 2), self.pause, self.partition, self.one_way, self.links, self.resets])(rng)
+
     def grow(self, minutes):
         """Grows from --founders to --nodes under load and faults, and then shrinks and grows at random."""
         self.at_random(minutes, self.EVERY + ["resize"] * 16 + ["aim_anew"] * 4, 2, 8)

@@ -455,6 +455,6 @@ SCENARIOS = {"storm": (5, None, {}), "back_to_back": (5, None, {}), "grow": (7, 
              "founder_rolled_back": (3, 1, {}), "new_and_wiped": (3, None, {}), "one_wiped": (2, None, {}),
              "dead_and_restarted": (3, None, {}), "two_old_disks": (5, None, {}), "replaced_voters": (5, None, {}),
              "removed_beside_dead": (3, None, {}), "silent_and_restarted": (3, None, {}), "one_stays_down": (5, None, {}),
-             "power_storm": (5, None, dict(own_disks=True)), "lying_disks": (3, None, dict(own_disks=True)),
+             "aimed": (56, None, {}), "power_storm": (5, None, dict(own_disks=True)), "lying_disks": (3, None, dict(own_disks=True)),
              "damaged_files": (3, None, {}), "disk_after_disk": (3, None, {}), "lost_state": (3, None, {}),
              "shared_machines": (6, 1, dict(hosts=3)), "unlike_machines": (3, None, dict(unlike=True))}
