@@ -50,6 +50,10 @@ class Faults:
             self.lab.start(node, warm_up=rng.choice([0] * 9 + [5]))
             self.wait(rng, 0, gap)
 
+    def healed(self):
+        """Waits for a whole cluster. The record says if there was none, so that a scenario can't end early and pass."""
+        return self.lab.note("healed", whole=self.lab.await_whole(self.members, 90))["whole"]
+
     # Random faults.
 
     def kill(self, rng, count=None, kind="kill"):
@@ -235,6 +239,17 @@ class Faults:
         self.pace = 0.35
         self.at_random(minutes, self.EVERY * 2 + ["kill_all"], 3, 2)
 
+    def aimed(self, minutes):
+        """One short fault at a time, and only while a run is running. A storm can keep a large cluster from starting any."""
+        self.pace = 0.5
+        self.at_random(minutes, ["strike_a_run"], 1, 8)
+
+    def strike_a_run(self, rng):
+        while not self.clients.runs("running") and not self.over.wait(0.5):
+            pass
+        if not self.over.is_set():
+            rng.choice([lambda rng: self.kill(rng, 2), self.pause, self.partition, self.one_way, self.links, self.resets])(rng)
+
     def grow(self, minutes):
         """Grows from --founders to --nodes under load and faults, and then shrinks and grows at random."""
         self.at_random(minutes, self.EVERY + ["resize"] * 16 + ["aim_anew"] * 4, 2, 8)
@@ -280,7 +295,7 @@ class Faults:
     def new_and_wiped(self, minutes):
         """Just as a restarted voter is given a new, empty seat, another voter loses its disk, and the rest may restart."""
         rng, deadline = random.Random(self.seed), self.lab.now() + 60 * minutes
-        while self.lab.now() < deadline and self.lab.await_whole(self.members, 90):
+        while self.lab.now() < deadline and self.healed():
             time.sleep(3)
             new, wiped = rng.sample(self.having(lambda n: n["role"] != "worker"), 2)
             self.keep_copy(rng, wiped)
