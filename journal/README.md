@@ -101,6 +101,7 @@ describes the code as it was then. For how it is now, read [ARCHITECTURE.md](../
 - [auditing-the-promises](auditing-the-promises.md): the independent audit's design, and its review of changed tests.
 - [promises-at-1aa4a72](promises-at-1aa4a72.md): a verdict for each promise, from a record of real clients and failing nodes.
 - [promises-at-91697b2](promises-at-91697b2.md): the same check after the fixes.
+- [promises-at-5b89789](promises-at-5b89789.md): a wider check, with damaged files, lost state and 56 nodes.
 - [newcomer-trial](newcomer-trial.md): what someone met who followed only the docs.
 
 ## Bugs
