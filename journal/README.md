@@ -101,6 +101,7 @@ describes the code as it was then. For how it is now, read [ARCHITECTURE.md](../
 - [auditing-the-promises](auditing-the-promises.md): the independent audit's design, and its review of changed tests.
 - [promises-at-1aa4a72](promises-at-1aa4a72.md): a verdict for each promise, from a record of real clients and failing nodes.
 - [promises-at-91697b2](promises-at-91697b2.md): the same check after the fixes.
+- [promises-at-5b89789](promises-at-5b89789.md): a wider check, with damaged files, lost state and 56 nodes.
 - [newcomer-trial](newcomer-trial.md): what someone met who followed only the docs.
 
 ## Bugs
@@ -114,6 +115,7 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [broken-link-and-restart-of-three](bug-broken-link-and-restart-of-three.md): One cut link, and a restart of its ends, stopped three nodes.
 - [caught-exception-in-a-constant](bug-caught-exception-in-a-constant.md): A constant that holds a caught exception failed every run on a cluster.
 - [charset-without-a-name](bug-charset-without-a-name.md): A reader for some charsets could be saved, and never restored.
+- [check-accepts-what-cannot-travel](bug-check-accepts-what-cannot-travel.md): The check accepted two values that no executor can send.
 - [check-calls-a-constant-map](bug-check-calls-a-constant-map.md): The check called a constant map's methods, and blamed an initializer.
 - [checkpoint-copies-shared-records](bug-checkpoint-copies-shared-records.md): A checkpoint copied a shared list for each holder.
 - [child-waits-only-on-cluster](bug-child-waits-only-on-cluster.md): A child was left waiting only on a cluster.
@@ -121,6 +123,7 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [class-path-unlike-java](bug-class-path-unlike-java.md): A jar's Class-Path was followed otherwise than by Java.
 - [client-misses-the-leader-of-a-large-cluster](bug-client-misses-the-leader-of-a-large-cluster.md): `status` said at random that a large cluster had no leader.
 - [client-prints-a-trace-as-it-closes](bug-client-prints-a-trace-as-it-closes.md): A client could print a stack trace as it closed.
+- [closed-voter-floods-its-log](bug-closed-voter-floods-its-log.md): A restored voter that stayed closed flooded its log.
 - [cluster-runs-unchecked-program](bug-cluster-runs-unchecked-program.md): The nodes ran a program that nobody checked.
 - [commit-too-large-for-the-log](bug-commit-too-large-for-the-log.md): A commit that was too large for the log.
 - [constructors-escape-static-state](bug-constructors-escape-static-state.md): A hand-made constructor could change a constant that all objects share.
@@ -132,6 +135,7 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [data-folders-readable-by-all](bug-data-folders-readable-by-all.md): Every user of a machine could read the results, programs and state.
 - [dead-arrays-fill-the-heap](bug-dead-arrays-fill-the-heap.md): A paged state kept its dead arrays.
 - [deep-operand-stack-fails-on-a-cluster](bug-deep-operand-stack-fails-on-a-cluster.md): The check accepted code that no node could load.
+- [deep-value-report-differs](bug-deep-value-report-differs.md): A cyclic value was reported with a line on a cluster, and without one on the reference.
 - [default-method-opens-the-jdk](bug-default-method-opens-the-jdk.md): A default method gave a program the JDK's forbidden methods.
 - [dismissal-becomes-the-programs-exception](bug-dismissal-becomes-the-programs-exception.md): A dismissal or a lack of memory became the program's own exception.
 - [drain-returns-with-one-copy](bug-drain-returns-with-one-copy.md): A drain ended with one copy on the nodes that stay, if another was down.
@@ -143,6 +147,8 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [failed-submit-runs-later](bug-failed-submit-runs-later.md): A `submit` that exited with 1, and named no run, was run all the same.
 - [forgotten-run-saves-into-the-next](bug-forgotten-run-saves-into-the-next.md): A forgotten run saved its results into the next run with its number.
 - [forwarded-futures-stall-checkpoint](bug-forwarded-futures-stall-checkpoint.md): A chain of forwarded futures made a checkpoint take minutes.
+- [full-disk-cannot-join-a-later-era](bug-full-disk-cannot-join-a-later-era.md): A full disk could not write its mark after a recovery.
+- [full-heap-ends-a-timer](bug-full-heap-ends-a-timer.md): A moment without memory could end a node's periodic work for good.
 - [full-out-folder-destroys-saved-results](bug-full-out-folder-destroys-saved-results.md): With `--out` full, `idem run` deleted the only copies of the other results.
 - [grown-cluster-unreachable-without-founder](bug-grown-cluster-unreachable-without-founder.md): No command reached a grown cluster whose founder was down (open in part).
 - [handler-guard-names-a-hidden-class](bug-handler-guard-names-a-hidden-class.md): A multi-catch crashed only the reference.
@@ -159,6 +165,7 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [lagging-voter-surveys-old-seats](bug-lagging-voter-surveys-old-seats.md): After a power cut, a voter that had missed a change of seats never reopened.
 - [large-value-before-the-first-view](bug-large-value-before-the-first-view.md): A large value that came before a host's first view threw.
 - [large-value-never-arrives](bug-large-value-never-arrives.md): A large value that held a future was sent again in every epoch.
+- [last-seed-runs-nothing](bug-last-seed-runs-nothing.md): `idem simulate` reported success for schedules that it had not run.
 - [latecomer-is-fenced-but-never-joins](bug-latecomer-is-fenced-but-never-joins.md): A node that was told of a recovery never joined.
 - [later-era-disk-stops-a-restored-cluster](bug-later-era-disk-stops-a-restored-cluster.md): A disk of a later era stopped a restored cluster (open in part).
 - [leader-whose-log-blocks-stays](bug-leader-whose-log-blocks-stays.md): A leader whose log blocked stopped the cluster.
@@ -166,7 +173,8 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [lone-founder-rolled-back-simulated](bug-lone-founder-rolled-back-simulated.md): The simulator no longer drew the fault that began a second history.
 - [lone-founder-second-history](bug-lone-founder-second-history.md): A founder's old disk began a second history.
 - [long-delay-keeps-the-cluster-unsettled](bug-long-delay-keeps-the-cluster-unsettled.md): With 3 s of delay each way, a node could never join.
-- [longest-log-on-a-leaving-seat](bug-longest-log-on-a-leaving-seat.md): The longest log may be on a seat that cannot be elected.
+- [longest-log-on-a-leaving-seat](bug-longest-log-on-a-leaving-seat.md): The longest log was on a seat that was leaving.
+- [longest-log-on-an-incoming-seat](bug-longest-log-on-an-incoming-seat.md): The longest log was on a seat that was not yet in.
 - [loopback-id-told-to-any-listener](bug-loopback-id-told-to-any-listener.md): A local cluster's only secret was sent to whoever listened on one of its ports.
 - [lost-leaders-log-renumbers-runs](bug-lost-leaders-log-renumbers-runs.md): A dead leader's uncommitted entries renumbered saved runs.
 - [manifest-forges-the-verdict](bug-manifest-forges-the-verdict.md): A manifest could make `verify` display "identical".
@@ -180,6 +188,7 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [moved-voter-leaves-a-ghost-seat](bug-moved-voter-leaves-a-ghost-seat.md): A voter that moved left a seat that nothing removed.
 - [multi-release-library-runs-old-code](bug-multi-release-library-runs-old-code.md): A multi-release library ran its oldest classes.
 - [nested-futures-resend-history](bug-nested-futures-resend-history.md): A chain of futures was sent whole with every message.
+- [node-cut-from-the-leader-cannot-join](bug-node-cut-from-the-leader-cannot-join.md): A node that was cut from the leader could not join.
 - [oasis-accepts-broken-tables](bug-oasis-accepts-broken-tables.md): `oasis` took repeated and missing rows.
 - [oasis-ignores-zipped-settings](bug-oasis-ignores-zipped-settings.md): `oasis` passed over `settings.csv.gz`.
 - [oasis-pays-layers-many-times](bug-oasis-pays-layers-many-times.md): `oasis` overpaid policies with layers below the top level.
@@ -192,6 +201,7 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [one-dead-one-restarted-stops-cluster](bug-one-dead-one-restarted-stops-cluster.md): With one of three dead, restarting another stopped the cluster.
 - [one-large-object-takes-node-after-node](bug-one-large-object-takes-node-after-node.md): An object that is too large fills node after node.
 - [one-machine-holds-a-majority-of-seats](bug-one-machine-holds-a-majority-of-seats.md): One machine of three held a majority of the seats.
+- [one-of-two-voters-cannot-move](bug-one-of-two-voters-cannot-move.md): One of two voters could not move.
 - [one-slow-node-blinds-the-detector](bug-one-slow-node-blinds-the-detector.md): One slow node delayed the verdicts on all the others.
 - [original-disk-turned-away-by-its-backup](bug-original-disk-turned-away-by-its-backup.md): A disk was turned away by its own backup.
 - [out-inside-input-fails-verify](bug-out-inside-input-fails-verify.md): With `--out` inside `--input`, `verify` called a sound run different.
@@ -205,6 +215,7 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [recover-after-a-restore-races-the-halt](bug-recover-after-a-restore-races-the-halt.md): A recovery after a restore waited for a node that had halted the group.
 - [recover-counts-a-corrupt-copy-as-found](bug-recover-counts-a-corrupt-copy-as-found.md): A recovery counted a corrupt copy as found.
 - [recover-deletes-traces](bug-recover-deletes-traces.md): A recovery of a sound cluster deleted the traces of stopped runs.
+- [recover-hides-its-report-on-a-read-only-folder](bug-recover-hides-its-report-on-a-read-only-folder.md): `cluster recover` from a read-only folder never showed its report.
 - [recover-leaves-out-nodes-that-change-era](bug-recover-leaves-out-nodes-that-change-era.md): A recovery left out nodes that were changing eras.
 - [recover-of-another-build-founds-a-second-group](bug-recover-of-another-build-founds-a-second-group.md): A recovery took the nodes of another build for dead.
 - [recover-on-a-new-build-deletes-results](bug-recover-on-a-new-build-deletes-results.md): Another build's folders counted as damage.
@@ -233,9 +244,13 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [restore-changes-decoded-text](bug-restore-changes-decoded-text.md): A restored reader of Shift_JIS decoded the same bytes to other text.
 - [restore-copies-shared-value](bug-restore-copies-shared-value.md): A restore copied a shared value for each holder.
 - [result-name-escapes-out](bug-result-name-escapes-out.md): A result's name could make the client write outside `--out`.
+- [results-data-exits-0-for-a-failed-run](bug-results-data-exits-0-for-a-failed-run.md): `results --data --out` gave part of a run, and exited with 0.
+- [results-data-needs-the-key](bug-results-data-needs-the-key.md): `results --data` needed the key of a local cluster.
 - [results-lost-through-interim](bug-results-lost-through-interim.md): A fenced-off owner was told that its results were saved.
+- [results-out-waits-a-minute-for-each-result](bug-results-out-waits-a-minute-for-each-result.md): With its holders down, `results --out` waited a minute for every four results.
 - [returning-disk-halts-a-recovered-cluster](bug-returning-disk-halts-a-recovered-cluster.md): After a restore and its recovery, a disk that returned halted the working cluster.
 - [rewrites-break-generic-signatures](bug-rewrites-break-generic-signatures.md): The check broke the generic signatures that it then read.
+- [rewrites-differ-from-java-unlisted](bug-rewrites-differ-from-java-unlisted.md): In corners of the JDK, accepted code gave another answer than plain Java.
 - [saved-after-its-copies-are-gone](bug-saved-after-its-copies-are-gone.md): A result was recorded as saved after its copies had been destroyed.
 - [saved-on-one-disk-while-founding](bug-saved-on-one-disk-while-founding.md): A result counted as saved on one disk while the first nodes were joining.
 - [second-download-takes-another-runs-result](bug-second-download-takes-another-runs-result.md): A download that was tried again could take another run's result.
@@ -256,9 +271,10 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [substitute-skips-an-override](bug-substitute-skips-an-override.md): A rewrite skipped the program's own override of a JDK method.
 - [task-cell-never-forgotten](bug-task-cell-never-forgotten.md): A restored task's future was never forgotten.
 - [trap-in-an-initializer-is-silent](bug-trap-in-an-initializer-is-silent.md): A forbidden call in a library's initializer silently changed the answer.
+- [two-machines-go-back-whole](bug-two-machines-go-back-whole.md): Two machines that go back whole revive the three voters of their time.
 - [two-nodes-one-empty-disk-never-returns](bug-two-nodes-one-empty-disk-never-returns.md): In a cluster of two, an empty disk never caught up.
 - [two-old-disks-lose-saved-run](bug-two-old-disks-lose-saved-run.md): Two old disks of five, and a slow third node, lost a saved run.
-- [two-old-disks-of-a-regrown-cluster](bug-two-old-disks-of-a-regrown-cluster.md): Two old disks revive a group that had grown again.
+- [two-old-disks-of-a-regrown-cluster](bug-two-old-disks-of-a-regrown-cluster.md): Two old disks revived a group that had grown again.
 - [two-old-founders-of-a-grown-cluster](bug-two-old-founders-of-a-grown-cluster.md): Two old disks among the first three voters revived that group.
 - [two-ups-lose-the-nodes](bug-two-ups-lose-the-nodes.md): After two `cluster up`s at once, `down` could not stop the nodes.
 - [unlike-jdk-objects-are-the-same](bug-unlike-jdk-objects-are-the-same.md): == was true for some of the JDK's objects that are not the same.
