@@ -26,7 +26,6 @@ import idem.cluster.transport.LinkListener;
 import idem.cluster.transport.Transport;
 import idem.engine.host.HostSettings;
 import idem.engine.host.RunHost;
-import idem.engine.plan.SecondCheck;
 import idem.engine.ports.BlobRef;
 import idem.engine.ports.Blobs;
 import idem.engine.ports.Network;
@@ -289,14 +288,15 @@ public final class Node implements AutoCloseable {
             return new BlobFolder(data.blobs(), System::nanoTime);
         }
 
-        /** One at a time, since each may need much of a small heap. */
+        /** One at a time, since each may need much memory. */
         @Override
         public CompletableFuture<Optional<String>> check(byte[] plan, byte[] originals) {
             return Tasks.call(
                     () -> {
                         synchronized (checking) {
                             warmUp.close();
-                            return SecondCheck.objectionTo(plan, originals);
+                            return CheckProcess.objectionTo(
+                                    plan, originals, Runtime.getRuntime().maxMemory());
                         }
                     },
                     Thread.ofPlatform().name("second-check").daemon()::start);

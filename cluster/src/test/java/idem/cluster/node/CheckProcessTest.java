@@ -1,0 +1,41 @@
+package idem.cluster.node;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import idem.api.Program;
+import idem.api.Wiring;
+import idem.cluster.warmup.Exercise;
+import idem.engine.plan.Submission;
+import idem.verifier.MemoryInput;
+import idem.verifier.ProgramSource;
+import idem.verifier.Verifier;
+import org.junit.jupiter.api.Test;
+
+/** A leader with no heap to spare has another JVM check a program, which must come to the very same classes. */
+class CheckProcessTest {
+    private final Submission sound = submission(Exercise.class);
+
+    public static final class Nothing implements Program {
+        @Override
+        public void wire(Wiring wiring) {}
+    }
+
+    @Test
+    void aSoundProgramPasses() throws InterruptedException {
+        assertThat(CheckProcess.objectionTo(sound.plan(), sound.originals(), 0)).isEmpty();
+    }
+
+    @Test
+    void anObjectionComesBack() throws InterruptedException {
+        assertThat(CheckProcess.objectionTo(
+                        sound.plan(), submission(Nothing.class).originals(), 0))
+                .get()
+                .asString()
+                .startsWith("its class ")
+                .endsWith("is not what the check makes of the program");
+    }
+
+    private static Submission submission(Class<? extends Program> program) {
+        return Submission.inShards(Verifier.check(ProgramSource.ofClass(program), MemoryInput.EMPTY), 2);
+    }
+}
