@@ -170,6 +170,7 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [later-era-disk-stops-a-restored-cluster](bug-later-era-disk-stops-a-restored-cluster.md): A disk of a later era stopped a restored cluster (open in part).
 - [leader-whose-log-blocks-stays](bug-leader-whose-log-blocks-stays.md): A leader whose log blocked stopped the cluster.
 - [leader-whose-syncs-hang-stays](bug-leader-whose-syncs-hang-stays.md): A leader whose syncs hung kept its office.
+- [library-declares-an-absent-type](bug-library-declares-an-absent-type.md): A library was rejected for a type that it only declares.
 - [lone-founder-rolled-back-simulated](bug-lone-founder-rolled-back-simulated.md): The simulator no longer drew the fault that began a second history.
 - [lone-founder-second-history](bug-lone-founder-second-history.md): A founder's old disk began a second history.
 - [long-delay-keeps-the-cluster-unsettled](bug-long-delay-keeps-the-cluster-unsettled.md): With 3 s of delay each way, a node could never join.

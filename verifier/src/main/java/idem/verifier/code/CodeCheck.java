@@ -106,6 +106,7 @@ public final class CodeCheck {
 
         reachability.methods().forEach(method -> reached.add(CheckedCode.keyOf(method.owner(), method.node())));
         outline.prune(findings.offenders());
+        rewritten.putAll(AbsentTypes.standIns(outline.classes(), hierarchy, libraries));
         outline.classes().forEach(UnknownLines::mark);
         Footprints footprints = Footprints.of(outline.classes(), new Hierarchy(classBytes), libraries);
         byte[] failures = new FailedInitializers(traps.leftOut(), hierarchy)
