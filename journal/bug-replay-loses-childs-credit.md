@@ -1,13 +1,15 @@
-# A replayed parent has no credit for its child
-
-**This bug is open.** No fix has been tried, for lack of time.
+# A replayed parent had no credit for its child
 
 **Found by** an independent review.
 
 **How it showed.** In the simulator, one crash made a run stand still eight times. Its answer was right.
 
-**Cause.** The child's credit comes again before the parent has replayed the spawn, and is dropped. The child then sees only repeats, and gives no more.
+**Cause.** The child's credit came again before the parent had replayed the spawn, and was dropped. The child then saw only repeats, and gave no more.
 
-**A way to fix it.** Have an inbox send its limit again when it drops a repeat.
+**Fix.** An inbox gives credit again when a repeat begins at the start of its stream, which is the only case in which its sender can
+have had no outbox. It also does so when a replay is behind words that once overran their credit, so a replay is never held back short
+of what has already come. Keeping the early credit at the sender would have needed a place in its checkpoint, and a way to forget it.
 
-**Test.** A case of `OpenMemoryBugsTest`, which is expected to fail.
+**Test.** `OpenMemoryBugsTest.aParentThatIsReplayedHasCreditForItsChild`.
+
+**Cost.** About one more note for each channel in a replay.

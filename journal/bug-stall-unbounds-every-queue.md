@@ -1,13 +1,22 @@
-# One deep queue loosens every other for good
-
-**This bug is open.** No fix has been tried, for lack of time.
+# One deep queue loosened every other for good
 
 **Found by** an independent review.
 
 **How it showed.** A run whose first phase needed one queue of 24 MB ran out of memory in its second, which alone had finished.
 
-**Cause.** Each stall doubles one slack for the whole run, which every channel adds to its credit, and which never falls.
+**Cause.** Each stall doubled one slack for the whole run, which every channel added to its credit, and which never fell.
 
-**A way to fix it.** Give more credit only to the senders that are held back at the stall.
+**Fix.** A stall gives an `Overdraft` only to the senders that it finds past their credit: twice what each has overrun. It is for all of
+a sender's channels together, so one that goes on to feed forty others can't queue that much for each. It is in the checkpoint, and a
+shard that is restored from the checkpoint that showed the stall widens it again. It lapses after eight commits without use, and the next
+stall brings all of it back.
 
-**Test.** A case of `OpenMemoryBugsTest`, which is expected to fail.
+By reasoning, more credit for the held channel alone would be too slow: a sender that must write to thirty others before any serves
+it would stall thirty times, and again in each round.
+
+Left as it was: a stall can't tell which of the held senders the run is waiting for, so it widens them all, as the reference does.
+
+**Test.** `OpenMemoryBugsTest.oneDeepQueueLeavesTheOthersBounded`; `FlowControlTest` and `OverdraftTest` for the new parts.
+
+**Cost.** Senders that need deep queues one after another each stall the run a few times, where the first used to do so for all. An
+image may begin with overdrafts; one without is laid out as before. `Course.slackWords` is 0 unless the last commit found a stall.

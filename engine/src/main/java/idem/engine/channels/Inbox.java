@@ -266,6 +266,9 @@ public final class Inbox extends WordQueue {
         int packedAt = in.position();
         in.seek(packedAt + packedBytes);
         long overlap = received - start;
+        if (overlap > 0 && mayLackCredit(start, overlap > positions)) {
+            post.creditReplay(this);
+        }
         if (overlap > positions) {
             return false;
         }
@@ -368,6 +371,15 @@ public final class Inbox extends WordQueue {
         return code == Entry.CLOSE
                 ? Long.MAX_VALUE
                 : keyAt(array, Entry.payload(array, entry), code == Entry.MARK || protocol.longKey(code));
+    }
+
+    /**
+     * Says whether a sender that repeats itself from {@code start} could be held back with nothing to prompt more credit. One
+     * that begins again may have had no outbox when its credit came, and one that is {@code behind} may once have overrun it.
+     */
+    private boolean mayLackCredit(long start, boolean behind) {
+        return (start == 0 && creditAt > Post.LEAST_WINDOW_WORDS / 2)
+                || (behind && received > Math.max(invited, Post.LEAST_WINDOW_WORDS));
     }
 
     /** Sees to what follows when so many positions have been queued. */

@@ -32,6 +32,9 @@ public final class Outbox extends Outlet {
     /** The position up to which the receiver has invited words. */
     long credit = Post.LEAST_WINDOW_WORDS;
 
+    /** How far past its credit it was when that was last charged to its sender's {@link Overdraft}. */
+    private long chargedWords;
+
     long lastKey = Long.MIN_VALUE;
     boolean closed;
 
@@ -208,18 +211,43 @@ public final class Outbox extends Outlet {
         finish();
     }
 
-    /** Says whether the sender is past its credit. Replies and calls to itself never are. */
+    /** Says whether the sender is past its credit, and its overdraft. Replies and calls to itself never are. */
     public boolean isFull() {
-        return caller != null && channel.sender() != channel.receiver() && room() < positions();
+        return overrunWords() > 0 && spareWords() < 0;
     }
 
-    /** Runs {@code action} once, when there is more credit. */
+    /** Runs {@code action} when there is more credit, here or in the overdraft. It may run twice. */
     public void whenCredited(Runnable action) {
         waiter = action;
+        Overdraft overdraft = post.overdraftOf(channel.sender());
+        if (overdraft != null) {
+            overdraft.whenRaised(action);
+        }
+    }
+
+    /** Returns how far past its credit the sender has written. */
+    long overrunWords() {
+        long words = position + positions() - credit;
+        return words <= 0 || channel.replies() || channel.sender() == channel.receiver() ? 0 : words;
+    }
+
+    /** Brings the sender's overdraft up to date with this channel, and returns what is left of it. */
+    long spareWords() {
+        long overrunWords = overrunWords();
+        Overdraft overdraft = post.overdraftOf(channel.sender());
+        if (overdraft == null) {
+            return -overrunWords;
+        }
+        overdraft.draw(overrunWords - chargedWords);
+        chargedWords = overrunWords;
+        return overdraft.leftWords();
     }
 
     void credit(long limit) {
         credit = Math.max(credit, limit);
+        if (chargedWords > 0) {
+            var _ = spareWords();
+        }
         if (waiter != null) {
             waiter.run();
             waiter = null;
@@ -325,7 +353,8 @@ public final class Outbox extends Outlet {
             openRun(method, stride, future);
         }
         int at = claim(stride);
-        runLimit = (int) Math.min(words.length, (long) room() + framing);
+        long creditWords = Math.max(0, credit - position - positions());
+        runLimit = (int) Math.min(words.length, end + creditWords + Math.max(0, spareWords()));
         checkCredit();
         return at;
     }
@@ -396,9 +425,5 @@ public final class Outbox extends Outlet {
         if (isFull()) {
             requireNonNull(caller).holdBack(this);
         }
-    }
-
-    private int room() {
-        return Math.clamp(credit + post.slackWords() - position, -1, Integer.MAX_VALUE);
     }
 }

@@ -31,9 +31,12 @@ public final class Post {
     final Map<Channel, Outbox> outboxes = new HashMap<>();
     final Inboxes inboxes = new Inboxes();
     final HeldBatches heldBatches;
+
+    /** By sender. Only those that were held back at a stall have one. */
+    final Map<Long, Overdraft> overdrafts = new HashMap<>();
+
     private final List<Outbox> writtenLocally = new ArrayList<>();
     private Buffers buffers = Buffers.ofThisThread();
-    private long slackWords;
 
     /** How many words have come, on all channels together. */
     long receivedWords;
@@ -128,12 +131,24 @@ public final class Post {
         dispatch.endTurn(buffers);
     }
 
-    /** Lets every sender overrun its credit by {@code words}, because the run has stalled with less. */
+    /** Lets the senders that are held back overrun their credit further, and by at least {@code words}, unless that is 0. */
     public void allowSlack(long words) {
-        if (words > slackWords) {
-            slackWords = words;
-            outboxes.values().forEach(outbox -> outbox.credit(0));
+        if (words == 0) {
+            return;
         }
+        List<Outbox> overrun = outboxes.values().stream()
+                .filter(outbox -> outbox.overrunWords() > 0)
+                .toList();
+        for (Outbox outbox : overrun) {
+            overdrafts.computeIfAbsent(outbox.channel.sender(), _ -> new Overdraft());
+            var _ = outbox.spareWords();
+        }
+        overdrafts.values().forEach(overdraft -> overdraft.widenIfSpent(words));
+        outboxes.values().forEach(outbox -> outbox.credit(0));
+    }
+
+    public void commit() {
+        overdrafts.values().forEach(Overdraft::commit);
     }
 
     /** Returns this shard's part of {@link idem.engine.protocol.Census#imbalance}. */
@@ -224,6 +239,15 @@ public final class Post {
         return step;
     }
 
+    /** Invites the sender to replay all that has come, which takes no room, and again gives the credit that it may have lost. */
+    void creditReplay(Inbox inbox) {
+        if (!inbox.channel.replies()) {
+            // The sender's credit must always reach the point at which it is due more.
+            inbox.invited = Math.max(Math.max(inbox.invited, inbox.received), inbox.creditAt + LEAST_WINDOW_WORDS / 2);
+            dispatch.credit(shardOf.applyAsInt(inbox.sender()), inbox.channel, inbox.invited, 0);
+        }
+    }
+
     void written(Outbox outbox) {
         if (outbox.receiverShard == shard) {
             writtenLocally.add(outbox);
@@ -253,8 +277,9 @@ public final class Post {
         return (int) Math.min(queueBudgetWords, Buffers.LARGEST_WORDS - Entry.NAME_WORDS);
     }
 
-    long slackWords() {
-        return slackWords;
+    @Nullable
+    Overdraft overdraftOf(long sender) {
+        return overdrafts.isEmpty() ? null : overdrafts.get(sender);
     }
 
     static boolean isFromParent(Channel channel) {

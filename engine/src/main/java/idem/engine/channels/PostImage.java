@@ -10,13 +10,26 @@ import idem.engine.wire.ByteSink;
 import idem.engine.wire.WordBuffer;
 import java.util.List;
 
-/** A shard's channels in its checkpoint. Outboxes are flushed first, so only inboxes have words. */
+/**
+ * A shard's channels in its checkpoint. Outboxes are flushed first, so only inboxes have words.
+ *
+ * <pre>
+ * forgotten imbalance | (-1, sender, overdraft)* | count, outbox* | count, inbox*
+ * </pre>
+ */
 public final class PostImage {
+    private static final int OVERDRAFT = -1;
+
     private PostImage() {}
 
     public static void write(Post post, CellWriter held, ImageWriter out) {
         post.heldBatches.releaseAll();
         out.writeLong(post.forgottenImbalance);
+        post.overdrafts.forEach((sender, overdraft) -> {
+            out.writeInt(OVERDRAFT);
+            out.writeLong(sender);
+            overdraft.write(out);
+        });
         out.writeInt(post.outboxes.size());
         for (Outbox outbox : post.outboxes.values()) {
             write(outbox.channel, out);
@@ -55,7 +68,11 @@ public final class PostImage {
     /** Reads into an empty post, once {@code links} has the checkpoint's batches in flight. */
     public static void read(Post post, Links links, ImageReader in) {
         post.forgottenImbalance = in.readLong();
-        for (int left = in.readInt(); left > 0; left--) {
+        int outboxes = in.readInt();
+        for (; outboxes == OVERDRAFT; outboxes = in.readInt()) {
+            post.overdrafts.computeIfAbsent(in.readLong(), _ -> new Overdraft()).read(in);
+        }
+        for (int left = outboxes; left > 0; left--) {
             Outbox outbox = post.outbox(readChannel(in));
             outbox.position = in.readLong();
             outbox.hash = in.readLong();
@@ -63,6 +80,7 @@ public final class PostImage {
             outbox.lastKey = in.readLong();
             outbox.closed = in.readBoolean();
             outbox.lastBatch = post.isLocal(outbox) ? -1 : links.nextBatch(outbox.receiverShard) - 1;
+            var _ = outbox.spareWords();
         }
         for (int left = in.readInt(); left > 0; left--) {
             Inbox inbox = post.inbox(readChannel(in));

@@ -26,6 +26,7 @@ public final class Sweeper {
     /** Notes the channels that are done with, just after a checkpoint has marked those with references. */
     public void checkpoint(LongPredicate isAlive) {
         done.clear();
+        post.overdrafts.keySet().removeIf(sender -> !isAlive.test(sender));
         for (Outbox outbox : post.outboxes()) {
             long sender = outbox.channel.sender();
             if ((Post.isFromParent(outbox.channel) && !outbox.referenced)

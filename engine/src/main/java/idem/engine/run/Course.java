@@ -10,7 +10,8 @@ import java.util.List;
  *
  * @param epoch the open one
  * @param committed the latest that was committed, or 0
- * @param slackWords how far any sender may overrun its credit
+ * @param slackWords if the committed checkpoints show a stall, the least by which the senders that they hold back may
+ *     overrun their credit; otherwise 0
  * @param ended whether the committed checkpoints are the final ones
  * @param recoveries how many times shards were started again because of a loss
  * @param rollbacks how many shards that affected, in all
@@ -28,8 +29,7 @@ public record Course(
     /** That of every shard once it has been placed, since a run's first epoch has no owners. */
     public static final int FIRST_INCARNATION = 2;
 
-    private static final long FIRST_SLACK_WORDS = 1 << 15;
-    private static final long MAX_SLACK_WORDS = 1L << 40;
+    private static final long LEAST_SLACK_WORDS = 1 << 15;
 
     static Course unplaced(int shards) {
         return new Course(
@@ -83,9 +83,7 @@ public record Course(
             ShardRecord before = shards.get(shard);
             next.add(new ShardRecord(before.owner(), command.layers().get(shard).on(before.checkpoint())));
         }
-        long slack = command.verdict() == RunCommand.Verdict.STALLED
-                ? Math.clamp(2 * slackWords, FIRST_SLACK_WORDS, MAX_SLACK_WORDS)
-                : slackWords;
+        long slack = command.verdict() == RunCommand.Verdict.STALLED ? LEAST_SLACK_WORDS : 0;
         boolean last = command.verdict() == RunCommand.Verdict.ENDED;
         return new Course(epoch + 1, epoch, slack, last, recoveries, rollbacks, ranMs + command.ranMs(), next);
     }

@@ -235,12 +235,15 @@ public final class Shard {
                 subscriptions.commit(next.committed(), futures);
                 futures.sightings().commit();
                 sweeper.commit();
+                post.commit();
                 population.commit();
                 meter.commit();
                 interims.committed(enteredNs);
             }
             links.follow(outlook.owners());
-            post.allowSlack(next.slackWords());
+            if (next.committed() != standing.committed()) {
+                post.allowSlack(next.slackWords());
+            }
             if (!outlook.owners().equals(owners)) {
                 tellOfSightings(home -> !outlook.owners().get(home).equals(owners.get(home)));
                 owners = outlook.owners();

@@ -77,12 +77,14 @@ final class Floods {
 
         @Override
         public void wire(Wiring wiring) {
-            int waiting = new Sizes(wiring.input(), "waiting").get("waiting", 0, 0);
+            var sizes = new Sizes(wiring.input(), "waiting", "blocks");
+            int waiting = sizes.get("waiting", 0, 0);
+            int blocks = sizes.get("blocks", 0, BLOCKS);
             List<Source> sources = new ArrayList<>();
             for (int pair = 0; pair < PAIRS; pair++) {
                 String name = "sum-" + pair;
                 Sink sink = wiring.create("sink-" + pair, Sink.class, new SlowSink(name, wiring.publisher(name)));
-                sources.add(wiring.create("source-" + pair, Source.class, () -> pour(sink, BLOCKS)));
+                sources.add(wiring.create("source-" + pair, Source.class, () -> pour(sink, blocks)));
             }
             Sink gate = wiring.declare("gate", Sink.class);
             Source signal = wiring.create("signal", Source.class, () -> gate.done());

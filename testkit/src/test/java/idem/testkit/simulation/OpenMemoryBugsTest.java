@@ -60,7 +60,6 @@ class OpenMemoryBugsTest {
 
     /** The deep queue takes 2 MiB. */
     @Test
-    @OpenBug(name = "stall-unbounds-every-queue", symptom = FULLEST)
     void oneDeepQueueLeavesTheOthersBounded() {
         var script = onSmallNode(Workload.sized(Floods.AfterADeepQueue.class, "waiting=512"));
 
@@ -76,7 +75,6 @@ class OpenMemoryBugsTest {
     }
 
     @Test
-    @OpenBug(name = "replay-loses-childs-credit", symptom = "stalls of the whole run")
     void aParentThatIsReplayedHasCreditForItsChild() {
         var script = new Script(Workload.sized(Floods.IntoChildren.class), 4, 4);
         script.runUntilSaved(2);

@@ -1,0 +1,70 @@
+package idem.engine.channels;
+
+import idem.engine.snapshot.ImageReader;
+import idem.engine.snapshot.ImageWriter;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * How far one sender may overrun its credit, on all its channels together, because the run has stalled while it was held
+ * back. So a queue can grow as deep as the program needs, and no other sender's does.
+ *
+ * <p>One that goes unused lapses. The next stall brings all of it back, so a need that recurs is not learnt again by doubling.
+ */
+final class Overdraft {
+    private static final int IDLE_COMMITS_TO_LAPSE = 8;
+
+    private long limitWords;
+    private boolean lapsed;
+    private long drawnWords;
+    private int idleCommits;
+    private @Nullable Runnable waiter;
+
+    /** Returns what is left, which is negative if the sender must wait. */
+    long leftWords() {
+        return (lapsed ? 0 : limitWords) - drawnWords;
+    }
+
+    /** Takes more words, or gives some back. */
+    void draw(long words) {
+        drawnWords += words;
+        idleCommits = words == 0 ? idleCommits : 0;
+        if (words < 0) {
+            wake();
+        }
+    }
+
+    /** Runs {@code action} once, when more is left. */
+    void whenRaised(Runnable action) {
+        waiter = action;
+    }
+
+    void widenIfSpent(long leastWords) {
+        if (leftWords() < 0) {
+            limitWords = Math.max(limitWords, Math.max(leastWords, 2 * drawnWords));
+            lapsed = false;
+            wake();
+        }
+    }
+
+    void commit() {
+        lapsed |= drawnWords == 0 && ++idleCommits >= IDLE_COMMITS_TO_LAPSE;
+    }
+
+    /** What is drawn is not written, since the outboxes show it. */
+    void write(ImageWriter out) {
+        out.writeLong(limitWords);
+        out.writeBoolean(lapsed);
+    }
+
+    void read(ImageReader in) {
+        limitWords = in.readLong();
+        lapsed = in.readBoolean();
+    }
+
+    private void wake() {
+        if (waiter != null) {
+            waiter.run();
+            waiter = null;
+        }
+    }
+}
