@@ -19,4 +19,4 @@ Left as it was: a stall can't tell which of the held senders the run is waiting 
 **Test.** `OpenMemoryBugsTest.oneDeepQueueLeavesTheOthersBounded`; `FlowControlTest` and `OverdraftTest` for the new parts.
 
 **Cost.** Senders that need deep queues one after another each stall the run a few times, where the first used to do so for all. An
-image may begin with overdrafts; one without is laid out as before. `Course.slackWords` is 0 unless the last commit found a stall.
+image holds the overdrafts. `Course.slackWords` is 0 unless the last commit found a stall.

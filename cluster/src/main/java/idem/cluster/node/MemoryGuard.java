@@ -37,21 +37,27 @@ final class MemoryGuard implements AutoCloseable {
     /** How long the heap may stay full, though no run is seen to add to it, before the likeliest is blamed. */
     private static final Duration PATIENCE = Duration.ofSeconds(5);
 
+    /** Up to this part of the heap is excused if commits will free it. With more, the node would be too slow to act. */
+    private static final int EXCUSED_DIVISOR = 12;
+
     private static final Logger LOG = LoggerFactory.getLogger(MemoryGuard.class);
 
-    private final Map<RunWorkers, Consumer<String>> runs = new ConcurrentHashMap<>();
+    private final Map<RunWorkers, Ward> runs = new ConcurrentHashMap<>();
     private final LongSupplier nanoClock;
     private @Nullable Thread thread;
     private volatile @Nullable Heap watched;
     private int turns;
+
+    /** @param passingBytes what the run holds only until an epoch commits */
+    record Ward(LongSupplier passingBytes, Consumer<String> fail) {}
 
     MemoryGuard(LongSupplier nanoClock) {
         this.nanoClock = nanoClock;
     }
 
     /** The thread and the heap's reserve exist only while there are runs. */
-    synchronized void watch(RunWorkers run, Consumer<String> fail) {
-        runs.put(run, fail);
+    synchronized void watch(RunWorkers run, Ward ward) {
+        runs.put(run, ward);
         // A second run could fill the heap before the long wait that suits one run was over.
         Heap heap = watched;
         if (heap != null) {
@@ -106,12 +112,11 @@ final class MemoryGuard implements AutoCloseable {
         heap.lookAhead();
         heap.tidy();
         if (heap.seemsFull()) {
-            rest(all);
             Optional<RunWorkers> culprit = culprit(all, heap);
             if (culprit.isPresent()) {
                 fail(culprit.get(), heap);
                 // It lets go of its memory in tasks of its own, and no other run must be blamed meanwhile.
-                waitWhile(() -> heap.isFull(heap.liveBytes()), OVERRUN_MS, TRIAL_MS);
+                waitWhile(() -> heap.isFull(lastingBytes(heap)), OVERRUN_MS, TRIAL_MS);
             }
         }
         if (all.size() > 1 && heap.isTight()) {
@@ -130,22 +135,50 @@ final class MemoryGuard implements AutoCloseable {
      */
     private Optional<RunWorkers> culprit(List<RunWorkers> all, Heap heap) throws InterruptedException {
         Map<RunWorkers, Long> growth = new HashMap<>();
-        long liveBytes = heap.liveBytes();
+        all.forEach(RunWorkers::hold);
+        long liveBytes = lastingBytes(heap);
+        List<RunWorkers> overrunning =
+                all.stream().filter(run -> !run.isResting()).toList();
+        if (heap.isFull(liveBytes) && !overrunning.isEmpty()) {
+            // A task that can't be held, such as a checkpoint, may leave no room in which to measure a turn.
+            long before = liveBytes;
+            rest(all);
+            liveBytes = lastingBytes(heap);
+            if (overrunning.size() == 1
+                    && !overrunning.getFirst().isResting()
+                    && heap.isFull(liveBytes)
+                    && isClear(liveBytes - before, heap)) {
+                return Optional.of(overrunning.getFirst());
+            }
+        }
         long deadlineNs = nanoClock.getAsLong() + PATIENCE.toNanos();
         while (heap.isFull(liveBytes) && !all.isEmpty()) {
             for (RunWorkers run : all) {
                 giveTurn(run, TRIAL_MS, (heap.maxBytes() - liveBytes) / 8);
                 long before = liveBytes;
-                liveBytes = heap.liveBytes();
+                liveBytes = lastingBytes(heap);
                 growth.merge(run, liveBytes - before, Long::sum);
             }
             var most = Collections.max(growth.entrySet(), Map.Entry.comparingByValue());
-            boolean clear = most.getValue() > heap.maxBytes() / 64;
+            boolean clear = isClear(most.getValue(), heap);
             if (heap.isFull(liveBytes) && (clear || nanoClock.getAsLong() - deadlineNs > 0)) {
                 return Optional.of(most.getKey());
             }
         }
         return Optional.empty();
+    }
+
+    /** Collects everything, and returns what is left that a run could be blamed for. */
+    private long lastingBytes(Heap heap) {
+        long liveBytes = heap.liveBytes();
+        long passingBytes = runs.values().stream()
+                .mapToLong(ward -> ward.passingBytes().getAsLong())
+                .sum();
+        return liveBytes - Math.min(passingBytes, heap.maxBytes() / EXCUSED_DIVISOR);
+    }
+
+    private static boolean isClear(long growthBytes, Heap heap) {
+        return growthBytes > heap.maxBytes() / 64;
     }
 
     /** Lets one run work until its time is up, it has allocated its budget, or it has nothing to do. */
@@ -172,11 +205,11 @@ final class MemoryGuard implements AutoCloseable {
     }
 
     private void fail(RunWorkers run, Heap heap) {
-        Consumer<String> fail = runs.get(run);
-        if (fail != null) {
+        Ward ward = runs.get(run);
+        if (ward != null) {
             String why = "the program ran a node out of memory (its heap is " + (heap.maxBytes() >> 20)
                     + " MiB); give the nodes larger heaps, add nodes, or make the program keep less";
-            fail.accept(why);
+            ward.fail().accept(why);
             forget(run);
             LOG.warn("stopping a run here: {}", why);
         }

@@ -160,7 +160,7 @@ public final class Node implements AutoCloseable {
         if (settings.ownsProcess()) {
             host.whenRestartIsNeeded(why -> disabledClass = why);
         }
-        workers.watch(run, share, host::tick, host::outOfMemory);
+        workers.watch(run, share, host::tick, new MemoryGuard.Ward(host::passingBytes, host::outOfMemory));
         return new Machine.Hosted(host, () -> workers.forget(run, share));
     }
 

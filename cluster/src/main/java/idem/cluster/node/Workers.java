@@ -84,12 +84,12 @@ final class Workers implements AutoCloseable {
     }
 
     /** Ticks a run until it is forgotten, and fails it if it takes too much memory. */
-    synchronized void watch(long id, RunWorkers run, Runnable tick, Consumer<String> fail) {
+    synchronized void watch(long id, RunWorkers run, Runnable tick, MemoryGuard.Ward ward) {
         if (suspects.hasFilledTheHeapTwice(id)) {
             run.markStarved();
         }
         suspects.add(id, run);
-        guard.watch(run, fail);
+        guard.watch(run, ward);
         ticks.put(run, tick);
         if (timer == null) {
             Runnable tickAll = () -> {

@@ -4,6 +4,7 @@ import idem.cluster.time.Loop;
 import idem.cluster.transport.DistinctLog;
 import idem.cluster.transport.Service;
 import idem.cluster.transport.Transport;
+import idem.engine.checkpoint.Bundler;
 import idem.engine.ports.BlobRef;
 import idem.engine.ports.Blobs;
 import idem.engine.ports.Retention;
@@ -16,6 +17,7 @@ import java.util.Set;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 
 /** A node's disk, served to the cluster, and the node's way to everyone else's. It is thread-safe, and never blocks. */
@@ -121,6 +123,7 @@ public final class BlobStore implements AutoCloseable {
         /** Checkpoints whose trailing copy was never confirmed. */
         private final Set<BlobRef> shortOfCopies = ConcurrentHashMap.newKeySet();
 
+        private final AtomicLong trailingBytes = new AtomicLong();
         private volatile @Nullable String identity;
 
         RunBlobs(long run) {
@@ -133,7 +136,11 @@ public final class BlobStore implements AutoCloseable {
             return underWay.start(put -> put.when(
                     disks.loop().offload(() -> Content.of(new Shelf.Checkpoint(run, epoch), content)),
                     hashed -> checkpointTurns.admit(put, 1, () -> {
-                        var _ = put(put, hashed).fullyHeld().thenAcceptBoth(put.result, this::noteCopies);
+                        Put copies = put(put, hashed);
+                        var _ = copies.fullyHeld().thenAcceptBoth(put.result, this::noteCopies);
+                        if (Bundler.isStoredAlone(content.length)) {
+                            var _ = put.result.thenRun(() -> countWhileTrailing(copies, content.length));
+                        }
                     })));
         }
 
@@ -162,6 +169,11 @@ public final class BlobStore implements AutoCloseable {
         }
 
         @Override
+        public long trailingBytes() {
+            return trailingBytes.get();
+        }
+
+        @Override
         public boolean isFullyHeld(int epoch, BlobRef checkpoint) {
             return layers.seemsSound(epoch, checkpoint)
                     && !shortOfCopies.contains(checkpoint)
@@ -182,6 +194,12 @@ public final class BlobStore implements AutoCloseable {
         /** Makes the content off the loop, since that hashes it. */
         private CompletableFuture<BlobRef> putAtOnce(Callable<Content> content) {
             return underWay.start(put -> put.when(disks.loop().offload(content), hashed -> put(put, hashed)));
+        }
+
+        /** Further checkpoints may wait for this count to fall, so a disk that has stalled must not keep it up. */
+        private void countWhileTrailing(Put copies, int bytes) {
+            trailingBytes.addAndGet(bytes);
+            copies.whenAtRest(() -> trailingBytes.addAndGet(-bytes));
         }
 
         private void noteCopies(boolean all, BlobRef blob) {

@@ -32,6 +32,7 @@ import org.jspecify.annotations.Nullable;
 final class Put {
     private static final long FIRST_PATIENCE_NS = TimeUnit.MILLISECONDS.toNanos(700);
     private static final long UNWRITABLE_RETRY_NS = TimeUnit.SECONDS.toNanos(1);
+    private static final Duration BETWEEN_LOOKS = Duration.ofMillis(20);
 
     private final Disks disks;
     private final Content content;
@@ -70,6 +71,15 @@ final class Put {
     /** Completes when the uploads that trail the quorum have ended, and says whether every holder has its copy. */
     CompletableFuture<Boolean> fullyHeld() {
         return fullyHeld;
+    }
+
+    /** Runs {@code action} once every upload has ended or stalled. */
+    void whenAtRest(Runnable action) {
+        if (inState(Upload.State.SENDING).allMatch(upload -> upload.isStalled(patienceNs))) {
+            action.run();
+        } else {
+            var _ = disks.loop().after(BETWEEN_LOOKS, () -> whenAtRest(action));
+        }
     }
 
     private void reviewRegularly() {

@@ -42,6 +42,9 @@ public final class Inbox extends WordQueue {
     /** The position of the first word that is still queued. */
     long consumed;
 
+    /** Its part of {@link Post#queuedWords}. */
+    long countedWords;
+
     /** The sender gets more credit once words have been consumed up to here. */
     long creditAt = Post.LEAST_WINDOW_WORDS / 2;
     /** The limit of the last credit that this incarnation sent to another shard, if any, and when it did. */
@@ -345,6 +348,11 @@ public final class Inbox extends WordQueue {
         }
     }
 
+    void recount() {
+        post.queuedWords += received - consumed - countedWords;
+        countedWords = received - consumed;
+    }
+
     List<Cell> attached() {
         List<Cell> cells = new ArrayList<>();
         if (firstAttached != null) {
@@ -386,6 +394,7 @@ public final class Inbox extends WordQueue {
     private void arrived(int positions) {
         received += positions;
         post.receivedWords += positions;
+        recount();
         if (discarding || isEmpty()) {
             clear();
             consumed = received;
@@ -436,6 +445,10 @@ public final class Inbox extends WordQueue {
 
     private void leaveFront() {
         dropFront();
+        recount();
+        if (saved != null) {
+            saved.dropServed(consumed);
+        }
         if (isEmpty()) {
             requireNoneLost();
             firstAttached = null;

@@ -41,6 +41,9 @@ public final class Post {
     /** How many words have come, on all channels together. */
     long receivedWords;
 
+    /** About how many of those are still queued. */
+    long queuedWords;
+
     /** The share of {@link #imbalance} that belongs to channels which have been forgotten. */
     long forgottenImbalance;
 
@@ -147,6 +150,10 @@ public final class Post {
         outboxes.values().forEach(outbox -> outbox.credit(0));
     }
 
+    public long queuedBytes() {
+        return queuedWords * Integer.BYTES;
+    }
+
     public void commit() {
         overdrafts.values().forEach(Overdraft::commit);
     }
@@ -205,6 +212,8 @@ public final class Post {
     /** Drops an inbox whose sender has forgotten it. */
     public void drop(Inbox inbox) {
         inboxes.remove(inbox.channel);
+        queuedWords -= inbox.countedWords;
+        inbox.countedWords = 0;
         forgottenImbalance -= inbox.channel.digest(inbox.received, inbox.hash);
     }
 

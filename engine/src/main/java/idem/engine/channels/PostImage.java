@@ -10,23 +10,15 @@ import idem.engine.wire.ByteSink;
 import idem.engine.wire.WordBuffer;
 import java.util.List;
 
-/**
- * A shard's channels in its checkpoint. Outboxes are flushed first, so only inboxes have words.
- *
- * <pre>
- * forgotten imbalance | (-1, sender, overdraft)* | count, outbox* | count, inbox*
- * </pre>
- */
+/** A shard's channels in its checkpoint. Outboxes are flushed first, so only inboxes have words. */
 public final class PostImage {
-    private static final int OVERDRAFT = -1;
-
     private PostImage() {}
 
     public static void write(Post post, CellWriter held, ImageWriter out) {
         post.heldBatches.releaseAll();
         out.writeLong(post.forgottenImbalance);
+        out.writeInt(post.overdrafts.size());
         post.overdrafts.forEach((sender, overdraft) -> {
-            out.writeInt(OVERDRAFT);
             out.writeLong(sender);
             overdraft.write(out);
         });
@@ -68,11 +60,10 @@ public final class PostImage {
     /** Reads into an empty post, once {@code links} has the checkpoint's batches in flight. */
     public static void read(Post post, Links links, ImageReader in) {
         post.forgottenImbalance = in.readLong();
-        int outboxes = in.readInt();
-        for (; outboxes == OVERDRAFT; outboxes = in.readInt()) {
+        for (int left = in.readInt(); left > 0; left--) {
             post.overdrafts.computeIfAbsent(in.readLong(), _ -> new Overdraft()).read(in);
         }
-        for (int left = outboxes; left > 0; left--) {
+        for (int left = in.readInt(); left > 0; left--) {
             Outbox outbox = post.outbox(readChannel(in));
             outbox.position = in.readLong();
             outbox.hash = in.readLong();
@@ -92,6 +83,7 @@ public final class PostImage {
             inbox.lastKey = in.readLong();
             inbox.closed = in.readBoolean();
             SavedQueue.read(inbox, in);
+            inbox.recount();
             if (inbox.channel.isSorted()) {
                 inbox.readRows(in);
             }

@@ -1,5 +1,6 @@
 package idem.engine.channels;
 
+import idem.engine.ports.SharedBytes;
 import idem.engine.snapshot.ImageReader;
 import idem.engine.snapshot.ImageWriter;
 import idem.engine.snapshot.Sealed;
@@ -22,23 +23,34 @@ final class SavedQueue {
     /** Less is left for the next checkpoint to write again, together with what follows it. */
     private static final int LEAST_BLOCK_BYTES = 2 << 10;
 
+    /** The queue reads so large a block itself, rather than keep the same requests a second time. */
+    private static final int LEAST_SHARED_BYTES = 16 << 10;
+
     private final ArrayDeque<Block> blocks = new ArrayDeque<>(3);
 
     /** Some whole entries, from position {@code from} up to {@code to}. */
     private record Block(long from, long to, int words, Sealed packed) {}
 
+    void dropServed(long consumed) {
+        while (!blocks.isEmpty() && blocks.getFirst().to <= consumed) {
+            blocks.removeFirst();
+        }
+    }
+
     /** Writes an inbox's queue, with the help of two scratch buffers. */
     static void write(Inbox inbox, WordBuffer scratch, ByteSink packed, ImageWriter out) {
         SavedQueue saved = inbox.saved == null ? new SavedQueue() : inbox.saved;
         ArrayDeque<Block> blocks = saved.blocks;
-        while (!blocks.isEmpty() && blocks.getFirst().to <= inbox.consumed) {
-            blocks.removeFirst();
-        }
+        saved.dropServed(inbox.consumed);
         long from = blocks.isEmpty() ? inbox.consumed : blocks.getLast().to;
         packed.clear();
         int words = inbox.packAfter(from - inbox.consumed, scratch, packed);
         if (packed.size() >= LEAST_BLOCK_BYTES) {
-            blocks.addLast(new Block(from, inbox.received, words, new Sealed(packed.toArray())));
+            byte[] bytes = packed.toArray();
+            blocks.addLast(new Block(from, inbox.received, words, new Sealed(bytes)));
+            if (bytes.length >= LEAST_SHARED_BYTES) {
+                inbox.replaceLast(new Piece(SharedBytes.of(bytes, 0), words, (int) (inbox.received - from)));
+            }
             words = 0;
             packed.clear();
         }

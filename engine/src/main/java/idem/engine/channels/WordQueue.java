@@ -127,6 +127,23 @@ abstract class WordQueue extends WordReader {
         return count + drain(scratch, out);
     }
 
+    /** Puts one piece in the place of the last few, which have the same entries. It does nothing if those begin elsewhere. */
+    final void replaceLast(Piece whole) {
+        long beforePositions = -whole.positions;
+        for (Piece piece = first; piece != null; piece = piece.next) {
+            beforePositions += piece.positions;
+        }
+        Piece before = null;
+        for (Piece piece = first; piece != null && beforePositions > 0; piece = piece.next) {
+            beforePositions -= piece.positions;
+            before = piece;
+        }
+        if (beforePositions == 0) {
+            last = before;
+            append(whole);
+        }
+    }
+
     private static int drain(WordBuffer scratch, ByteSink out) {
         int count = scratch.size();
         EntryCodec.pack(scratch.array(), count, out);

@@ -36,6 +36,11 @@ public final class Bundler {
         this.blobs = blobs;
     }
 
+    /** Says whether a layer of this size is stored at once. A smaller one waits for the node's other shards. */
+    public static boolean isStoredAlone(long bytes) {
+        return bytes > MOST_SMALL_BYTES;
+    }
+
     /** Begins an epoch in which the node has so many {@code shards}. Call it before any of them hears of the epoch. */
     public synchronized void open(int epoch, int shards) {
         openEpoch = epoch;
@@ -69,7 +74,7 @@ public final class Bundler {
     }
 
     private void add(Part part) {
-        if (part.content.length > MOST_SMALL_BYTES) {
+        if (isStoredAlone(part.content.length)) {
             put(openEpoch, part.content, List.of(part));
             return;
         }

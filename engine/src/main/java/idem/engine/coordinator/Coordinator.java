@@ -67,6 +67,7 @@ public final class Coordinator {
     private final SaveReceipts receipts;
     private final OutcomeCollector outcomes = new OutcomeCollector();
     private final Outage outage = new Outage();
+    private final Fillings fillings = new Fillings();
     private List<Member> live = List.of();
     private List<Member> suspected = List.of();
 
@@ -414,24 +415,38 @@ public final class Coordinator {
         }
     }
 
-    /** A run that fills a node fails only where it would have, had no shard ever moved and no node been away. */
+    /**
+     * A run that fills a node fails only where it would have, had no shard ever moved and no node been away, or when deals
+     * don't help. A report counts though its shards have moved since: a full node is often suspected before it can tell.
+     */
     private void dealAgain(Known now, int node, Report.OutOfMemory full) {
         Course course = now.state.course();
         boolean current = course.shards().stream()
                 .map(ShardRecord::owner)
                 .anyMatch(owner -> owner.node() == node && owner.incarnation() <= full.epoch());
-        if (!current || admitted().isEmpty()) {
+        byte[] answer = new Direction.DealtAgain(full.epoch()).toPacket();
+        if (!current && fillings.isAnswered(full.epoch())) {
+            network.toHost(node, answer);
             return;
         }
-        if (now.rebalancer.wouldPart(full.shards(), admitted())) {
+        if (deciding || admitted().isEmpty()) {
+            return;
+        }
+        List<Member> all = Stream.concat(live.stream(), suspected.stream()).toList();
+        boolean partedAmongAll = now.rebalancer.wouldPart(full.shards(), all);
+        boolean partedNow = (current || partedAmongAll) && now.rebalancer.wouldPart(full.shards(), admitted());
+        Set<Integer> disks = disksOf(all.stream()
+                .filter(member -> member.node() == node || member.former() == node)
+                .toList());
+        if (partedNow && fillings.allowsDeal(course, disks, disksOf(away()))) {
+            network.toHost(node, answer);
             handovers.abandon();
             move(course, movesOf(now.rebalancer.deal(admitted()), RunCommand.Cause.PLACEMENT));
-        } else if (now.rebalancer.wouldPart(
-                full.shards(), Stream.concat(live.stream(), suspected.stream()).toList())) {
+        } else if (partedNow || !partedAmongAll) {
+            attempt(() -> propose.apply(new RunCommand.Fail(full.why())));
+        } else if (current) {
             // The host repeats its report until they are back, or have been removed.
             await(Holdup.Lack.ROOM, disksOf(away()));
-        } else {
-            attempt(() -> propose.apply(new RunCommand.Fail(full.why())));
         }
     }
 

@@ -1,39 +1,121 @@
 package idem.engine.host;
 
+import idem.engine.links.Pages;
 import idem.engine.protocol.Direction;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.LongSupplier;
 
-/** The memory that a run holds on one node until an epoch commits. It is thread-safe. */
+/**
+ * The memory that a run holds on one node until an epoch commits. Queues and unstored images come out of the same limit,
+ * but never take all of it: only running the objects empties a queue. It is thread-safe.
+ */
 final class Backlog {
+    /** This part of the limit is always left for what a commit frees. */
+    private static final int LEAST_DIVISOR = 4;
+
+    /** And images may take this part, or else be one at a time. */
+    private static final int IMAGES_DIVISOR = 4;
+
+    /** What queues and images have lately taken fades by this part at each commit. */
+    private static final int FADING_DIVISOR = 8;
+
     private final long limitBytes;
+    private final Pages pages;
+    private final LongSupplier trailingBytes;
     private final AtomicLong heldBytes = new AtomicLong();
+    private final AtomicLong queuedBytes = new AtomicLong();
+    private final AtomicLong imageBytes = new AtomicLong();
+
+    /** The most that queues and images have lately taken. Once they take it again, it is too late to make room. */
+    private final AtomicLong reservedBytes = new AtomicLong();
+
+    private int committed;
     private volatile boolean ended;
 
-    Backlog(long limitBytes) {
+    /** One shard's part. Only the thread that runs the shard may use it. */
+    final class Share {
+        private long held;
+        private long queued;
+        private long image;
+
+        void set(long newHeldBytes, long newQueuedBytes, long newImageBytes) {
+            held = change(heldBytes, held, newHeldBytes);
+            queued = change(queuedBytes, queued, newQueuedBytes);
+            image = change(imageBytes, image, newImageBytes);
+            reserve();
+        }
+
+        /** Says whether the shard may take an image of about this size now, and if so counts it until the next {@link #set}. */
+        boolean claimImage(long bytes) {
+            synchronized (Backlog.this) {
+                long othersBytes = imageBytes.get() - image + trailingBytes.getAsLong();
+                if (othersBytes > 0 && othersBytes + bytes > limitBytes / IMAGES_DIVISOR) {
+                    return false;
+                }
+                image = change(imageBytes, image, bytes);
+                reserve();
+                return true;
+            }
+        }
+
+        private static long change(AtomicLong total, long from, long to) {
+            if (to != from) {
+                total.addAndGet(to - from);
+            }
+            return to;
+        }
+    }
+
+    /** @param trailingBytes of images that count as stored, but are still being copied */
+    Backlog(long limitBytes, Pages pages, LongSupplier trailingBytes) {
         this.limitBytes = limitBytes;
+        this.pages = pages;
+        this.trailingBytes = trailingBytes;
     }
 
     void see(Direction.Standing next) {
         ended = next.ended();
-    }
-
-    /** Returns what is held after the change. */
-    long add(long bytes) {
-        return heldBytes.addAndGet(bytes);
+        if (next.committed() != committed) {
+            committed = next.committed();
+            reservedBytes.updateAndGet(bytes -> Math.min(limitBytes, bytes - bytes / FADING_DIVISOR));
+            reserve();
+        }
     }
 
     long heldBytes() {
         return heldBytes.get();
     }
 
+    /** Counts all that the node would get back if it only committed, and ran no objects. */
+    long passingBytes() {
+        return heldBytes() + imageBytes.get() + trailingBytes.getAsLong();
+    }
+
+    /** Says whether queues and images have lately needed more than half of the limit, and more than {@code leastBytes}. */
+    boolean isSqueezed(long leastBytes) {
+        return reservedBytes.get() > Math.max(limitBytes / 2, leastBytes);
+    }
+
     /** Says whether an epoch should commit soon. */
     boolean isHalfFull() {
-        return heldBytes() > limitBytes / 2;
+        return heldBytes() > roomBytes() / 2;
     }
 
     /** Says whether objects must wait for a commit. */
     boolean isFull() {
         // No epoch commits after the end, and a shard restored then must still run to find what its objects await.
-        return heldBytes() > limitBytes && !ended;
+        return heldBytes() > roomBytes() && !ended;
+    }
+
+    private long roomBytes() {
+        return Math.max(limitBytes / LEAST_DIVISOR, limitBytes - reservedBytes.get());
+    }
+
+    private void reserve() {
+        long bytes = queuedBytes.get() + imageBytes.get() + trailingBytes.getAsLong();
+        if (bytes > reservedBytes.get()) {
+            reservedBytes.accumulateAndGet(bytes, Math::max);
+        }
+        pages.keepAtMost(roomBytes() - heldBytes());
     }
 }

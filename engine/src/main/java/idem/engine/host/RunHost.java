@@ -78,6 +78,7 @@ public final class RunHost implements AutoCloseable {
     private final Map<Integer, ShardRunner> runners = new ConcurrentHashMap<>();
     private final Expenses expenses = new Expenses();
     private final Backlog backlog;
+    private final long standbyBytes;
     private volatile Outlook outlook = Outlook.UNKNOWN;
 
     private volatile BitSet ownerNodes = new BitSet();
@@ -90,6 +91,12 @@ public final class RunHost implements AutoCloseable {
 
     /** The epoch from which a host that has run out of memory may be replaced, or 0. */
     private volatile int spentIn;
+
+    /** What the host before this one had to report. Its shards may have moved before the coordinator heard that. */
+    private Report.@Nullable OutOfMemory lateReport;
+
+    /** The latest epoch whose lack of memory the coordinator has answered. */
+    private int answeredEpoch = -1;
 
     /** Why a view was only half adopted, if one was. */
     private @Nullable OutOfMemoryError cutShort;
@@ -141,7 +148,8 @@ public final class RunHost implements AutoCloseable {
         contention = new Contention(settings.cores(), workers::mayServeOthers, nanoClock);
         switchboard = new Switchboard(node, network, silences, runClock, runners);
         conveyor = new Conveyor(node, switchboard, this::awaitsTurn, nanoClock);
-        backlog = new Backlog(settings.backlogBytes());
+        backlog = new Backlog(settings.backlogBytes(), pages, blobs::trailingBytes);
+        standbyBytes = settings.standbyBytes();
         relay = new Relay(node, network, new RelaySurroundings());
         reporter = new Reporter(network, nanoClock, settings.backlogBytes());
         inspector = new Inspector(nanoClock);
@@ -160,7 +168,7 @@ public final class RunHost implements AutoCloseable {
                         nanoClock,
                         settings.tuning()),
                 workers);
-        launcher = new Launcher(world, blobs, nanoClock, settings.standbyBytes());
+        launcher = new Launcher(world, blobs, nanoClock, standbyBytes);
     }
 
     /** Has {@code action} told why, instead of the run being failed, when only a new process could go on with it. */
@@ -240,6 +248,11 @@ public final class RunHost implements AutoCloseable {
         }
     }
 
+    /** Estimates the memory that the run holds only until an epoch commits. It takes no lock. */
+    public long passingBytes() {
+        return backlog.passingBytes();
+    }
+
     /** Says whether to close this host, and have a new one {@link #succeed} it. Ask after {@link #receive}. */
     public boolean isSpent() {
         return spentIn > 0;
@@ -248,6 +261,8 @@ public final class RunHost implements AutoCloseable {
     /** Takes the place of a host that is spent. A late view must not make it start that one's incarnations again. */
     public synchronized void succeed(RunHost spent) {
         firstEpoch = spent.spentIn;
+        lateReport = spent.lackOfMemoryReport();
+        answeredEpoch = spent.answeredEpoch;
     }
 
     @Override
@@ -322,6 +337,7 @@ public final class RunHost implements AutoCloseable {
                         .map(runners::get)
                         .filter(Objects::nonNull)
                         .forEach(runner -> runner.send(shard -> shard.pinsArrived(arrived.epoch())));
+            case Direction.DealtAgain(int epoch) -> answeredEpoch = Math.max(answeredEpoch, epoch);
             case Direction.SendFindings wanted -> sendFindings(wanted.shards());
             case Direction.Lend lend -> Lender.lend(lend.shares(), runners.values());
             case Direction.Successors named -> named.successions().forEach(each -> nameSuccessor(each, named.moving()));
@@ -365,6 +381,10 @@ public final class RunHost implements AutoCloseable {
     private void prefetch(Offer offer) {
         Offer.Id id = offer.id();
         if (outlook.owners().isEmpty() || runners.containsKey(id.shard()) || lackOfMemory != null) {
+            return;
+        }
+        if (!offer.moving() && backlog.isSqueezed(standbyBytes)) {
+            launcher.prefetches().forget(id.shard());
             return;
         }
         Owner owner = outlook.owners().get(id.shard());
@@ -416,7 +436,7 @@ public final class RunHost implements AutoCloseable {
         for (Direction.Start start : mine) {
             int incarnation = next.owners().get(start.shard()).incarnation();
             var runner =
-                    new ShardRunner(incarnation, birthOf(start.shard(), incarnation, emptied), scheduler, oversight);
+                    new ShardRunner(incarnation, birthOf(start.shard(), incarnation, emptied), scheduler, backlog, oversight);
             if (!emptied.isEmpty()
                     && emptied.get(outlook.owners().get(start.shard()).node())) {
                 runner.favourReplay();
@@ -526,10 +546,15 @@ public final class RunHost implements AutoCloseable {
         if (failure != null) {
             network.toCoordinator(new Report.Failed(failure).toPacket());
         } else if (lackOfMemory != null) {
-            network.toCoordinator(
-                    new Report.OutOfMemory(outlook.standing().epoch(), List.copyOf(recentShards), lackOfMemory)
-                            .toPacket());
+            network.toCoordinator(lackOfMemoryReport().toPacket());
+        } else if (lateReport != null && lateReport.epoch() > answeredEpoch) {
+            network.toCoordinator(lateReport.toPacket());
         }
+    }
+
+    private synchronized Report.OutOfMemory lackOfMemoryReport() {
+        return new Report.OutOfMemory(
+                outlook.standing().epoch(), List.copyOf(recentShards), Objects.requireNonNull(lackOfMemory));
     }
 
     private void reportStandbys() {
@@ -572,18 +597,13 @@ public final class RunHost implements AutoCloseable {
 
     private final class Oversight implements ShardRunner.Overseer {
         @Override
-        public void backlogChanged(long bytes) {
-            expenses.held(backlog.add(bytes));
+        public void backlogChanged() {
+            expenses.held(backlog.heldBytes());
         }
 
         @Override
         public void quiet() {
             contention.woke();
-        }
-
-        @Override
-        public boolean isBacklogFull() {
-            return backlog.isFull();
         }
 
         @Override

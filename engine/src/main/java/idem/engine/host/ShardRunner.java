@@ -42,6 +42,8 @@ final class ShardRunner implements Driver, Contention.Contender {
     private final int incarnation;
     private final Birth birth;
     private final ShardScheduler.Seat workers;
+    private final Backlog backlog;
+    private final Backlog.Share share;
     private final Overseer overseer;
     private final Queue<Consumer<Shard>> events = new ConcurrentLinkedQueue<>();
 
@@ -66,6 +68,7 @@ final class ShardRunner implements Driver, Contention.Contender {
     private volatile boolean fused;
     private volatile boolean wantsTick;
     private volatile boolean paused;
+    private volatile boolean awaitsRoomForImage;
     private volatile boolean idle;
     private volatile int accountedEpoch;
     private volatile long activity;
@@ -79,12 +82,10 @@ final class ShardRunner implements Driver, Contention.Contender {
 
     /** The host, as its runners see it. They call it from any thread. */
     interface Overseer {
-        void backlogChanged(long bytes);
+        void backlogChanged();
 
         /** The shard has nothing to do just now. */
         void quiet();
-
-        boolean isBacklogFull();
 
         void checkpointed(int epoch, Report.Checkpoint checkpoint);
 
@@ -95,10 +96,12 @@ final class ShardRunner implements Driver, Contention.Contender {
         void fail(String why, Throwable cause);
     }
 
-    ShardRunner(int incarnation, Birth birth, ShardScheduler scheduler, Overseer overseer) {
+    ShardRunner(int incarnation, Birth birth, ShardScheduler scheduler, Backlog backlog, Overseer overseer) {
         this.incarnation = incarnation;
         this.birth = birth;
         workers = scheduler.newSeat(() -> dismissed || hasMail());
+        this.backlog = backlog;
+        share = backlog.new Share();
         this.overseer = overseer;
     }
 
@@ -140,6 +143,8 @@ final class ShardRunner implements Driver, Contention.Contender {
         if (wantsTick && ++ticks % TICKS_BETWEEN_TIMERS == 0) {
             wantsTick = false;
             send(Shard::tick);
+        } else if (awaitsRoomForImage) {
+            send(_ -> {});
         }
     }
 
@@ -361,11 +366,16 @@ final class ShardRunner implements Driver, Contention.Contender {
             }
             event.accept(running);
         }
-        account(running.backlogBytes());
+        account(running);
         exposureNs = running.exposureNs();
         accountedEpoch = running.epoch();
-        paused = overseer.isBacklogFull();
-        running.checkpointIfDue();
+        awaitsRoomForImage = running.isCheckpointDue() && !share.claimImage(running.expectedImageBytes());
+        // Whatever it sends to those that have taken theirs, its own checkpoint will have to hold.
+        paused = backlog.isFull() || (awaitsRoomForImage && backlog.isHalfFull());
+        if (!awaitsRoomForImage) {
+            running.checkpointIfDue();
+            account(running);
+        }
     }
 
     private void schedule() {
@@ -472,7 +482,7 @@ final class ShardRunner implements Driver, Contention.Contender {
 
     private void leave(Shard running) {
         running.leave();
-        account(running.backlogBytes());
+        account(running);
         wantsTick = running.hasTimers();
         lendableNs = running.lendableNs();
         wantsSuccessor = running.wantsSuccessor();
@@ -484,9 +494,11 @@ final class ShardRunner implements Driver, Contention.Contender {
         activity = now;
     }
 
-    private void account(long bytes) {
+    private void account(Shard running) {
+        long bytes = running.backlogBytes();
+        share.set(bytes, running.queuedBytes(), running.unstoredBytes());
         if (bytes != backlogBytes) {
-            overseer.backlogChanged(bytes - backlogBytes);
+            overseer.backlogChanged();
             backlogBytes = bytes;
         }
     }
@@ -497,7 +509,7 @@ final class ShardRunner implements Driver, Contention.Contender {
         }
         shard = null;
         events.clear();
-        account(0);
+        share.set(0, 0, 0);
         overseer.quiet();
     }
 

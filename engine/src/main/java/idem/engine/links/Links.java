@@ -43,6 +43,7 @@ public final class Links {
     private List<Owner> owners;
     private int checkpointed;
     private long logBytes;
+    private long backlogBytes;
     private long remoteBatches;
 
     /** Batches that a checkpoint must hold, in order, for one receiver. */
@@ -99,7 +100,7 @@ public final class Links {
 
     /** Sends a batch that has requests, replies or values. It lingers for as long as the receiver has said it may. */
     public void send(int receiver, List<FutureName> unsettled) {
-        send(receiver, unsettled, to(receiver).lingerNs());
+        send(receiver, unsettled, false, to(receiver).lingerNs());
     }
 
     /**
@@ -110,7 +111,7 @@ public final class Links {
         long lingerNs = creditSlackNs.isEmpty()
                 ? UPKEEP_LINGER_NS
                 : Math.max(Slack.lingerWithin(creditSlackNs.getAsLong() / 2), lingerNsFrom(receiver));
-        send(receiver, List.of(), lingerNs);
+        send(receiver, List.of(), creditSlackNs.isEmpty(), lingerNs);
     }
 
     /** Hears of batches that would have been sent, were the receiver on another node. */
@@ -131,12 +132,15 @@ public final class Links {
         return link == null || nodeOf(sender) == nodeOf(shard) ? 0 : link.lingerNs();
     }
 
-    private void send(int receiver, List<FutureName> unsettled, long lingerNs) {
+    private void send(int receiver, List<FutureName> unsettled, boolean upkeep, long lingerNs) {
         remoteBatches += nodeOf(receiver) == nodeOf(shard) ? 0 : 1;
         if (lingerNs == 0) {
             urgentBatches.count(receiver, 1);
         }
-        logBytes += to(receiver).send(unsettled, lingerNs, nanoClock.getAsLong());
+        OutLink link = to(receiver);
+        backlogBytes -= link.backlogBytes();
+        logBytes += link.send(unsettled, upkeep, lingerNs, nanoClock.getAsLong());
+        backlogBytes += link.backlogBytes();
         timed.set(receiver);
     }
 
@@ -281,6 +285,12 @@ public final class Links {
     public void commit() {
         outgoing.values().forEach(OutLink::commit);
         logBytes = outgoing.values().stream().mapToLong(OutLink::logBytes).sum();
+        backlogBytes = outgoing.values().stream().mapToLong(OutLink::backlogBytes).sum();
+    }
+
+    /** Counts the pages of the logs that commits will free, once objects stop running. */
+    public long backlogBytes() {
+        return backlogBytes;
     }
 
     public long logBytes() {

@@ -49,6 +49,10 @@ final class Log extends ByteWriter {
         this.pool = pool;
     }
 
+    long pageBytes() {
+        return pageBytes;
+    }
+
     /** Ends the batch that has been written, which is one word or more, and starts the next. */
     Logged cut(List<FutureName> unsettled) {
         var batch = new Logged(pages.getLast(), start, size(), unsettled);
@@ -75,7 +79,11 @@ final class Log extends ByteWriter {
         int size = size();
         long usual = Math.min(
                 Math.max(BATCHES_PER_PAGE * ((long) size + more), pageBytes / PAGES_PER_LOG), Pages.LARGEST_BYTES);
-        Page page = pool.take(Math.toIntExact(Math.max(usual, (long) size + size / 2 + more + more / SPARE_DIVISOR)));
+        long needed = (long) size + size / 2 + more + more / SPARE_DIVISOR;
+        // A value of just over half a page would waste the rest.
+        Page page = more > Pages.LARGEST_BYTES / BATCHES_PER_PAGE
+                ? Pages.exactly(Math.toIntExact(needed))
+                : pool.take(Math.toIntExact(Math.max(usual, needed)));
         System.arraycopy(bytes, start, page.bytes, 0, size);
         if (start == 0 && !pages.isEmpty()) {
             release(pages.removeLast());

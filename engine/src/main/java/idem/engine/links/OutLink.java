@@ -32,6 +32,11 @@ final class OutLink {
     private long logStart;
     private long logBytes;
 
+    /** The batches from this one on only keep the books. Every checkpoint sends some, so no commit need free them all. */
+    private long upkeepFrom;
+
+    private long backlogBytes;
+
     private long sent;
     private long unackedBytes;
     private int round;
@@ -73,6 +78,11 @@ final class OutLink {
         return logBytes;
     }
 
+    /** Counts the memory that running objects have taken here, as of the last batch or commit. */
+    long backlogBytes() {
+        return backlogBytes;
+    }
+
     ByteWriter tail() {
         return bytes;
     }
@@ -82,7 +92,7 @@ final class OutLink {
     }
 
     /** Sends what has been written to the {@link #tail}, and returns the size of its packet. */
-    int send(List<FutureName> unsettled, long batchLingerNs, long nowNs) {
+    int send(List<FutureName> unsettled, boolean upkeep, long batchLingerNs, long nowNs) {
         // A batch shows the receiver any gap before it, just as a probe would.
         if (!isUrgent()) {
             probedNs = nowNs;
@@ -91,6 +101,8 @@ final class OutLink {
         boolean isNext = sent == end();
         log.add(batch);
         logBytes += batch.bytes();
+        upkeepFrom = upkeep ? upkeepFrom : end();
+        weigh();
         if (isNext && unackedBytes < WINDOW_BYTES) {
             transmit(batch, batchLingerNs);
         }
@@ -204,7 +216,12 @@ final class OutLink {
             covered.clear();
             logStart = coveredAtSeal;
             bytes.trim(log.isEmpty() ? null : log.getFirst());
+            weigh();
         }
+    }
+
+    private void weigh() {
+        backlogBytes = upkeepFrom > logStart ? Math.max(logBytes, bytes.pageBytes()) : 0;
     }
 
     /** Lists the batches not known to be covered by the receiver's checkpoint of {@code epoch}, up to {@code limit}. */

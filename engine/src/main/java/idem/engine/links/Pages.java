@@ -3,6 +3,7 @@ package idem.engine.links;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -18,6 +19,7 @@ public final class Pages {
     /** No larger page is kept. */
     static final int LARGEST_BYTES = 1 << MOST_SHIFT;
 
+    private final AtomicLong spareBytes = new AtomicLong();
     private final List<Shelf> shelves =
             Stream.generate(Shelf::new).limit(MOST_SHIFT - LEAST_SHIFT + 1).toList();
 
@@ -32,23 +34,25 @@ public final class Pages {
     }
 
     /** The pages of one size. */
-    private static final class Shelf {
+    private final class Shelf {
         private final ArrayDeque<Page> spare = new ArrayDeque<>();
         private int fewestSpare;
 
         synchronized @Nullable Page poll() {
             Page page = spare.pollLast();
             fewestSpare = Math.min(fewestSpare, spare.size());
+            spareBytes.addAndGet(page == null ? 0 : -page.bytes.length);
             return page;
         }
 
         synchronized void add(Page page) {
             spare.addLast(page);
+            spareBytes.addAndGet(page.bytes.length);
         }
 
         synchronized void dropIdle() {
             for (int left = Math.ceilDiv(fewestSpare, 2); left > 0; left--) {
-                spare.removeFirst();
+                spareBytes.addAndGet(-spare.removeFirst().bytes.length);
             }
             fewestSpare = spare.size();
         }
@@ -57,6 +61,17 @@ public final class Pages {
     /** Leaves to the collector half of the pages that nobody has needed since the last call. */
     public void dropIdle() {
         shelves.forEach(Shelf::dropIdle);
+    }
+
+    /** Leaves to the collector the spare pages beyond so many bytes, the largest first. */
+    public void keepAtMost(long bytes) {
+        for (int shelf = shelves.size() - 1; shelf >= 0 && spareBytes.get() > Math.max(0, bytes); ) {
+            shelf -= shelves.get(shelf).poll() == null ? 1 : 0;
+        }
+    }
+
+    static Page exactly(int bytes) {
+        return new Page(bytes);
     }
 
     Page take(int leastBytes) {
@@ -70,7 +85,7 @@ public final class Pages {
 
     /** Takes a page that its log is done with. It is used again only if nobody else is reading it. */
     void give(Page page) {
-        if (page.bytes.length <= LARGEST_BYTES && page.readers.get() == 0) {
+        if (page.bytes.length <= LARGEST_BYTES && Integer.bitCount(page.bytes.length) == 1 && page.readers.get() == 0) {
             shelves.get(shiftOf(page.bytes.length) - LEAST_SHIFT).add(page);
         }
     }

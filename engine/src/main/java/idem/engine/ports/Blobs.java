@@ -29,6 +29,11 @@ public interface Blobs {
         return 0;
     }
 
+    /** Counts the bytes of large layers whose puts have completed, and that stay in memory for their last copies. */
+    default long trailingBytes() {
+        return 0;
+    }
+
     /** Says whether all of a checkpoint's copies are believed to be on live nodes that stay. If not, the engine writes it anew. */
     boolean isFullyHeld(int epoch, BlobRef checkpoint);
 

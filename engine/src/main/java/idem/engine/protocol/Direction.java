@@ -57,6 +57,9 @@ public sealed interface Direction {
     /** Too few machines still hold these results of a shard, which were therefore not saved. */
     record StoreAgain(int shard, int incarnation, List<BlobRef> blobs) implements Direction {}
 
+    /** The run is being dealt out again, so the host need not repeat that it ran out of memory in {@code epoch}. */
+    record DealtAgain(int epoch) implements Direction {}
+
     /** A shard to run, and the checkpoint to start it from. */
     record Start(int shard, List<Layer> checkpoint) {}
 

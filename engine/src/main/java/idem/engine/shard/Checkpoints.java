@@ -1,5 +1,6 @@
 package idem.engine.shard;
 
+import idem.engine.checkpoint.Bundler;
 import idem.engine.checkpoint.Layer;
 import idem.engine.checkpoint.LayerBlob;
 import idem.engine.checkpoint.NewLayers;
@@ -44,6 +45,11 @@ final class Checkpoints {
     private @Nullable Taken unsealed;
     private List<CompletableFuture<Layer>> storing = List.of();
     private @Nullable Stored stored;
+
+    /** Other shards may wait for these to go, so they must not include a layer that waits for other shards. */
+    private long unstoredBytes;
+
+    private long lastImageBytes;
 
     record Taken(int epoch, Image image, DeferredValues deferred, Census census, Report.Usage usage) {}
 
@@ -110,6 +116,16 @@ final class Checkpoints {
     void taken(Taken checkpoint) {
         openEpoch = checkpoint.epoch();
         unsealed = checkpoint;
+        lastImageBytes = checkpoint.image().newBytes();
+        unstoredBytes = ifLarge(lastImageBytes);
+    }
+
+    long unstoredBytes() {
+        return unstoredBytes;
+    }
+
+    long expectedBytes(long queuedBytes) {
+        return ifLarge(Math.max(lastImageBytes, queuedBytes));
     }
 
     boolean canSeal() {
@@ -125,7 +141,23 @@ final class Checkpoints {
         var sealed = new Stored(epoch, none, image.chain(), taken.deferred(), census, taken.usage());
         unsealed = null;
         List<byte[]> contents = layersOf(image, links.seal(), sealed.usage().snapshotNs());
-        store(sealed, world.bundler().store(epoch, contents));
+        List<CompletableFuture<Layer>> puts = world.bundler().store(epoch, contents);
+        unstoredBytes = 0;
+        for (int i = 0; i < puts.size(); i++) {
+            countUntilStored(epoch, ifLarge(contents.get(i).length), puts.get(i));
+        }
+        store(sealed, puts);
+    }
+
+    private void countUntilStored(int epoch, long bytes, CompletableFuture<Layer> put) {
+        if (bytes > 0) {
+            unstoredBytes += bytes;
+            var _ = put.thenRun(() -> driver.post(() -> unstoredBytes -= openEpoch == epoch ? bytes : 0));
+        }
+    }
+
+    private static long ifLarge(long bytes) {
+        return Bundler.isStoredAlone(bytes) ? bytes : 0;
     }
 
     /** Completes a checkpoint that has waited for its epoch's pins. A repeat does nothing. */
@@ -197,6 +229,7 @@ final class Checkpoints {
         Stored last = stored;
         storing.forEach(put -> put.cancel(false));
         openEpoch = 0;
+        unstoredBytes = 0;
         unsealed = null;
         storing = List.of();
         stored = null;

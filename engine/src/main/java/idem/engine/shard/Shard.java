@@ -46,6 +46,7 @@ import idem.engine.snapshot.Image;
 import idem.engine.snapshot.ImageChain;
 import idem.engine.snapshot.ImageReader;
 import idem.engine.snapshot.ImageWriter;
+import idem.engine.snapshot.Paging;
 import idem.engine.tasks.TaskImage;
 import idem.engine.tasks.TaskLoan;
 import idem.engine.tasks.TaskQueue;
@@ -78,6 +79,7 @@ public final class Shard {
     private final int index;
     private final Surroundings world;
     private final Driver driver;
+    private final Paging paging;
     private final Tracer tracer;
     private final Links links;
     private final Subscriptions subscriptions;
@@ -120,6 +122,8 @@ public final class Shard {
         this.index = index;
         this.world = world;
         this.driver = driver;
+        // The image of a state that has filled the heap would keep the node collecting garbage until it restarted.
+        paging = world.tuning().paging().polling(this::leaveIfDismissed);
         LoadedProgram program = world.program();
         standing = outlook.standing();
         owners = outlook.owners();
@@ -174,7 +178,7 @@ public final class Shard {
         var in = new ImageReader(
                 world.program().statics(),
                 LayerBlob.images(stored),
-                world.tuning().paging());
+                paging);
         LayerBlob.resend(stored.getLast(), links);
         PostImage.read(post, links, in);
         PopulationImage.read(population, services, in);
@@ -305,8 +309,12 @@ public final class Shard {
         return links.hasTimers() || results.unsaved() > 0;
     }
 
+    public boolean isCheckpointDue() {
+        return standing.checkpointWanted() && links.checkpointed() < standing.epoch();
+    }
+
     public void checkpointIfDue() {
-        if (standing.checkpointWanted() && links.checkpointed() < standing.epoch()) {
+        if (isCheckpointDue()) {
             stage = Occupation.Stage.CHECKPOINT;
             checkpoint(standing.epoch());
         } else if (interims.isDue(enteredNs, replayNs(), links.logBytes(), server.steps(), hasAwakeObjects())) {
@@ -446,7 +454,22 @@ public final class Shard {
 
     /** Estimates the memory that only a commit, or the saving of results, can free. */
     public long backlogBytes() {
-        return links.logBytes() + subscriptions.backlogBytes() + population.backlogBytes() + results.backlogBytes();
+        return links.backlogBytes() + subscriptions.backlogBytes() + population.backlogBytes() + results.backlogBytes();
+    }
+
+    /** Estimates the memory of the requests that wait to be served. */
+    public long queuedBytes() {
+        return post.queuedBytes();
+    }
+
+    /** Counts the large layers that are in memory until they have been stored. */
+    public long unstoredBytes() {
+        return checkpoints.unstoredBytes();
+    }
+
+    /** Guesses the {@link #unstoredBytes} of the next checkpoint. */
+    public long expectedImageBytes() {
+        return checkpoints.expectedBytes(queuedBytes());
     }
 
     /** Estimates how long a replay from the latest checkpoint that another node has would take. */
@@ -597,7 +620,7 @@ public final class Shard {
 
     private Snapshot snapshot(ImageChain foundation, @Nullable DeferredValues deferred) {
         var out = new ImageWriter(
-                world.program().statics(), foundation, world.tuning().paging());
+                world.program().statics(), foundation, paging);
         var held = CellWriter.forCheckpointOf(futures);
         PostImage.write(post, held, out);
         PopulationImage.write(population, services, held, out);
@@ -654,10 +677,14 @@ public final class Shard {
         services.await(future);
     }
 
-    private boolean isSliceOver() {
+    private void leaveIfDismissed() {
         if (driver.isDismissed()) {
             throw new Dismissal();
         }
+    }
+
+    private boolean isSliceOver() {
+        leaveIfDismissed();
         long nowNs = world.nanoClock().getAsLong();
         tracer.sample(nowNs);
         long leftNs = sliceEndNs - nowNs;

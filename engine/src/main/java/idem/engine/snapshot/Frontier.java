@@ -69,6 +69,7 @@ final class Frontier {
     /** Visits every object, and all that those visits find. Boxes are passed over. */
     void drain(List<? extends Visitor> visitors, Paging paging) {
         while (!batches.isEmpty()) {
+            paging.poll().run();
             if (batches.size() < MANY_BATCHES) {
                 work(visitors.getFirst(), MANY_BATCHES);
             } else {

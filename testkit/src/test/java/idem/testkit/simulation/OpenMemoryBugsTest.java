@@ -48,7 +48,6 @@ class OpenMemoryBugsTest {
 
     /** Each node has 8 MiB of the matrix. A real one fails the run once three quarters of its heap are live. */
     @Test
-    @OpenBug(name = "queued-arrays-fill-the-heap", symptom = FULLEST)
     void aStateOfAFifthOfTheHeapCanBeTransposed() {
         long heapBytes = 40 * MIB;
         var script = new Script(
@@ -90,7 +89,6 @@ class OpenMemoryBugsTest {
 
     /** A node whose heap is full collects garbage for so long that it is suspected before it can report. */
     @Test
-    @OpenBug(name = "one-large-object-takes-node-after-node", symptom = "nodes that were filled")
     void aRunThatFillsNodeAfterNodeFailsThoughEachReportIsLate() {
         var script = stepping(1, 7);
         script.runUntilSaved(1);
