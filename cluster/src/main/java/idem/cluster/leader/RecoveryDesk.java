@@ -2,15 +2,15 @@ package idem.cluster.leader;
 
 import idem.cluster.ledger.Account;
 import idem.cluster.ledger.Entry;
-import idem.cluster.ledger.Extent;
 import idem.cluster.ledger.IndexUpdate;
 import idem.cluster.ledger.Ledger;
 import idem.cluster.ledger.NodeRecord;
+import idem.cluster.protocol.IndexSummary;
+import idem.cluster.protocol.Mark;
 import idem.cluster.protocol.Reply;
 import idem.cluster.protocol.Request;
 import idem.cluster.transport.Address;
 import idem.cluster.transport.Era;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -18,6 +18,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Keeps the disks' indexes supplied with the ledger's runs, and takes the runs back from them in a recovery. */
 final class RecoveryDesk {
@@ -27,14 +28,11 @@ final class RecoveryDesk {
     private final Term term;
     private final Era era;
 
-    /**
-     * What a process last said of its index.
-     *
-     * @param ahead how much it knew of each run of which the ledger knew less, by identity
-     */
-    private record Report(Map<String, Extent> ahead, boolean whole) {}
+    /** What each process last said of its index, as far as that went beyond the ledger. */
+    private final Map<Integer, IndexSummary> reportsByNode = new ConcurrentHashMap<>();
 
-    private final Map<Integer, Report> reportsByNode = new ConcurrentHashMap<>();
+    /** The node for which a halt is on its way into the ledger. */
+    private volatile @Nullable Address halting;
 
     RecoveryDesk(Term term, Era era) {
         this.term = term;
@@ -48,9 +46,17 @@ final class RecoveryDesk {
                         + "` to keep the runs of both");
     }
 
+    /** Halts the group from this moment, for a disk that its election passed over, unless a recovery has given that up. */
+    void haltUnlessReconciled(Address node, Mark mark) {
+        if (forkedAt() == null && !mark.isIn(term.ledger()) && !mark.isSupersededBy(term.ledger())) {
+            halting = node;
+            var _ = term.commit(new Entry.TwoHistories(node));
+        }
+    }
+
     /** A halted group will never serve a run again, so its clients are not left waiting for one. */
     Reply excuse(Request.ForLeader heldBack) {
-        boolean halted = term.ledger().roster().lineage().forkedAt() != null;
+        boolean halted = forkedAt() != null;
         return halted && (heldBack instanceof Request.Submit || heldBack instanceof Request.Watch)
                 ? new Reply.Refused(delay().why())
                 : delay();
@@ -58,14 +64,13 @@ final class RecoveryDesk {
 
     /** Says why requests are held back. May be called from any thread. */
     Reply.NotYet delay() {
-        Address forkedAt = term.ledger().roster().lineage().forkedAt();
+        Address forkedAt = forkedAt();
         return forkedAt == null ? UNFINISHED : haltedBy(forkedAt);
     }
 
     /** Says whether the ledger may still lack runs that the disks hold. May be called from any thread. */
     boolean isUnderWay() {
-        return era.isAfter(term.ledger().era())
-                || term.ledger().roster().lineage().forkedAt() != null;
+        return era.isAfter(term.ledger().era()) || forkedAt() != null;
     }
 
     boolean holdsBack(Request.ForLeader request) {
@@ -87,11 +92,7 @@ final class RecoveryDesk {
     CompletableFuture<Reply> updateIndex(Request.UpdateIndex request) {
         Ledger ledger = term.ledger();
         return term.loop().offload(() -> {
-            Map<String, Extent> ahead = new HashMap<>(request.known());
-            ledger.runs()
-                    .forEach(run ->
-                            ahead.computeIfPresent(run.identity(), (_, known) -> known.exceeds(run) ? known : null));
-            reportsByNode.put(request.node(), new Report(ahead, request.whole()));
+            reportsByNode.put(request.node(), new IndexSummary(request.known(), request.whole()).beyond(ledger));
             return new Reply.IndexUpdates(IndexUpdate.between(request.held(), ledger));
         });
     }
@@ -102,7 +103,7 @@ final class RecoveryDesk {
                 .filter(which)
                 .flatMap(node ->
                         Stream.ofNullable(reportsByNode.getOrDefault(node.node(), reportsByNode.get(node.former()))))
-                .flatMap(report -> report.ahead().entrySet().stream())
+                .flatMap(report -> report.known().entrySet().stream())
                 .filter(known -> ledger.runWithIdentity(known.getKey())
                         .map(run -> known.getValue().exceeds(run))
                         .orElse(true))
@@ -117,13 +118,13 @@ final class RecoveryDesk {
         if (!forgottenOn(ledger, node::equals).isEmpty()) {
             return Account.AHEAD;
         }
-        Report report = reportsByNode.get(node.node());
+        IndexSummary report = reportsByNode.get(node.node());
         return report != null && report.whole() ? Account.SETTLED : Account.OPEN;
     }
 
     /** Says why a node that is leaving may hold results that the ledger does not name, if it may. */
     Optional<String> obstacle(NodeRecord leaving, Ledger ledger) {
-        Report report = reportsByNode.get(leaving.node());
+        IndexSummary report = reportsByNode.get(leaving.node());
         if (leaving.isLive() && report == null) {
             return Optional.of("it has not yet said which runs its disk knows");
         }
@@ -151,5 +152,10 @@ final class RecoveryDesk {
 
     CompletableFuture<Reply> commit(Entry entry) {
         return term.commitLarge(entry).thenApply(_ -> new Reply.Done());
+    }
+
+    private @Nullable Address forkedAt() {
+        Address recorded = term.ledger().roster().lineage().forkedAt();
+        return recorded != null ? recorded : halting;
     }
 }

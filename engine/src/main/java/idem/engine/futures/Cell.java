@@ -43,7 +43,7 @@ public final class Cell extends NamedFuture<Object> {
     /** Whether it has been put in a message, so that other shards may ask for it. */
     boolean escaped;
 
-    /** Whether its value, here or at its home, is known to be one that travels by name. */
+    /** Whether its value is too large to copy into messages; or, until it is settled, whether it has come by name. */
     boolean large;
 
     /** Whether its value is at its home, and is not fetched until an object reads it. */
@@ -54,6 +54,9 @@ public final class Cell extends NamedFuture<Object> {
 
     /** Whether its home first put it in a message after it was filled. */
     boolean passedFilled;
+
+    /** At its home: whether any replay would put it in the table too, which is not so if only a message has. */
+    boolean foundAfterReplay;
 
     long settledNs;
 
@@ -83,7 +86,7 @@ public final class Cell extends NamedFuture<Object> {
     @SuppressWarnings("NullAway") // A result may be null, whatever its type.
     protected Object getShared() {
         Object known = shared;
-        return known != null ? known : decodeOrWait(!isPrivate());
+        return known != null ? known : decodeOrWait(true);
     }
 
     public FutureName name() {
@@ -106,6 +109,12 @@ public final class Cell extends NamedFuture<Object> {
 
     public boolean hasValue() {
         return end().words != null;
+    }
+
+    /** Returns the size of its value, or zero while that is not here. */
+    public long valueBytes() {
+        int[] reply = end().words;
+        return reply == null ? 0 : (long) Integer.BYTES * reply.length;
     }
 
     /** Runs {@code waiter} once, when it is worth looking again whether this has a value. */
@@ -140,6 +149,21 @@ public final class Cell extends NamedFuture<Object> {
         return producer != null && !escaped;
     }
 
+    /** Says whether it has a small value that mentions other futures. */
+    boolean isLink() {
+        return words != null && !large && nested.length > 0;
+    }
+
+    /** Says whether it is a link that a message may name, as it would a large value, since its home is sure to have it. */
+    boolean mayBeNamed() {
+        return isLink() && table.isKeptAtHome(this);
+    }
+
+    /** Hears that a message has named this link. */
+    void wasNamed() {
+        table.spare(this);
+    }
+
     boolean isSettled() {
         return words != null || forward != null;
     }
@@ -166,7 +190,7 @@ public final class Cell extends NamedFuture<Object> {
         }
     }
 
-    private @Nullable Object decodeOrWait(boolean mayShare) {
+    private @Nullable Object decodeOrWait(boolean onlyReads) {
         Cell end = end();
         int[] reply = end.words;
         if (reply == null) {
@@ -177,14 +201,19 @@ public final class Cell extends NamedFuture<Object> {
         if (in.peek() == Values.FAILURE) {
             throw table.values().readFailure(in);
         }
-        Object read = mayShare && end.large
-                ? table.values().readShared(end, in)
+        Object read = end.large && !isPrivate() && (onlyReads || isText(reply))
+                ? table.sharedParts().read(table.values(), end, in)
                 : table.values().read(in);
         Object value = read instanceof Future<?> ready ? ready.get() : null;
         if (Values.isShareable(value)) {
             shared = value;
         }
         return value;
+    }
+
+    /** Every reader of a string gets the same one, whatever it does with it. */
+    private static boolean isText(int[] reply) {
+        return reply[0] == Values.READY_FUTURE && reply[1] == Values.STRING;
     }
 
     private static final class ReplyReader extends WordReader {

@@ -15,6 +15,7 @@ import idem.engine.ports.BlobRef;
 import idem.engine.ports.Blobs;
 import idem.engine.ports.Network;
 import java.time.Duration;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 
@@ -89,8 +90,18 @@ final class SimulatedNode implements Machine {
     }
 
     @Override
+    public void becomeAnotherDisk() {
+        throw new IllegalStateException("no simulated disk runs beside its copy");
+    }
+
+    @Override
     public Volume openVolume() {
         return new ModelVolume(disk, this::afterSync, core, sha256 -> world.synced(sha256, disk));
+    }
+
+    @Override
+    public CompletableFuture<Optional<String>> check(byte[] plan, byte[] originals) {
+        return core.offload(world.layout::objection);
     }
 
     @Override

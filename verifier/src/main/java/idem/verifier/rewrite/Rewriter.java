@@ -2,6 +2,7 @@ package idem.verifier.rewrite;
 
 import idem.verifier.classes.ClassFiles;
 import idem.verifier.classes.Hierarchy;
+import idem.verifier.classes.Libraries;
 import org.objectweb.asm.ClassWriter;
 import org.objectweb.asm.Opcodes;
 import org.objectweb.asm.signature.SignatureReader;
@@ -22,9 +23,10 @@ public final class Rewriter {
     private Rewriter() {}
 
     /** {@return the class file to load} */
-    public static byte[] rewrite(ClassNode type, Hierarchy hierarchy) {
+    public static byte[] rewrite(ClassNode type, Hierarchy hierarchy, Libraries libraries) {
         for (MethodNode method : type.methods) {
             rewrite(method, hierarchy);
+            HandlerGuards.addTo(method, libraries.onlyCaches(type.name));
         }
         if ((type.access & Opcodes.ACC_INTERFACE) == 0 && Hierarchy.isPlatform(type.superName)) {
             StableIdentity.addTo(type, hierarchy);
@@ -95,8 +97,8 @@ public final class Rewriter {
         Calls calls = new Calls(hierarchy, method);
         for (AbstractInsnNode instruction : method.instructions.toArray()) {
             switch (instruction.getOpcode()) {
-                case Opcodes.MONITORENTER, Opcodes.MONITOREXIT ->
-                    method.instructions.set(instruction, new InsnNode(Opcodes.POP));
+                case Opcodes.MONITORENTER -> testForNull(method, instruction);
+                case Opcodes.MONITOREXIT -> method.instructions.set(instruction, new InsnNode(Opcodes.POP));
                 case Opcodes.IF_ACMPEQ, Opcodes.IF_ACMPNE -> compareByValue(method, (JumpInsnNode) instruction);
                 case Opcodes.LMUL -> hideFactor(method, instruction);
                 case Opcodes.NEW -> {
@@ -118,7 +120,6 @@ public final class Rewriter {
                 }
             }
         }
-        HandlerGuards.addTo(method);
     }
 
     /** See {@link idem.verifier.runtime.Products}. */
@@ -134,5 +135,17 @@ public final class Rewriter {
         method.instructions.insertBefore(
                 jump, Substitutes.runtime("Identities", "same", "(Ljava/lang/Object;Ljava/lang/Object;)Z"));
         jump.setOpcode(jump.getOpcode() == Opcodes.IF_ACMPEQ ? Opcodes.IFNE : Opcodes.IFEQ);
+    }
+
+    /** That is all that a program can see of a lock. */
+    private static void testForNull(MethodNode method, AbstractInsnNode lock) {
+        method.instructions.insertBefore(
+                lock,
+                new MethodInsnNode(
+                        Opcodes.INVOKESTATIC,
+                        "java/util/Objects",
+                        "requireNonNull",
+                        "(Ljava/lang/Object;)Ljava/lang/Object;"));
+        method.instructions.set(lock, new InsnNode(Opcodes.POP));
     }
 }

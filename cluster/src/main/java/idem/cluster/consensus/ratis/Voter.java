@@ -66,12 +66,10 @@ final class Voter implements Replica {
 
     private final Seat seat;
     private final Fence fence;
-    private final Calls calls;
-
-    /** The allowance for the network's delay that the server was started with. */
     private final Duration allowance;
 
     private final WatchedThreads threads = new WatchedThreads();
+    private final LoggedDraws draws = new LoggedDraws();
     private final CarriedRpc rpc;
     private final SeatStorage files;
     private final LedgerMachine machine;
@@ -103,10 +101,10 @@ final class Voter implements Replica {
                 fence,
                 files,
                 this::report,
+                this::draws,
                 new Strangers(files.vote(), this::report, System::nanoTime),
                 this::addressOf);
         this.machine = new LedgerMachine(files, () -> fence.admitsLog(report().log()), onChange);
-        this.calls = calls;
         this.allowance = calls.allowance();
         this.server = RaftServer.newBuilder()
                 .setServerId(RaftPeerId.valueOf(seat.id()))
@@ -236,9 +234,14 @@ final class Voter implements Replica {
     }
 
     @Override
-    public boolean isMistimed() {
+    public boolean hasLeader() {
         DivisionInfo info = division.getInfo();
-        return !info.isLeader() && info.getLeaderId() == null && !RatisSettings.suit(allowance, calls.allowance());
+        return info.isLeader() || info.getLeaderId() != null;
+    }
+
+    @Override
+    public Duration allowance() {
+        return allowance;
     }
 
     @Override
@@ -280,6 +283,11 @@ final class Voter implements Replica {
     public SeatReport report() {
         LogPosition log = positionOf(lastEntry());
         return new SeatReport(division.getInfo().getCurrentTerm(), log, seating(), fence.isCurrent(log));
+    }
+
+    @Override
+    public Set<Long> draws() {
+        return draws.of(division.getRaftLog(), machine);
     }
 
     @Override
