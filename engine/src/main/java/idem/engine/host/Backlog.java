@@ -13,7 +13,7 @@ final class Backlog {
     /** This part of the limit is always left for what a commit frees. */
     private static final int LEAST_DIVISOR = 4;
 
-    /** And images may take this part, or else be one at a time. */
+    /** Images may take as much as this part on top of it, or else be one at a time. */
     private static final int IMAGES_DIVISOR = 4;
 
     /** What queues and images have lately taken fades by this part at each commit. */
@@ -98,7 +98,9 @@ final class Backlog {
 
     /** Says whether an epoch should commit soon. */
     boolean isHalfFull() {
-        return heldBytes() > roomBytes() / 2;
+        // Where there is little room, commits would otherwise come twice as often as they must.
+        long roomBytes = roomBytes();
+        return heldBytes() > Math.min(limitBytes / 2, roomBytes - roomBytes / 4);
     }
 
     /** Says whether objects must wait for a commit. */
@@ -108,7 +110,8 @@ final class Backlog {
     }
 
     private long roomBytes() {
-        return Math.max(limitBytes / LEAST_DIVISOR, limitBytes - reservedBytes.get());
+        long sharedBytes = limitBytes + limitBytes / IMAGES_DIVISOR;
+        return Math.clamp(sharedBytes - reservedBytes.get(), limitBytes / LEAST_DIVISOR, limitBytes);
     }
 
     private void reserve() {

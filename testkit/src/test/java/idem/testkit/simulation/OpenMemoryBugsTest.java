@@ -63,7 +63,6 @@ class OpenMemoryBugsTest {
     }
 
     @Test
-    @OpenBug(name = "stream-ignores-credit", symptom = FULLEST)
     void requestsFromAStreamAreHeldBack() {
         var script = onSmallNode(Workload.sized(Floods.Streamed.class));
 

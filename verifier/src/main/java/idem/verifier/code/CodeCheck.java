@@ -10,8 +10,10 @@ import idem.verifier.heap.FieldNote;
 import idem.verifier.refusal.Refusal;
 import idem.verifier.refusal.RefusalCode;
 import idem.verifier.rewrite.FailedInitializers;
+import idem.verifier.rewrite.ForEachCall;
 import idem.verifier.rewrite.KernelCall;
 import idem.verifier.rewrite.Rewriter;
+import idem.verifier.rewrite.SendingLoops;
 import idem.verifier.rewrite.SharedReads;
 import idem.verifier.rewrite.StaticAccess;
 import idem.verifier.rewrite.UnknownLines;
@@ -114,9 +116,11 @@ public final class CodeCheck {
             rewritten.put(FailedInitializers.CLASS, failures);
         }
         List<MethodInsnNode> sharedReads = SharedReads.in(outline.classes(), hierarchy);
+        List<ForEachCall> sendingLoops = SendingLoops.in(outline.classes(), hierarchy);
         rewritten.put(FieldNote.CLASS, StaticAccess.redirect(outline.classes(), hierarchy));
         WaitGuards.addTo(outline.classes(), hierarchy);
         sharedReads.forEach(SharedReads::share);
+        sendingLoops.forEach(ForEachCall::makeLoop);
         // The analyses above must see what the kernels do to their arrays.
         kernelCalls.stream()
                 .filter(call -> !findings.offenders().contains(call.caller()))
