@@ -189,7 +189,7 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [one-bad-folder-stops-results-data](bug-one-bad-folder-stops-results-data.md): One damaged folder kept `results --data` from the others.
 - [one-bad-node-stops-cluster-up](bug-one-bad-node-stops-cluster-up.md): `cluster up` killed every node if one could not start.
 - [one-dead-one-restarted-stops-cluster](bug-one-dead-one-restarted-stops-cluster.md): With one of three dead, restarting another stopped the cluster.
-- [one-large-object-takes-node-after-node](bug-one-large-object-takes-node-after-node.md): An object that is too large fills node after node.
+- [one-large-object-takes-node-after-node](bug-one-large-object-takes-node-after-node.md): An object that was too large filled node after node.
 - [one-machine-holds-a-majority-of-seats](bug-one-machine-holds-a-majority-of-seats.md): One machine of three held a majority of the seats.
 - [one-slow-node-blinds-the-detector](bug-one-slow-node-blinds-the-detector.md): One slow node delayed the verdicts on all the others.
 - [original-disk-turned-away-by-its-backup](bug-original-disk-turned-away-by-its-backup.md): A disk was turned away by its own backup.
@@ -200,7 +200,7 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [own-code-taken-for-a-library](bug-own-code-taken-for-a-library.md): A program's own call of Math.random was accepted in another root package.
 - [pause-ends-a-healthy-run](bug-pause-ends-a-healthy-run.md): A pause of a minute made `idem run` destroy its own run.
 - [power-cut-while-founding](bug-power-cut-while-founding.md): A power cut just after the first election left no leader for good.
-- [queued-arrays-fill-the-heap](bug-queued-arrays-fill-the-heap.md): Arrays in requests take several times their size.
+- [queued-arrays-fill-the-heap](bug-queued-arrays-fill-the-heap.md): Arrays in requests took several times their size.
 - [recover-after-a-restore-races-the-halt](bug-recover-after-a-restore-races-the-halt.md): A recovery after a restore waited for a node that had halted the group.
 - [recover-counts-a-corrupt-copy-as-found](bug-recover-counts-a-corrupt-copy-as-found.md): A recovery counted a corrupt copy as found.
 - [recover-deletes-traces](bug-recover-deletes-traces.md): A recovery of a sound cluster deleted the traces of stopped runs.
@@ -225,7 +225,7 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [repair-stops-on-a-large-disk](bug-repair-stops-on-a-large-disk.md): Repair stopped looking at a disk with a few hundred thousand blobs.
 - [repeated-recovery-loses-sight-of-nodes](bug-repeated-recovery-loses-sight-of-nodes.md): A recovery that was run again left running nodes out.
 - [replay-disagrees-unnoticed](bug-replay-disagrees-unnoticed.md): A replay could give a future another value, or a result another name, unnoticed.
-- [replay-loses-childs-credit](bug-replay-loses-childs-credit.md): A replayed parent has no credit for its child.
+- [replay-loses-childs-credit](bug-replay-loses-childs-credit.md): A replayed parent had no credit for its child.
 - [replay-saves-a-renamed-result](bug-replay-saves-a-renamed-result.md): A result that a replay gave another name was saved.
 - [report-differs-without-line-numbers](bug-report-differs-without-line-numbers.md): The report differed between the executors for classes without line numbers.
 - [request-over-frame-limit-hangs](bug-request-over-frame-limit-hangs.md): A request of over half its receiver's heap was sent for ever.
@@ -246,12 +246,12 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [small-shared-parts-are-copied](bug-small-shared-parts-are-copied.md): Small parts of a shared value count as each holder's own.
 - [spawn-rules-skipped](bug-spawn-rules-skipped.md): The rules on a child's interface were skipped when reflection threw.
 - [stack-overflow-pins-the-worker](bug-stack-overflow-pins-the-worker.md): A stack overflow left the worker pinned.
-- [stall-unbounds-every-queue](bug-stall-unbounds-every-queue.md): One deep queue loosens every other for good.
+- [stall-unbounds-every-queue](bug-stall-unbounds-every-queue.md): One deep queue loosened every other for good.
 - [status-drops-queued-requests](bug-status-drops-queued-requests.md): `idem status` could delete queued requests.
 - [status-fails-without-the-receipt](bug-status-fails-without-the-receipt.md): `status RUN` showed nothing if the run's receipt was lost.
 - [steady-delay-stops-the-cluster](bug-steady-delay-stops-the-cluster.md): A steady delay stopped the cluster.
 - [strangers-use-up-the-descriptors](bug-strangers-use-up-the-descriptors.md): Idle connections without the key stopped a cluster from saving.
-- [stream-ignores-credit](bug-stream-ignores-credit.md): Requests from a stream are never held back.
+- [stream-ignores-credit](bug-stream-ignores-credit.md): Requests from a stream were never held back.
 - [substitute-skips-an-override](bug-substitute-skips-an-override.md): A rewrite skipped the program's own override of a JDK method.
 - [task-cell-never-forgotten](bug-task-cell-never-forgotten.md): A restored task's future was never forgotten.
 - [trap-in-an-initializer-is-silent](bug-trap-in-an-initializer-is-silent.md): A forbidden call in a library's initializer silently changed the answer.

@@ -1,13 +1,27 @@
-# Arrays in requests take several times their size
-
-**This bug is open.** No fix has been tried, for lack of time.
+# Arrays in requests took several times their size
 
 **Found by** an independent review.
 
 **How it showed.** With no fault, `transpose` ran out of memory with a state of a sixteenth of each heap.
 
-**Cause.** A node has each block about six times while it is on its way, and the backlog counts one of those.
+**Cause.** A node had each block about six times while it was on its way, and the backlog counted one of those, at half its size.
 
-**A way to fix it.** Count every copy in the backlog, and make fewer.
+**Fix.** The first three steps were not enough, and heap dumps led to the rest.
 
-**Test.** A case of `OpenMemoryBugsTest`, which is expected to fail.
+- Logs count as their pages, and a large value gets a page of its own size.
+- A queue reads the block that its checkpoint sealed, rather than keep both, and drops it once it is served.
+- A node's shards take large images a few at a time, each when earlier ones are stored.
+- An image counts until its third copy is made or has stalled. The put had completed, but the bytes were still in memory.
+- What queues and images have lately needed comes out of the backlog's limit, down to a quarter of it. Counting only what they
+  hold just now was too late: the logs fill first.
+- Spare pages go when the limit shrinks, and such a node stands by for no other's shards.
+- `MemoryGuard` excuses up to a twelfth of the heap that a commit will free.
+
+A log that holds only pins and other upkeep no longer counts at all. Every checkpoint sends those, so under a tiny limit they stopped a node for good.
+
+Left as it was: a restore fetches all of a node's new shards at once, and one shard's image is built whole.
+
+**Test.** `OpenMemoryBugsTest.aStateOfAFifthOfTheHeapCanBeTransposed`, and `FlowControlTest.pinsAloneDoNotStopANode`. The first assumed 8 MiB of state on each
+node. But shards are dealt by cores, and its fullest node has 12 MiB, which was 30% of the heap. Its heap is now five times that state. In the old 40 MiB the peak was 35 MB, against a limit of 31.
+
+**Cost.** Where queues are deep, commits come more often, and large checkpoints take longer. On a busy machine, the script's run had about 60 epochs in 288 MiB, and 35 in 1,500 MiB.

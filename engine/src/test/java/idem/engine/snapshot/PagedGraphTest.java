@@ -2,6 +2,7 @@ package idem.engine.snapshot;
 
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import idem.verifier.heap.Layout;
 import idem.verifier.heap.RawFields;
@@ -343,6 +344,23 @@ class PagedGraphTest {
 
     private static String describe(@Nullable Object object) {
         return object == null ? "null" : "a " + object.getClass().getName();
+    }
+
+    @Test
+    void anImageCanBeAbandoned() {
+        Pair list = null;
+        for (int i = 0; i < 100_000; i++) {
+            list = new Pair(list, i);
+        }
+        Object state = new Pair(list, 0);
+        int[] polls = {0};
+        paging = Paging.on(1).polling(() -> {
+            if (++polls[0] == 2) {
+                throw new IllegalStateException("abandoned");
+            }
+        });
+
+        assertThatThrownBy(() -> write(state)).hasMessage("abandoned");
     }
 
     private Image write(Object state) {

@@ -1,7 +1,10 @@
 package idem.testkit.simulation;
 
+import static idem.testkit.simulation.Timeline.MS;
+import static idem.testkit.simulation.Timeline.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import idem.engine.host.HostSettings;
 import org.junit.jupiter.api.Test;
 
 /** What senders are allowed to queue, and what is left of that after a fault. */
@@ -23,6 +26,44 @@ class FlowControlTest {
         Verdict verdict = script.finish();
         assertThat(verdict.violations()).isEmpty();
         assertThat(verdict.coverage().of(STALLS)).isEqualTo(calm).isGreaterThan(3);
+    }
+
+    @Test
+    void aForEachThatHasBecomeALoopDoesWhatJavasWould() {
+        long[] digest = {0};
+        var sink = new Callbacks.Sink() {
+            @Override
+            public void put(long tag, long[] block) {
+                digest[0] = Callbacks.fold(digest[0], tag);
+            }
+
+            @Override
+            public void done() {}
+        };
+        Callbacks.pour(sink, 5, new long[0]);
+
+        Subject subject = Workload.sized(Callbacks.class, "count=5").subject();
+
+        assertThat(subject.results().get("digest")).asString().isEqualTo(Long.toString(digest[0]));
+        assertThat(Simulation.runWithRoundTrips(subject).violations()).isEmpty();
+    }
+
+    @Test
+    void suchALoopGoesOnFromACheckpoint() {
+        Subject subject =
+                Workload.sized(Callbacks.class, "count=40", "words=200").subject();
+
+        assertThat(Campaign.run(subject, 1, 20, 2).failures()).isEmpty();
+    }
+
+    /** Pins are sent in every epoch, so no commit would bring a backlog that counted them under so small a limit. */
+    @Test
+    void pinsAloneDoNotStopANode() {
+        var settings = new HostSettings(1, 1, Script.TUNING);
+        var script = new Script(
+                Workload.example("fanout"), new Conditions(3, 7, settings, MS / 10, MS, MS, MS, SECOND, 0, 0));
+
+        GatheringTest.assertFinishes(script);
     }
 
     private static Script deepQueue() {

@@ -43,10 +43,10 @@ class OpenMemoryBugsTest {
         assertThat(peakBytes(script, SECOND)).as(FULLEST).isLessThan(6L * Stepper.GRID_BYTES);
     }
 
-    /** Each node has 8 MiB of the matrix. A real one fails the run once three quarters of its heap are live. */
+    /** The deal gives one node 12 MiB of the matrix. A real one fails the run once three quarters of its heap are live. */
     @Test
     void aStateOfAFifthOfTheHeapCanBeTransposed() {
-        long heapBytes = 40 * MIB;
+        long heapBytes = 5 * 12 * MIB;
         var script = new Script(
                 Workload.sized(Transpose.class, "bands=16", "rows=128", "rounds=6", "sweeps=0"),
                 new Conditions(4, 8, HostSettings.of(1, heapBytes), MS / 10, MS, MS, MS, SECOND, 0, 0));
@@ -67,6 +67,21 @@ class OpenMemoryBugsTest {
         var script = onSmallNode(Workload.sized(Floods.Streamed.class));
 
         assertThat(peakBytes(script, 100 * MS)).as(FULLEST).isLessThan(Floods.Streamed.BLOCKS * Floods.BLOCK_BYTES / 2);
+    }
+
+    @Test
+    void soAreThoseFromEachKindOfForEach() {
+        var script = onSmallNode(Workload.sized(Callbacks.class, "count=1000", "words=512"));
+
+        assertThat(peakBytes(script, 10 * MS)).as(FULLEST).isLessThan(1000L * Floods.BLOCK_BYTES);
+    }
+
+    @Test
+    @OpenBug(name = "callback-ignores-credit", symptom = FULLEST)
+    void soAreThoseFromAConstructor() {
+        var script = onSmallNode(Workload.sized(Callbacks.class, "count=8000", "constructor=1"));
+
+        assertThat(peakBytes(script, MS)).as(FULLEST).isLessThan(8000L * Floods.BLOCK_BYTES / 2);
     }
 
     @Test

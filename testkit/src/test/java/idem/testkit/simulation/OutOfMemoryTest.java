@@ -109,6 +109,25 @@ class OutOfMemoryTest {
         assertThat(filled).hasSizeBetween(2, 3);
     }
 
+    /** Each deal is made while another node is suspected, and so differs from the last. */
+    @Test
+    void soDoesWhatHasEachFullNodeSuspectedBeforeItReports() {
+        int filled = 0;
+        for (; filled < 6 && script.state().phase() == Phase.RUNNING; filled++) {
+            Node full = script.cluster.nodes.get(script.state().ownerOf(0));
+            full.pause();
+            script.runUntil(() -> script.state().ownerOf(0) != full.number);
+            fill(full.number);
+            full.resume();
+            long untilNs = script.cluster.timeline.nowNs() + 2 * SECOND;
+            while (script.cluster.timeline.nowNs() < untilNs) {
+                script.cluster.timeline.step();
+            }
+        }
+        assertFails();
+        assertThat(filled).isBetween(2, 3);
+    }
+
     @Test
     void itSurvivesFillingANodeAfterTheLeaderHasRestarted() {
         GatheringTest.restartLeader(script);
