@@ -9,7 +9,7 @@ three founders start first. They elect a leader that lacks what the five saved. 
 
 **Fix.** When a voter has applied a configuration with a node that it has never seen vote, it syncs that position to the cluster's folder (`Growth`). Its answers to surveys carry that
 as a mark. This only adds a mark that does not go back, so the model was not run again. It is written within a round of the seat, after the change and not before.
-Left: a cluster folder that is read-only or is restored too, and a group that shrinks and then grows again with the same nodes.
+A folder that is read-only or restored too, and a group that grows again with the same nodes, were [seen to later](bug-two-old-disks-of-a-regrown-cluster.md).
 
 **Test.** `twoOldDisksOfAGroupThatHasGrownToFiveDoNotReviveTheFirstThree`, in `OldDisksTest` and on Ratis in `SecondHistoryTest`.
 

@@ -61,9 +61,11 @@ public final class Seats implements AutoCloseable {
     private final Map<Address, Mark> foreignMarks =
             new ConcurrentSkipListMap<>(Comparator.comparing(Address::toString));
     private final List<Address> firstVoters;
+    private final MemoKeeper memo;
     private final DiskMark mark;
     private final Reopening reopening;
     private final Stalemate stalemate;
+    private final Impasses impasses;
     private final DistinctLog log = new DistinctLog();
     private final AtomicBoolean surveying = new AtomicBoolean();
 
@@ -80,9 +82,11 @@ public final class Seats implements AutoCloseable {
         this.loop = loop;
         this.onChange = onChange;
         firstVoters = Seat.founding(config).stream().map(Seat::address).toList();
-        mark = new DiskMark(disk, loop);
+        memo = new MemoKeeper(disk);
+        mark = new DiskMark(disk, memo, loop);
         reopening = new Reopening(address, calls, loop);
         stalemate = new Stalemate(address, PATIENCE, loop);
+        impasses = new Impasses(calls, loop, disk.io());
         ledAtNs = loop.nanoTime();
         disk.found().forEach(id -> held.put(id, heldSeat(id)));
     }
@@ -249,12 +253,14 @@ public final class Seats implements AutoCloseable {
     }
 
     private void noteGrowth(Replica voter) {
-        List<Address> later = voter.committedSeating().stream()
+        List<Address> voters = voter.committedSeating().stream()
                 .flatMap(seating -> seating.seats().stream().map(Seat::address))
-                .filter(node -> !firstVoters.contains(node))
                 .toList();
         try {
-            mark.grown(later, voter.applied());
+            // A seat that is being filled passes through the voters of the past.
+            if (voters.contains(address) && voter.seating().seats().contains(voter.seat())) {
+                mark.noteVoters(firstVoters, voters, voter.applied());
+            }
         } catch (IOException e) {
             log.report(address
                     + ": could not note the new voters in the cluster's folder, so old disks are a greater risk: " + e);
@@ -286,7 +292,7 @@ public final class Seats implements AutoCloseable {
             held.values().forEach(seat -> fences.put(seat, seat.fence()));
             var _ = Tasks.call(this::report, disk.io())
                     .thenCompose(own -> reopening.survey(own, disk.partner().orElse(null)))
-                    .thenAcceptAsync(survey -> conclude(survey, fences), disk.io())
+                    .thenComposeAsync(survey -> conclude(survey, fences), disk.io())
                     .whenComplete((_, _) ->
                             loop.after(forClosedSeat ? Duration.ZERO : SLOW_ROUND, () -> surveying.set(false)));
         }
@@ -303,11 +309,14 @@ public final class Seats implements AutoCloseable {
         return new NodeReport(seats, mark.get(), mark.position());
     }
 
-    private void conclude(Survey survey, Map<HeldSeat, Fence> fences) {
+    private CompletableFuture<Void> conclude(Survey survey, Map<HeldSeat, Fence> fences) {
         foreignMarks.putAll(survey.foreignMarks());
         Optional<Fence.Floor> found = survey.floor();
         found.ifPresent(floor -> fences.forEach((seat, fence) -> seat.lower(fence, floor, survey.electorate())));
         boolean overdue = isLeaderlessFor(PATIENCE);
+        if (found.isEmpty() && overdue && survey.showsHistory() && !survey.isContradicted()) {
+            fences.forEach((seat, fence) -> seat.recall(fence, survey.electorate()));
+        }
         if (!held.isEmpty()) {
             stalemate.review(survey, overdue);
         }
@@ -316,6 +325,9 @@ public final class Seats implements AutoCloseable {
                     .filter(seat -> seat.address().equals(address))
                     .forEach(seat -> remakeIfLost(seat.id(), found.get(), fences.keySet()));
         }
+        return CompletableFuture.allOf(voters().filter(_ -> overdue)
+                .map(voter -> impasses.resolve(voter, survey))
+                .toArray(CompletableFuture<?>[]::new));
     }
 
     /** A seat that was made or retired during the survey is not one that the survey counted as lost. */
@@ -348,6 +360,7 @@ public final class Seats implements AutoCloseable {
         retired.close();
         var _ = mark.sync();
         disk.delete(retired.id());
+        memo.forget(retired.id());
         held.remove(retired.id());
         if (held.isEmpty()) {
             disk.giveUpRoom();
@@ -376,7 +389,7 @@ public final class Seats implements AutoCloseable {
     }
 
     private HeldSeat heldSeat(String id) {
-        return new HeldSeat(new Seat(id, address), disk, config, calls, loop, onChange);
+        return new HeldSeat(new Seat(id, address), disk, memo, config, calls, loop, onChange);
     }
 
     private CompletableFuture<Reply> later(Callable<Reply> work) {

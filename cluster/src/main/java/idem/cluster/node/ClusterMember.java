@@ -15,6 +15,7 @@ import idem.cluster.protocol.Request;
 import idem.cluster.protocol.View;
 import idem.cluster.store.BlobStore;
 import idem.cluster.time.Loop;
+import idem.cluster.time.Timeouts;
 import idem.cluster.transport.Address;
 import idem.cluster.transport.ClusterConfig;
 import idem.cluster.transport.Label;
@@ -41,6 +42,7 @@ public final class ClusterMember implements AutoCloseable {
 
     private final Applicant who;
     private final Transport transport;
+    private final Calls calls;
     private final Machine machine;
     private final Loop loop;
     private final Loop storing;
@@ -56,7 +58,7 @@ public final class ClusterMember implements AutoCloseable {
         this.who = who;
         this.transport = transport;
         this.machine = machine;
-        Calls calls = new Calls(transport);
+        calls = new Calls(transport);
         Events events = new Events();
         loop = machine.newLoop("membership");
         storing = machine.newLoop("store");
@@ -76,7 +78,7 @@ public final class ClusterMember implements AutoCloseable {
 
     /** Returns at once. The node joins in the background, whenever it finds a leader. */
     public void start() {
-        new Calls(transport).serve(this::answer);
+        calls.serve(this::answer);
         transport.onMessage(Service.HOST, (_, label, packet) -> toHost(label, packet));
 
         transport.onMessage(Service.COORDINATOR, (_, label, packet) -> toCoordinator(label, packet));
@@ -145,6 +147,7 @@ public final class ClusterMember implements AutoCloseable {
                 now(new Reply.Redirect(leadership != null ? leadership.leader() : membership.currentLeader()));
             case Request.WhyNoLeader _ ->
                 now(seats().stalemate().<Reply>map(Reply.NotYet::new).orElseGet(Reply.Done::new));
+            case Request.JoinThrough through -> calls.send(through.leader(), through.join(), Timeouts.ANSWER);
             case Request.Identify _ -> now(new Reply.Identified(who));
             case Request.Raft call -> seats().deliver(call);
             case Request.Survey survey -> seats().survey(survey);

@@ -135,7 +135,7 @@ final class DataFolder implements AutoCloseable {
      */
     void enter(Era later) throws IOException {
         setSeatsAside();
-        MirroredFile.delete(mark());
+        SeatFolders.clearMark(mark());
         joined(0);
         MirroredFile.write(root.resolve("era"), ERAS.encode(later));
     }

@@ -20,12 +20,14 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutionException;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.apache.ratis.conf.Parameters;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
 import org.apache.ratis.proto.RaftProtos.InstallSnapshotReplyProto;
 import org.apache.ratis.proto.RaftProtos.InstallSnapshotRequestProto;
+import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 import org.apache.ratis.proto.RaftProtos.RaftRpcRequestProto;
 import org.apache.ratis.proto.RaftProtos.RequestVoteReplyProto;
 import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
@@ -36,9 +38,11 @@ import org.apache.ratis.protocol.RaftPeer;
 import org.apache.ratis.protocol.RaftPeerId;
 import org.apache.ratis.rpc.RpcFactory;
 import org.apache.ratis.rpc.RpcType;
+import org.apache.ratis.server.DivisionInfo;
 import org.apache.ratis.server.RaftServer;
 import org.apache.ratis.server.RaftServerRpc;
 import org.apache.ratis.server.ServerFactory;
+import org.apache.ratis.server.raftlog.RaftLog;
 import org.apache.ratis.thirdparty.com.google.protobuf.MessageLite;
 
 /**
@@ -105,23 +109,43 @@ final class CarriedRpc implements RaftServerRpc, ServerFactory {
                 RequestVoteRequestProto request = RequestVoteRequestProto.parseFrom(call.body());
                 require(admits(request));
                 String candidate = request.getServerRequest().getRequestorId().toStringUtf8();
-                yield call.kind() == Request.Raft.Kind.VOTE_FOR_ESTABLISHED && strangers.include(candidate)
-                        ? strangers.judge(request, logOf(request), server)
-                        : leaveToRatis(request, server);
+                RequestVoteReplyProto answer =
+                        call.kind() == Request.Raft.Kind.VOTE_FOR_ESTABLISHED && strangers.include(candidate)
+                                ? strangers.judge(request, logOf(request), server)
+                                : leaveToRatis(request, server);
+                fence.promise(vote.current().term(), LogPosition.EMPTY);
+                yield answer;
             }
             case APPEND -> {
                 AppendEntriesRequestProto request = AppendEntriesRequestProto.parseFrom(call.body());
                 follow(request.getLeaderTerm());
-                yield intake.append(request, server);
+                yield promising(request, intake.append(request, server));
             }
             case SNAPSHOT -> {
                 InstallSnapshotRequestProto request = InstallSnapshotRequestProto.parseFrom(call.body());
                 follow(request.getLeaderTerm());
-                yield intake.install(request, server);
+                InstallSnapshotReplyProto answer = intake.install(request, server);
+                fence.promise(request.getLeaderTerm(), own.get().log());
+                yield answer;
             }
             case ELECTION -> server.startLeaderElection(StartLeaderElectionRequestProto.parseFrom(call.body()));
+            case RELAYED_LOG -> {
+                AppendEntriesRequestProto batch = AppendEntriesRequestProto.parseFrom(call.body());
+                // Whatever is committed in a log is also in every log that ends later, so nothing is lost.
+                yield append(batch, log -> log.isBefore(endOf(batch)), server);
+            }
+            case RELAYED_SNAPSHOT -> installRelayed(InstallSnapshotRequestProto.parseFrom(call.body()), server);
         };
         return reply.toByteArray();
+    }
+
+    /** Logs entries that no leader has sent, if {@code fit} holds for the end of the log. */
+    AppendEntriesReplyProto append(AppendEntriesRequestProto batch, Predicate<LogPosition> fit, RaftServer server)
+            throws IOException {
+        AppendEntriesRequestProto beat = heartbeatFor(batch.getServerRequest(), endOf(batch), server);
+        AppendEntriesRequestProto request = batch.toBuilder().mergeFrom(beat).build();
+        return intake.withoutLeader(
+                beat, server, () -> fit.test(own.get().log()), () -> intake.append(request, server));
     }
 
     boolean isLogInDoubt() {
@@ -133,6 +157,7 @@ final class CarriedRpc implements RaftServerRpc, ServerFactory {
     public RequestVoteReplyProto requestVote(RequestVoteRequestProto request) throws IOException {
         require(admits(request) && fence.mayCampaign());
         recordVoteFor(request);
+        fence.promise(vote.current().term(), LogPosition.EMPTY);
         Request.Raft.Kind kind = own.get().seating().established().contains(seat)
                 ? Request.Raft.Kind.VOTE_FOR_ESTABLISHED
                 : Request.Raft.Kind.VOTE;
@@ -142,7 +167,9 @@ final class CarriedRpc implements RaftServerRpc, ServerFactory {
     @Override
     public AppendEntriesReplyProto appendEntries(AppendEntriesRequestProto request) throws IOException {
         lead(request.getLeaderTerm());
-        return AppendEntriesReplyProto.parseFrom(call(request.getServerRequest(), Request.Raft.Kind.APPEND, request));
+        return promising(
+                request,
+                AppendEntriesReplyProto.parseFrom(call(request.getServerRequest(), Request.Raft.Kind.APPEND, request)));
     }
 
     @Override
@@ -191,6 +218,43 @@ final class CarriedRpc implements RaftServerRpc, ServerFactory {
     @Override
     public void close() {}
 
+    private InstallSnapshotReplyProto installRelayed(InstallSnapshotRequestProto chunk, RaftServer server)
+            throws IOException {
+        TermIndexProto last = chunk.getSnapshotChunk().getTermIndex();
+        var end = new LogPosition(last.getTerm(), last.getIndex());
+        AppendEntriesRequestProto beat = heartbeatFor(chunk.getServerRequest(), end, server);
+        InstallSnapshotRequestProto request = chunk.toBuilder()
+                .setServerRequest(beat.getServerRequest())
+                .setLeaderTerm(beat.getLeaderTerm())
+                .build();
+        return intake.withoutLeader(
+                beat, server, () -> own.get().log().isBefore(end), () -> intake.install(request, server));
+    }
+
+    /** Ratis takes entries only from a leader of its own term or a later one, and heeds only one leader in a term. */
+    private AppendEntriesRequestProto heartbeatFor(RaftRpcRequestProto sent, LogPosition end, RaftServer server)
+            throws IOException {
+        require(fence.isOpen());
+        DivisionInfo info =
+                server.getDivision(server.getGroupIds().iterator().next()).getInfo();
+        RaftPeerId leader = info.getLeaderId();
+        if (info.isLeader()) {
+            throw new IOException("seat " + seat.id() + " leads");
+        }
+        long term = Math.max(info.getCurrentTerm(), end.term());
+        vote.record(term, VoteFile.NOBODY);
+        return AppendEntriesRequestProto.newBuilder()
+                .setServerRequest(
+                        leader == null
+                                ? sent
+                                : sent.toBuilder()
+                                        .setRequestorId(leader.toByteString())
+                                        .build())
+                .setLeaderTerm(term)
+                .setLeaderCommit(RaftLog.INVALID_LOG_INDEX)
+                .build();
+    }
+
     /** A candidate ignores a vote from a seat that owns to an empty log. Here the fence has judged whether that is safe. */
     private RequestVoteReplyProto leaveToRatis(RequestVoteRequestProto request, RaftServer server) throws IOException {
         Newcomer.wakeFor(request, server);
@@ -211,6 +275,24 @@ final class CarriedRpc implements RaftServerRpc, ServerFactory {
         require(fence.admitsLeader(leaderTerm));
         strangers.heardFromLeader();
         vote.record(leaderTerm, VoteFile.NOBODY);
+    }
+
+    /** A leader counts its own copy of an entry only with a follower's, so both promise it when that has been confirmed. */
+    private AppendEntriesReplyProto promising(AppendEntriesRequestProto request, AppendEntriesReplyProto reply)
+            throws IOException {
+        if (reply.getResult() == AppendEntriesReplyProto.AppendResult.SUCCESS) {
+            fence.promise(request.getLeaderTerm(), endOf(request));
+        }
+        return reply;
+    }
+
+    private static LogPosition endOf(AppendEntriesRequestProto request) {
+        if (request.getEntriesCount() > 0) {
+            LogEntryProto last = request.getEntriesList().getLast();
+            return new LogPosition(last.getTerm(), last.getIndex());
+        }
+        TermIndexProto previous = request.getPreviousLog();
+        return request.hasPreviousLog() ? new LogPosition(previous.getTerm(), previous.getIndex()) : LogPosition.EMPTY;
     }
 
     private void recordVoteFor(RequestVoteRequestProto request) throws IOException {
@@ -235,18 +317,17 @@ final class CarriedRpc implements RaftServerRpc, ServerFactory {
         }
     }
 
-    private byte[] call(RaftRpcRequestProto header, Request.Raft.Kind kind, MessageLite body) throws IOException {
+    byte[] call(RaftRpcRequestProto header, Request.Raft.Kind kind, MessageLite body) throws IOException {
         RaftPeerId peer = RaftPeerId.valueOf(header.getReplyId());
         Address address = Optional.ofNullable(introduced.get(peer))
                 .or(() -> configured.apply(peer))
                 .orElseThrow(() -> new IOException("seat " + peer + " has left the group"));
-        Set<Long> shown = body instanceof RequestVoteRequestProto ? draws.get() : Set.of();
+        Set<Long> shown = body instanceof RequestVoteRequestProto || kind.isRelayed() ? draws.get() : Set.of();
         Request request = new Request.Raft(peer.toString(), kind, body.toByteArray(), shown);
         CompletableFuture<Reply> reply = calls.send(address, request, Timeouts.ANSWER);
         try {
             // Ratis tries a snapshot again with no pause, which would spin for as long as a follower is down.
-            return ((Reply.Raft) (kind == Request.Raft.Kind.SNAPSHOT ? calls.failingSlowly(reply) : reply).get())
-                    .body();
+            return ((Reply.Raft) (kind.isSnapshot() ? calls.failingSlowly(reply) : reply).get()).body();
         } catch (ExecutionException e) {
             throw new IOException("seat " + peer + " at " + address + " did not answer", e.getCause());
         } catch (InterruptedException e) {
