@@ -437,8 +437,8 @@ public final class RunHost implements AutoCloseable {
         runners.values().forEach(runner -> runner.send(shard -> shard.see(next)));
         for (Direction.Start start : mine) {
             int incarnation = next.owners().get(start.shard()).incarnation();
-            var runner =
-                    new ShardRunner(incarnation, birthOf(start.shard(), incarnation, emptied), scheduler, backlog, oversight);
+            var runner = new ShardRunner(
+                    incarnation, birthOf(start.shard(), incarnation, emptied), scheduler, backlog, oversight);
             if (!emptied.isEmpty()
                     && emptied.get(outlook.owners().get(start.shard()).node())) {
                 runner.favourReplay();

@@ -285,7 +285,8 @@ public final class Links {
     public void commit() {
         outgoing.values().forEach(OutLink::commit);
         logBytes = outgoing.values().stream().mapToLong(OutLink::logBytes).sum();
-        backlogBytes = outgoing.values().stream().mapToLong(OutLink::backlogBytes).sum();
+        backlogBytes =
+                outgoing.values().stream().mapToLong(OutLink::backlogBytes).sum();
     }
 
     /** Counts the pages of the logs that commits will free, once objects stop running. */

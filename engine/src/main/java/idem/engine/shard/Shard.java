@@ -176,10 +176,7 @@ public final class Shard {
                 .toList();
         List<byte[]> stored =
                 contents.stream().filter(not(DeferredValues::isLayer)).toList();
-        var in = new ImageReader(
-                world.program().statics(),
-                LayerBlob.images(stored),
-                paging);
+        var in = new ImageReader(world.program().statics(), LayerBlob.images(stored), paging);
         LayerBlob.resend(stored.getLast(), links);
         PostImage.read(post, links, in);
         PopulationImage.read(population, services, in);
@@ -620,8 +617,7 @@ public final class Shard {
     }
 
     private Snapshot snapshot(ImageChain foundation, @Nullable DeferredValues deferred) {
-        var out = new ImageWriter(
-                world.program().statics(), foundation, paging);
+        var out = new ImageWriter(world.program().statics(), foundation, paging);
         var held = CellWriter.forCheckpointOf(futures);
         PostImage.write(post, held, out);
         PopulationImage.write(population, services, held, out);

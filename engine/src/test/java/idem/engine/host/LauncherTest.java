@@ -26,7 +26,8 @@ class LauncherTest {
         var layer = new Layer(3, new BlobRef("0".repeat(64), 37 << 20, List.of(1, 2, 3)), 0, 37 << 20);
         launcher.launch(
                 7,
-                new ShardRunner(4, null, new ShardScheduler(null, () -> nowNs), new Backlog(0, new Pages(), () -> 0), null),
+                new ShardRunner(
+                        4, null, new ShardScheduler(null, () -> nowNs), new Backlog(0, new Pages(), () -> 0), null),
                 Outlook.UNKNOWN,
                 List.of(layer));
         for (int second = 0; second < 100; second++) {

@@ -72,9 +72,7 @@ public final class Callbacks implements Program {
         Arrays.stream(new double[count]).forEach(number -> sink.put((long) number, block));
         LongStream numbers = new Random(2).longs(count);
         numbers.takeWhile(number -> number != 0).forEach(number -> sink.put(number, block));
-        Stream.of(1, 2)
-                .flatMap(number -> Stream.of(number, -number).peek(put))
-                .forEach(put);
+        Stream.of(1, 2).flatMap(number -> Stream.of(number, -number).peek(put)).forEach(put);
         try {
             list.forEach(number -> {
                 sink.put(number, block);
