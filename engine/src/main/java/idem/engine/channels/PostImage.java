@@ -17,6 +17,11 @@ public final class PostImage {
     public static void write(Post post, CellWriter held, ImageWriter out) {
         post.heldBatches.releaseAll();
         out.writeLong(post.forgottenImbalance);
+        out.writeInt(post.overdrafts.size());
+        post.overdrafts.forEach((sender, overdraft) -> {
+            out.writeLong(sender);
+            overdraft.write(out);
+        });
         out.writeInt(post.outboxes.size());
         for (Outbox outbox : post.outboxes.values()) {
             write(outbox.channel, out);
@@ -56,6 +61,9 @@ public final class PostImage {
     public static void read(Post post, Links links, ImageReader in) {
         post.forgottenImbalance = in.readLong();
         for (int left = in.readInt(); left > 0; left--) {
+            post.overdrafts.computeIfAbsent(in.readLong(), _ -> new Overdraft()).read(in);
+        }
+        for (int left = in.readInt(); left > 0; left--) {
             Outbox outbox = post.outbox(readChannel(in));
             outbox.position = in.readLong();
             outbox.hash = in.readLong();
@@ -63,6 +71,7 @@ public final class PostImage {
             outbox.lastKey = in.readLong();
             outbox.closed = in.readBoolean();
             outbox.lastBatch = post.isLocal(outbox) ? -1 : links.nextBatch(outbox.receiverShard) - 1;
+            var _ = outbox.spareWords();
         }
         for (int left = in.readInt(); left > 0; left--) {
             Inbox inbox = post.inbox(readChannel(in));
@@ -74,6 +83,7 @@ public final class PostImage {
             inbox.lastKey = in.readLong();
             inbox.closed = in.readBoolean();
             SavedQueue.read(inbox, in);
+            inbox.recount();
             if (inbox.channel.isSorted()) {
                 inbox.readRows(in);
             }

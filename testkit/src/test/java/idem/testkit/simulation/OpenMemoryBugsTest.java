@@ -43,11 +43,10 @@ class OpenMemoryBugsTest {
         assertThat(peakBytes(script, SECOND)).as(FULLEST).isLessThan(6L * Stepper.GRID_BYTES);
     }
 
-    /** Each node has 8 MiB of the matrix. A real one fails the run once three quarters of its heap are live. */
+    /** The deal gives one node 12 MiB of the matrix. A real one fails the run once three quarters of its heap are live. */
     @Test
-    @OpenBug(name = "queued-arrays-fill-the-heap", symptom = FULLEST)
     void aStateOfAFifthOfTheHeapCanBeTransposed() {
-        long heapBytes = 40 * MIB;
+        long heapBytes = 5 * 12 * MIB;
         var script = new Script(
                 Workload.sized(Transpose.class, "bands=16", "rows=128", "rounds=6", "sweeps=0"),
                 new Conditions(4, 8, HostSettings.of(1, heapBytes), MS / 10, MS, MS, MS, SECOND, 0, 0));
@@ -57,7 +56,6 @@ class OpenMemoryBugsTest {
 
     /** The deep queue takes 2 MiB. */
     @Test
-    @OpenBug(name = "stall-unbounds-every-queue", symptom = FULLEST)
     void oneDeepQueueLeavesTheOthersBounded() {
         var script = onSmallNode(Workload.sized(Floods.AfterADeepQueue.class, "waiting=512"));
 
@@ -65,7 +63,6 @@ class OpenMemoryBugsTest {
     }
 
     @Test
-    @OpenBug(name = "stream-ignores-credit", symptom = FULLEST)
     void requestsFromAStreamAreHeldBack() {
         var script = onSmallNode(Workload.sized(Floods.Streamed.class));
 
@@ -73,7 +70,21 @@ class OpenMemoryBugsTest {
     }
 
     @Test
-    @OpenBug(name = "replay-loses-childs-credit", symptom = "stalls of the whole run")
+    void soAreThoseFromEachKindOfForEach() {
+        var script = onSmallNode(Workload.sized(Callbacks.class, "count=1000", "words=512"));
+
+        assertThat(peakBytes(script, 10 * MS)).as(FULLEST).isLessThan(1000L * Floods.BLOCK_BYTES);
+    }
+
+    @Test
+    @OpenBug(name = "callback-ignores-credit", symptom = FULLEST)
+    void soAreThoseFromAConstructor() {
+        var script = onSmallNode(Workload.sized(Callbacks.class, "count=8000", "constructor=1"));
+
+        assertThat(peakBytes(script, MS)).as(FULLEST).isLessThan(8000L * Floods.BLOCK_BYTES / 2);
+    }
+
+    @Test
     void aParentThatIsReplayedHasCreditForItsChild() {
         var script = new Script(Workload.sized(Floods.IntoChildren.class), 4, 4);
         script.runUntilSaved(2);
@@ -89,7 +100,6 @@ class OpenMemoryBugsTest {
 
     /** A node whose heap is full collects garbage for so long that it is suspected before it can report. */
     @Test
-    @OpenBug(name = "one-large-object-takes-node-after-node", symptom = "nodes that were filled")
     void aRunThatFillsNodeAfterNodeFailsThoughEachReportIsLate() {
         var script = stepping(1, 7);
         script.runUntilSaved(1);
