@@ -24,4 +24,4 @@ The objects' first states are still taken as they come, as the input is. And who
 
 **Cost.** A submission waits for one more check of the code, on one core of the leader, whatever the size of the cluster. A leader remembers the plans that have passed.
 On a busy machine the check took 1 to 2.5 s of CPU for the main job, and up to 15 s with EJML or fastutil in a tight heap. It passed in 48 MiB for the first,
-and needed between 110 and 160 MiB for EJML. So a check that could take over an eighth of the leader's heap runs in a process of its own (`CheckProcess`). Large clusters were not timed. One more blob is stored, and a plan has one more field.
+and needed between 110 and 160 MiB for EJML. So it [has a process of its own](bug-second-check-fells-leader-after-leader.md). Large clusters were not timed. One more blob is stored, and a plan has one more field.

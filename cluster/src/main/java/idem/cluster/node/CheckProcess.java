@@ -7,58 +7,58 @@ import java.io.DataInputStream;
 import java.io.DataOutputStream;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Optional;
 
 /**
- * Does the {@link SecondCheck} of a large program in a process of its own. On a small leader it would otherwise fill the
- * heap, which the control group and other runs need.
+ * Does the {@link SecondCheck} in a process of its own. Even a small program's can take hundreds of megabytes, and must not
+ * take them from the control group and other runs.
  *
  * <pre>
- * standard input:  the plan's length:4 | plan | originals
+ * standard input:  length:4 | plan | length:4 | originals
  * standard output: the objection, if the exit code says that there is one
  * </pre>
  */
 final class CheckProcess {
-    /** For each byte of deflated class files. EJML, which took most, needed about 250. */
-    private static final long HEAP_BYTES_PER_BYTE = 500;
-
-    private static final long LEAST_HEAP_BYTES = 256 << 20;
-
-    /** A node's own heap does for a check that needs no more than one such part of it. */
-    private static final int HEAP_PARTS = 8;
+    /** It is only a limit: the process takes what its check needs. */
+    private static final long LEAST_HEAP_BYTES = 2L << 30;
 
     private static final int OBJECTS = 3;
 
     private CheckProcess() {}
 
     public static void main(String[] arguments) throws IOException {
+        var _ = ProcessHandle.current()
+                .parent()
+                .map(node -> node.onExit().thenRun(() -> Runtime.getRuntime().halt(1)));
         var in = new DataInputStream(System.in);
         byte[] plan = in.readNBytes(in.readInt());
-        Optional<String> objection = SecondCheck.objectionTo(plan, in.readAllBytes());
+        byte[] originals = in.readNBytes(in.readInt());
+        Optional<String> objection = SecondCheck.objectionTo(plan, originals);
         System.out.write(objection.orElse("").getBytes(UTF_8));
         System.out.flush();
         System.exit(objection.isPresent() ? OBJECTS : 0);
     }
 
-    /** Says why a plan must not run, if so, for a node that has {@code heapBytes}. It blocks. */
-    static Optional<String> objectionTo(byte[] plan, byte[] originals, long heapBytes) throws InterruptedException {
-        long neededBytes = HEAP_BYTES_PER_BYTE * originals.length;
-        if (neededBytes <= heapBytes / HEAP_PARTS) {
-            return SecondCheck.objectionTo(plan, originals);
-        }
+    /** Says why a plan must not run, if so. It blocks. */
+    static Optional<String> objectionTo(byte[] plan, byte[] originals) throws InterruptedException {
         try {
-            return ask(start(Math.max(LEAST_HEAP_BYTES, 2 * neededBytes)), plan, originals);
+            return ask(start(), List.of(plan, originals));
         } catch (IOException e) {
-            return Optional.of(
-                    "the leader could not run a process for it (" + e.getMessage() + "); give nodes a larger heap");
+            return Optional.of("the leader could not run a process for it (" + e.getMessage()
+                    + "); see that its machine has memory to spare, and submit again");
         }
     }
 
-    private static Process start(long heapBytes) throws IOException {
+    private static Process start() throws IOException {
+        long heapBytes = Math.max(LEAST_HEAP_BYTES, Runtime.getRuntime().maxMemory());
         return new ProcessBuilder(
                         Path.of(System.getProperty("java.home"), "bin", "java").toString(),
+                        "-Xms48m",
                         "-Xmx" + (heapBytes >> 20) + "m",
                         "-XX:+UseSerialGC",
+                        "-XX:TieredStopAtLevel=1",
+                        "-XX:-UsePerfData",
                         "-Xlog:disable",
                         "--sun-misc-unsafe-memory-access=allow",
                         "-cp",
@@ -68,13 +68,13 @@ final class CheckProcess {
                 .start();
     }
 
-    private static Optional<String> ask(Process process, byte[] plan, byte[] originals)
-            throws IOException, InterruptedException {
+    private static Optional<String> ask(Process process, List<byte[]> blobs) throws IOException, InterruptedException {
         try {
             try (var out = new DataOutputStream(process.getOutputStream())) {
-                out.writeInt(plan.length);
-                out.write(plan);
-                out.write(originals);
+                for (byte[] blob : blobs) {
+                    out.writeInt(blob.length);
+                    out.write(blob);
+                }
             }
             String objection = new String(process.getInputStream().readAllBytes(), UTF_8);
             return switch (process.waitFor()) {

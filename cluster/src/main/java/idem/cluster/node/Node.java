@@ -26,6 +26,7 @@ import idem.cluster.transport.LinkListener;
 import idem.cluster.transport.Transport;
 import idem.engine.host.HostSettings;
 import idem.engine.host.RunHost;
+import idem.engine.plan.SecondCheck;
 import idem.engine.ports.BlobRef;
 import idem.engine.ports.Blobs;
 import idem.engine.ports.Network;
@@ -295,8 +296,9 @@ public final class Node implements AutoCloseable {
                     () -> {
                         synchronized (checking) {
                             warmUp.close();
-                            return CheckProcess.objectionTo(
-                                    plan, originals, Runtime.getRuntime().maxMemory());
+                            return settings.ownsProcess()
+                                    ? CheckProcess.objectionTo(plan, originals)
+                                    : SecondCheck.objectionTo(plan, originals);
                         }
                     },
                     Thread.ofPlatform().name("second-check").daemon()::start);

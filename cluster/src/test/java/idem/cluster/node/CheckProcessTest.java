@@ -11,7 +11,7 @@ import idem.verifier.ProgramSource;
 import idem.verifier.Verifier;
 import org.junit.jupiter.api.Test;
 
-/** A leader with no heap to spare has another JVM check a program, which must come to the very same classes. */
+/** A leader has another JVM check a program, which must come to the very same classes. */
 class CheckProcessTest {
     private final Submission sound = submission(Exercise.class);
 
@@ -22,13 +22,13 @@ class CheckProcessTest {
 
     @Test
     void aSoundProgramPasses() throws InterruptedException {
-        assertThat(CheckProcess.objectionTo(sound.plan(), sound.originals(), 0)).isEmpty();
+        assertThat(CheckProcess.objectionTo(sound.plan(), sound.originals())).isEmpty();
     }
 
     @Test
     void anObjectionComesBack() throws InterruptedException {
         assertThat(CheckProcess.objectionTo(
-                        sound.plan(), submission(Nothing.class).originals(), 0))
+                        sound.plan(), submission(Nothing.class).originals()))
                 .get()
                 .asString()
                 .startsWith("its class ")

@@ -455,7 +455,11 @@ public final class Shard {
 
     /** Estimates the memory that only a commit, or the saving of results, can free. */
     public long backlogBytes() {
-        return links.backlogBytes() + subscriptions.backlogBytes() + futures.sightings().backlogBytes() + population.backlogBytes() + results.backlogBytes();
+        return links.backlogBytes()
+                + subscriptions.backlogBytes()
+                + futures.sightings().backlogBytes()
+                + population.backlogBytes()
+                + results.backlogBytes();
     }
 
     /** Estimates the memory of the requests that wait to be served. */
