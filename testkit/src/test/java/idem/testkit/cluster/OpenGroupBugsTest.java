@@ -85,7 +85,9 @@ class OpenGroupBugsTest {
         stepUntil(world, () -> hasLogged(outgoing, Seating::isChanging));
 
         world.kill(leader, false);
-        scene.pass(1);
+        // By then all that the leader sent has landed, and no election has begun.
+        long landedNs = world.timeline.nowNs() + seconds(1) / 5;
+        stepUntil(world, () -> world.timeline.nowNs() >= landedNs);
         assertThat(logOf(staying)).isLessThan(logOf(outgoing));
 
         assertCommits(scene);
