@@ -467,7 +467,8 @@ public final class Coordinator {
 
     private void saveIfInOrder(Known now, int node, Report.Published published) {
         // Until this coordinator has seen an incarnation begin, it may not know all that the earlier ones saved.
-        if (published.incarnation() > now.epoch.number()) {
+        // A report that gets no answer is sent again, with its patterns.
+        if (!savedNames.learn(published.ordinals()) || published.incarnation() > now.epoch.number()) {
             return;
         }
         savedNames

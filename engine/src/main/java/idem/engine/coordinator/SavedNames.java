@@ -18,23 +18,36 @@ import java.util.stream.Stream;
 final class SavedNames {
     private final NavigableSet<String> names = new TreeSet<>();
 
+    private final Map<Long, List<String>> patternsByObject = new HashMap<>();
+
+    /** Takes the patterns that have come, and says whether all are known that these results need. */
+    boolean learn(Map<String, Ordinal> offered) {
+        offered.values().stream()
+                .filter(ordinal -> !ordinal.patterns().isEmpty())
+                .forEach(ordinal -> patternsByObject.put(ordinal.object(), ordinal.patterns()));
+        return offered.values().stream().map(Ordinal::object).allMatch(patternsByObject::containsKey);
+    }
+
     /** Names a result that would take the place of one that is {@code saved}. That list may only grow between calls. */
     Optional<String> usurper(Map<String, Ordinal> offered, List<SavedResult> saved) {
         if (offered.isEmpty()) {
             return Optional.empty();
         }
         saved.stream().skip(names.size()).map(SavedResult::name).forEach(names::add);
-        Map<List<String>, Long> counts = new HashMap<>();
+        Map<Long, Long> counts = new HashMap<>();
         return offered.entrySet().stream()
                 .filter(result -> !names.contains(result.getKey()))
                 .filter(result -> result.getValue().earlier()
-                        < counts.computeIfAbsent(result.getValue().patterns(), this::count))
+                        < counts.computeIfAbsent(result.getValue().object(), this::count))
                 .map(Map.Entry::getKey)
                 .findFirst();
     }
 
-    private long count(List<String> patterns) {
-        return patterns.stream().flatMap(this::matching).distinct().count();
+    private long count(long object) {
+        return patternsByObject.getOrDefault(object, List.of()).stream()
+                .flatMap(this::matching)
+                .distinct()
+                .count();
     }
 
     private Stream<String> matching(String pattern) {

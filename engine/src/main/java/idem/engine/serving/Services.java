@@ -229,8 +229,9 @@ public final class Services extends Activity {
 
     private Ordinal ordinal(ActiveObject publisher, int later) {
         return new Ordinal(
-                population.program().rules().patternsOf(publisher.id),
-                requireNonNull(publisher.published).size() - 1 - later);
+                publisher.id,
+                requireNonNull(publisher.published).size() - 1 - later,
+                population.program().rules().patternsOf(publisher.id));
     }
 
     private void publish(String name, byte[] content) {

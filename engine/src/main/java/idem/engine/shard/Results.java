@@ -16,10 +16,12 @@ import java.lang.System.Logger.Level;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -40,6 +42,9 @@ final class Results {
     private final Tracer tracer;
     private final CatchUp catchUp;
     private final Deque<Result> unsaved = new ArrayDeque<>();
+    /** The objects whose patterns the coordinator has been sent. */
+    private final Set<Long> toldPatterns = new HashSet<>();
+
     private Publications published = Publications.NONE;
     private long bytes;
     private boolean reported;
@@ -137,6 +142,10 @@ final class Results {
         }
         long nowNs = world.nanoClock().getAsLong();
         if (!stored.isEmpty() && catchUp.isDone() && (!reported || nowNs - reportedNs >= RETRY_NS)) {
+            if (reported) {
+                // The last report got no answer, so it may have been lost, or have met a new coordinator.
+                toldPatterns.clear();
+            }
             reported = true;
             reportedNs = nowNs;
             long nowUs = world.trace().clock().toUs(nowNs);
@@ -146,7 +155,13 @@ final class Results {
                     .toList();
             Map<String, Ordinal> ordinals = new LinkedHashMap<>();
             if (incarnation != Course.FIRST_INCARNATION) {
-                unsaved.stream().limit(stored.size()).forEach(result -> ordinals.put(result.name, result.ordinal));
+                unsaved.stream()
+                        .limit(stored.size())
+                        .forEach(result -> ordinals.put(
+                                result.name,
+                                toldPatterns.add(result.ordinal.object())
+                                        ? result.ordinal
+                                        : result.ordinal.withoutPatterns()));
             }
             world.network()
                     .toCoordinator(new Report.Published(shard, incarnation, stored, traces, ordinals).toPacket());

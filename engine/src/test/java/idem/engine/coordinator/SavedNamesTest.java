@@ -29,8 +29,22 @@ class SavedNamesTest {
         assertThat(offer("day-3.csv", 2)).contains("day-3.csv");
     }
 
+    @Test
+    void patternsNeedComeOnlyOnce() {
+        var names = new SavedNames();
+        var ordinal = new Ordinal(0, 0, List.of("day-*"));
+        Map<String, Ordinal> bare = Map.of("day-3.csv", ordinal.withoutPatterns());
+
+        assertThat(names.learn(bare)).isFalse();
+        assertThat(names.learn(Map.of("day-1.csv", ordinal))).isTrue();
+        assertThat(names.learn(bare)).isTrue();
+        assertThat(names.usurper(bare, SAVED)).contains("day-3.csv");
+    }
+
     private static Optional<String> offer(String name, int earlier) {
-        var ordinal = new Ordinal(List.of("day-*.csv", "total", "*.csv"), earlier);
-        return new SavedNames().usurper(Map.of(name, ordinal), SAVED);
+        var names = new SavedNames();
+        var offered = Map.of(name, new Ordinal(0, earlier, List.of("day-*.csv", "total", "*.csv")));
+        assertThat(names.learn(offered)).isTrue();
+        return names.usurper(offered, SAVED);
     }
 }
