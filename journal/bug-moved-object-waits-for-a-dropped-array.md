@@ -15,3 +15,13 @@
 
 **Not confirmed by the review's script.** It could not tell (exit code 2) in five tries on shared cores and one on an idle machine, since its 260 s ran out
 before its runs ended. None of them had failed by then. Its program [has become slower](costs-of-the-fixes.md).
+
+That was slowness, as far as we saw, and no hang. Each of its seven runs spins 42 billion times on one thread. A copy with a tenth of that, and 900 s for its 260, exited with 0:
+all six runs ended through 8 drains, with the reference's results. It was not tried on the old code, so it may be less likely to show the bug.
+
+```diff
+-                for (long i = 0; i < 3_000_000; i++) {
++                for (long i = 0; i < 300_000; i++) {
+-[ $SECONDS -lt 260 ]
++[ $SECONDS -lt 900 ]
+```
