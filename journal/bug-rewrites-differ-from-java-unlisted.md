@@ -14,17 +14,19 @@
 | `reversed().equals(map)` threw for a map in access order. | `ReversedMap` asks its map. |
 | `synchronized (null)` did not throw. | The rewrite keeps the test for null. |
 | `new AssertionError(thrown)` had no cause, and an exception that is reworded lost its suppressed ones. | Both are kept. |
+| The program's own `ArrayIndexOutOfBoundsException`, or any exception worded like the JVM's, lost its text and its identity. | A program makes `OwnExceptions`, which are never reworded. |
 | A `PatternSyntaxException` gave Idem's class as its own. | It gives the JDK's. |
 | `record Usd$Cents` printed as `Cents`. A `ByteOrder` and a `HexFormat` printed as `@1`. | The name comes from the class file, and those two describe themselves. |
 
 **Left as they are,** and now in [the list of what the rewrites change](../docs/determinism.md):
 
-- The text of the program's own `ArrayIndexOutOfBoundsException` or `ArrayStoreException` is dropped. Only the words tell those from the JVM's, which has no one wording for them, and a miss would give two answers.
 - `Set.of(1).contains(null)` is false, where the JDK's throws. The contract of a set allows both.
 - A formatter, a matcher and a buffer print as `@1`. The text of some of their parts holds an address.
 - `sorted().distinct()` drops every repeat, as its contract says, where the JDK drops only neighbours.
 
 A lead about an iterator of a changed `PriorityQueue` did not show in two tries.
+
+The tester's script counts those three as differences too, so it still exits with 1.
 
 **Test.** `AsInPlainJavaTest` compares each fixed case with plain Java, on the reference and across restores.
 

@@ -3,6 +3,7 @@ package idem.verifier;
 import idem.api.InvalidInputException;
 import idem.verifier.program.Stacks;
 import idem.verifier.refusal.RefusedException;
+import idem.verifier.runtime.Identities;
 import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.concurrent.CancellationException;
@@ -106,7 +107,7 @@ final class Confinement {
 
     private static String firstLine(Throwable thrown) {
         String message = thrown.getMessage();
-        return thrown.getClass().getName()
+        return Identities.classOf(thrown).getName()
                 + (message == null ? "" : ": " + message.lines().findFirst().orElse(""));
     }
 

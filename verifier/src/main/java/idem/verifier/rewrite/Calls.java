@@ -22,25 +22,21 @@ import org.objectweb.asm.tree.VarInsnNode;
 
 /** Rewrites the calls in one method. No rewrite adds a branch, so the method's stack map frames stay valid. */
 final class Calls {
-    static final Map<String, String> REPLACED_CLASSES = Map.of(
-            "java/util/HashMap",
-            RUNTIME + "StableMap",
-            "java/util/LinkedHashMap",
-            RUNTIME + "StableMap",
-            "java/util/HashSet",
-            RUNTIME + "StableSet",
-            "java/util/LinkedHashSet",
-            RUNTIME + "StableSet",
-            "java/util/TreeMap",
-            RUNTIME + "StableTreeMap",
-            "java/util/TreeSet",
-            RUNTIME + "StableTreeSet",
-            "java/util/PriorityQueue",
-            RUNTIME + "StableQueue",
-            "java/io/PrintWriter",
-            RUNTIME + "PortablePrintWriter",
-            "java/util/regex/PatternSyntaxException",
-            RUNTIME + "BadPatternException");
+    static final Map<String, String> REPLACED_CLASSES = Map.ofEntries(
+            Map.entry("java/util/HashMap", RUNTIME + "StableMap"),
+            Map.entry("java/util/LinkedHashMap", RUNTIME + "StableMap"),
+            Map.entry("java/util/HashSet", RUNTIME + "StableSet"),
+            Map.entry("java/util/LinkedHashSet", RUNTIME + "StableSet"),
+            Map.entry("java/util/TreeMap", RUNTIME + "StableTreeMap"),
+            Map.entry("java/util/TreeSet", RUNTIME + "StableTreeSet"),
+            Map.entry("java/util/PriorityQueue", RUNTIME + "StableQueue"),
+            Map.entry("java/io/PrintWriter", RUNTIME + "PortablePrintWriter"),
+            Map.entry("java/util/regex/PatternSyntaxException", RUNTIME + "BadPatternException"),
+            Map.entry("java/lang/ArrayIndexOutOfBoundsException", RUNTIME + "OwnExceptions$BadIndex"),
+            Map.entry("java/lang/ArrayStoreException", RUNTIME + "OwnExceptions$BadStore"),
+            Map.entry("java/lang/ClassCastException", RUNTIME + "OwnExceptions$BadCast"),
+            Map.entry("java/lang/NullPointerException", RUNTIME + "OwnExceptions$NullPointer"),
+            Map.entry("java/lang/ArithmeticException", RUNTIME + "OwnExceptions$Arithmetic"));
     static final String HASH = "(Ljava/lang/Object;)I";
     static final String TEXT = "(Ljava/lang/Object;)Ljava/lang/String;";
 

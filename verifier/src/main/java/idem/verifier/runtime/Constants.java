@@ -55,7 +55,7 @@ public final class Constants {
                 ? message
                 : Unavailable.message(
                         "code that needs a library's static state",
-                        "its initializer threw " + failure.getClass().getName() + ": " + message);
+                        "its initializer threw " + Identities.classOf(failure).getName() + ": " + message);
     }
 
     /** Runs before each read of a library's static field. */

@@ -16,7 +16,6 @@ import java.util.PriorityQueue;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
-import java.util.regex.PatternSyntaxException;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -64,8 +63,9 @@ public final class Identities {
     /** Replaces {@code getClass}, hiding the classes that an executor or the JDK makes up. */
     public static Class<?> classOf(Object object) {
         Class<?> type = object.getClass();
-        if (type == BadPatternException.class) {
-            return PatternSyntaxException.class;
+        if (object instanceof Throwable
+                && (type == BadPatternException.class || type.getNestHost() == OwnExceptions.class)) {
+            return type.getSuperclass();
         } else if (object instanceof Identified
                 || object instanceof Throwable
                 || object instanceof Sender
