@@ -163,12 +163,14 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [jit-rotates-by-the-wrong-distance](bug-jit-rotates-by-the-wrong-distance.md): A loop that rotated a long by its counter saved wrong bytes.
 - [lagging-voter-refuses-new-seats](bug-lagging-voter-refuses-new-seats.md): A voter that had missed a change of seats refused the new ones.
 - [lagging-voter-surveys-old-seats](bug-lagging-voter-surveys-old-seats.md): After a power cut, a voter that had missed a change of seats never reopened.
+- [large-value-before-the-first-view](bug-large-value-before-the-first-view.md): A large value that came before a host's first view threw.
 - [large-value-never-arrives](bug-large-value-never-arrives.md): A large value that held a future was sent again in every epoch.
 - [last-seed-runs-nothing](bug-last-seed-runs-nothing.md): `idem simulate` reported success for schedules that it had not run.
 - [latecomer-is-fenced-but-never-joins](bug-latecomer-is-fenced-but-never-joins.md): A node that was told of a recovery never joined.
 - [later-era-disk-stops-a-restored-cluster](bug-later-era-disk-stops-a-restored-cluster.md): A disk of a later era stopped a restored cluster (open in part).
 - [leader-whose-log-blocks-stays](bug-leader-whose-log-blocks-stays.md): A leader whose log blocked stopped the cluster.
 - [leader-whose-syncs-hang-stays](bug-leader-whose-syncs-hang-stays.md): A leader whose syncs hung kept its office.
+- [library-declares-an-absent-type](bug-library-declares-an-absent-type.md): A library was rejected for a type that it only declares.
 - [lone-founder-rolled-back-simulated](bug-lone-founder-rolled-back-simulated.md): The simulator no longer drew the fault that began a second history.
 - [lone-founder-second-history](bug-lone-founder-second-history.md): A founder's old disk began a second history.
 - [long-delay-keeps-the-cluster-unsettled](bug-long-delay-keeps-the-cluster-unsettled.md): With 3 s of delay each way, a node could never join.
@@ -252,6 +254,7 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [rewrites-differ-from-java-unlisted](bug-rewrites-differ-from-java-unlisted.md): In corners of the JDK, accepted code gave another answer than plain Java.
 - [saved-after-its-copies-are-gone](bug-saved-after-its-copies-are-gone.md): A result was recorded as saved after its copies had been destroyed.
 - [saved-on-one-disk-while-founding](bug-saved-on-one-disk-while-founding.md): A result counted as saved on one disk while the first nodes were joining.
+- [second-check-fells-leader-after-leader](bug-second-check-fells-leader-after-leader.md): The leader's check of a program brought down leader after leader.
 - [second-download-takes-another-runs-result](bug-second-download-takes-another-runs-result.md): A download that was tried again could take another run's result.
 - [second-recovery-gives-numbers-again](bug-second-recovery-gives-numbers-again.md): A second recovery skipped no numbers.
 - [shared-range-caches-its-size](bug-shared-range-caches-its-size.md): A constant range of a TreeSet was shared, though reading it changes it.

@@ -1,0 +1,89 @@
+package idem.cluster.node;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import idem.engine.plan.SecondCheck;
+import java.io.DataInputStream;
+import java.io.DataOutputStream;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Optional;
+
+/**
+ * Does the {@link SecondCheck} in a process of its own. Even a small program's can take hundreds of megabytes, and must not
+ * take them from the control group and other runs.
+ *
+ * <pre>
+ * standard input:  length:4 | plan | length:4 | originals
+ * standard output: the objection, if the exit code says that there is one
+ * </pre>
+ */
+final class CheckProcess {
+    /** It is only a limit: the process takes what its check needs. */
+    private static final long LEAST_HEAP_BYTES = 2L << 30;
+
+    private static final int OBJECTS = 3;
+
+    private CheckProcess() {}
+
+    public static void main(String[] arguments) throws IOException {
+        var _ = ProcessHandle.current()
+                .parent()
+                .map(node -> node.onExit().thenRun(() -> Runtime.getRuntime().halt(1)));
+        var in = new DataInputStream(System.in);
+        byte[] plan = in.readNBytes(in.readInt());
+        byte[] originals = in.readNBytes(in.readInt());
+        Optional<String> objection = SecondCheck.objectionTo(plan, originals);
+        System.out.write(objection.orElse("").getBytes(UTF_8));
+        System.out.flush();
+        System.exit(objection.isPresent() ? OBJECTS : 0);
+    }
+
+    /** Says why a plan must not run, if so. It blocks. */
+    static Optional<String> objectionTo(byte[] plan, byte[] originals) throws InterruptedException {
+        try {
+            return ask(start(), List.of(plan, originals));
+        } catch (IOException e) {
+            return Optional.of("the leader could not run a process for it (" + e.getMessage()
+                    + "); see that its machine has memory to spare, and submit again");
+        }
+    }
+
+    private static Process start() throws IOException {
+        long heapBytes = Math.max(LEAST_HEAP_BYTES, Runtime.getRuntime().maxMemory());
+        return new ProcessBuilder(
+                        Path.of(System.getProperty("java.home"), "bin", "java").toString(),
+                        "-Xms48m",
+                        "-Xmx" + (heapBytes >> 20) + "m",
+                        "-XX:+UseSerialGC",
+                        "-XX:TieredStopAtLevel=1",
+                        "-XX:-UsePerfData",
+                        "-Xlog:disable",
+                        "--sun-misc-unsafe-memory-access=allow",
+                        "-cp",
+                        System.getProperty("java.class.path"),
+                        CheckProcess.class.getName())
+                .redirectError(ProcessBuilder.Redirect.DISCARD)
+                .start();
+    }
+
+    private static Optional<String> ask(Process process, List<byte[]> blobs) throws IOException, InterruptedException {
+        try {
+            try (var out = new DataOutputStream(process.getOutputStream())) {
+                for (byte[] blob : blobs) {
+                    out.writeInt(blob.length);
+                    out.write(blob);
+                }
+            }
+            String objection = new String(process.getInputStream().readAllBytes(), UTF_8);
+            return switch (process.waitFor()) {
+                case 0 -> Optional.empty();
+                case OBJECTS -> Optional.of(objection);
+                default -> throw new IOException("it ended with exit code " + process.exitValue());
+            };
+        } finally {
+            process.destroyForcibly();
+        }
+    }
+}
