@@ -147,6 +147,7 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [forwarded-futures-stall-checkpoint](bug-forwarded-futures-stall-checkpoint.md): A chain of forwarded futures made a checkpoint take minutes.
 - [full-disk-cannot-join-a-later-era](bug-full-disk-cannot-join-a-later-era.md): A full disk could not write its mark after a recovery.
 - [full-heap-ends-a-timer](bug-full-heap-ends-a-timer.md): A moment without memory could end a node's periodic work for good.
+- [full-heap-taken-for-a-lost-checkpoint](bug-full-heap-taken-for-a-lost-checkpoint.md): A fetch that ran out of memory was taken for a lost checkpoint.
 - [full-out-folder-destroys-saved-results](bug-full-out-folder-destroys-saved-results.md): With `--out` full, `idem run` deleted the only copies of the other results.
 - [grown-cluster-unreachable-without-founder](bug-grown-cluster-unreachable-without-founder.md): No command reached a grown cluster whose founder was down (open in part).
 - [handler-guard-names-a-hidden-class](bug-handler-guard-names-a-hidden-class.md): A multi-catch crashed only the reference.
@@ -264,6 +265,7 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [stream-ignores-credit](bug-stream-ignores-credit.md): Requests from a stream were never held back.
 - [substitute-skips-an-override](bug-substitute-skips-an-override.md): A rewrite skipped the program's own override of a JDK method.
 - [task-cell-never-forgotten](bug-task-cell-never-forgotten.md): A restored task's future was never forgotten.
+- [tasks-have-no-flow-control](bug-tasks-have-no-flow-control.md): Waiting tasks were not bounded.
 - [trap-in-an-initializer-is-silent](bug-trap-in-an-initializer-is-silent.md): A forbidden call in a library's initializer silently changed the answer.
 - [two-machines-go-back-whole](bug-two-machines-go-back-whole.md): Two machines that go back whole revive the three voters of their time.
 - [two-nodes-one-empty-disk-never-returns](bug-two-nodes-one-empty-disk-never-returns.md): In a cluster of two, an empty disk never caught up.

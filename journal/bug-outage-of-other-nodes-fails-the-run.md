@@ -13,6 +13,9 @@ waits, with its shards stopped on that node, and is dealt out again when a node 
 nodes. Left as it was: shards are still given to the survivors without asking whether they have room, so a survivor fills up
 before the run waits, and another run there may be the one that is stopped.
 
-**Test.** `OutageTest.aRunThatFillsTheNodesThatAreLeftWaitsForTheOthers`.
+**Still open,** as `absent-nodes-shards-fill-a-survivor`. Holding the shards back by their reported sizes was considered, and not tried. Those are guesses that can be several
+times too large, and a new leader has none. A run that would have fitted would then wait for a dead node until it was removed.
+
+**Test.** `OutageTest.aRunThatFillsTheNodesThatAreLeftWaitsForTheOthers`. For what is open, a case of `OpenMemoryBugsTest`, which is expected to fail.
 
 **Cost.** While a node is down, a run that fits nowhere may wait until that node is back or removed, and fail only then.

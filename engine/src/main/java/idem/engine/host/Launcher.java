@@ -35,7 +35,16 @@ final class Launcher {
 
     private record Fetch(int incarnation, long deadlineNs, List<CompletableFuture<byte[]>> layers) {
         boolean isLost() {
-            return layers.stream().anyMatch(CompletableFuture::isCompletedExceptionally);
+            return layers.stream().anyMatch(CompletableFuture::isCompletedExceptionally)
+                    && lackOfMemory().isEmpty();
+        }
+
+        Optional<Throwable> lackOfMemory() {
+            return layers.stream()
+                    .filter(layer -> layer.state() == CompletableFuture.State.FAILED)
+                    .map(CompletableFuture::exceptionNow)
+                    .filter(Breakdowns::isLackOfMemory)
+                    .findAny();
         }
 
         Fetch renewedAt(long nowNs) {
@@ -126,6 +135,13 @@ final class Launcher {
             pending = List.copyOf(packFetches.values());
         }
         pending.forEach(pack -> pack.cancel(false));
+    }
+
+    /** Returns why a checkpoint could not be fetched, if that was for lack of room here. It is not lost for that. */
+    Optional<Throwable> lackOfMemory() {
+        return fetches.values().stream()
+                .flatMap(fetch -> fetch.lackOfMemory().stream())
+                .findAny();
     }
 
     /** Lists the shards whose checkpoints can't be had, for now or for good. */

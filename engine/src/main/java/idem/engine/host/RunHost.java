@@ -210,6 +210,7 @@ public final class RunHost implements AutoCloseable {
             outOfMemory(Breakdowns.describe(cutShort, ""));
             cutShort = null;
         }
+        launcher.lackOfMemory().ifPresent(thrown -> outOfMemory(Breakdowns.describe(thrown, "")));
         conveyor.tick();
         silences.tick();
         contention.sample(runners.values(), borrower.running());

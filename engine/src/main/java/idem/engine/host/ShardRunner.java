@@ -371,7 +371,7 @@ final class ShardRunner implements Driver, Contention.Contender {
         accountedEpoch = running.epoch();
         awaitsRoomForImage = running.isCheckpointDue() && !share.claimImage(running.expectedImageBytes());
         // Whatever it sends to those that have taken theirs, its own checkpoint will have to hold.
-        paused = backlog.isFull() || (awaitsRoomForImage && backlog.isHalfFull());
+        paused = backlog.isFull() || (awaitsRoomForImage && backlog.isHalfFull()) || running.hasTooManyTasks();
         if (!awaitsRoomForImage) {
             running.checkpointIfDue();
             account(running);

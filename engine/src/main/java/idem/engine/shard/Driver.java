@@ -14,7 +14,7 @@ public interface Driver {
     /** Says whether the shard should give its thread back before its slice is over. */
     boolean isHurried();
 
-    /** Says whether its objects may not run until a commit frees memory. */
+    /** Says whether its objects may not run until a commit, or its tasks, free memory. */
     boolean isPaused();
 
     Birth birth();

@@ -76,6 +76,11 @@ public final class Shard {
 
     private static final int LONG_METHOD_SLICES = 64;
 
+    /** Waiting tasks may take so many times what queues do, and this much in any case. */
+    private static final int TASK_BYTES_PER_QUEUE_BYTE = 4;
+
+    private static final long LEAST_TASK_BYTES = 4 << 20;
+
     private final int index;
     private final Surroundings world;
     private final Driver driver;
@@ -434,6 +439,14 @@ public final class Shard {
     public Demand demand(boolean objectsMayRun) {
         boolean objects = objectsMayRun && hasAwakeObjects();
         return new Demand(objects, objects ? population.phase() : null, tasks.next());
+    }
+
+    /** Says whether its objects must wait for some of their tasks to finish, which needs nothing else. */
+    public boolean hasTooManyTasks() {
+        return tasks.sizeBytes()
+                > Math.max(
+                        LEAST_TASK_BYTES,
+                        TASK_BYTES_PER_QUEUE_BYTE * world.tuning().queueBytes());
     }
 
     public boolean isIdle() {

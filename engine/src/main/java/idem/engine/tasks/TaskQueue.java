@@ -27,6 +27,9 @@ public final class TaskQueue extends TaskSource {
     /** An argument is kept beside its result only if that costs little memory. */
     private static final long MOST_WORDS_KEPT_PER_WORD = 4;
 
+    /** A task, its future, and their places in the tables. */
+    private static final int TASK_BYTES = 300;
+
     private final FutureTable futures;
     private final BiConsumer<FutureName, int[]> failures;
     private final ArrayDeque<OwnTask> awaited = new ArrayDeque<>();
@@ -34,6 +37,7 @@ public final class TaskQueue extends TaskSource {
     private final SequencedMap<FutureName, OwnTask> lent = new LinkedHashMap<>();
     private final TaskCosts costs = new TaskCosts();
     private int size;
+    private long argumentWords;
     private long finished;
 
     /** Makes a queue that tells {@code failures} of each task that throws, once, with its reply. */
@@ -49,6 +53,11 @@ public final class TaskQueue extends TaskSource {
 
     public int size() {
         return size;
+    }
+
+    /** Estimates the memory of the unfinished tasks. */
+    public long sizeBytes() {
+        return (long) TASK_BYTES * size + Integer.BYTES * argumentWords;
     }
 
     /** Counts the tasks that have been finished since the shard started here. */
@@ -115,6 +124,7 @@ public final class TaskQueue extends TaskSource {
         task.recipe = costs.lendableNs() > 0 ? argument : null;
         background.add(task);
         size++;
+        argumentWords += task.argumentWords;
         return task;
     }
 
@@ -153,6 +163,7 @@ public final class TaskQueue extends TaskSource {
         var _ = task.awaited ? awaited.remove(task) : background.remove(task);
         lent.remove(task.name);
         size--;
+        argumentWords -= task.argumentWords;
         finished++;
         task.finished = true;
         if (task.awaited || task.argumentWords > MOST_WORDS_KEPT_PER_WORD * reply.length) {

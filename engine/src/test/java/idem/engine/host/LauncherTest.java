@@ -17,11 +17,32 @@ import org.junit.jupiter.api.Test;
 class LauncherTest {
     private static final long SECOND = 1_000_000_000;
 
+    private final CompletableFuture<byte[]> fetch = new CompletableFuture<>();
     private long nowNs;
     private long fetchedBytes;
 
     @Test
     void aCheckpointIsReportedAwayOnlyOnceItsBytesHaveStoppedComing() {
+        Launcher launcher = fetching();
+        for (int second = 0; second < 100; second++) {
+            nowNs += SECOND;
+            fetchedBytes += 300_000;
+            assertThat(launcher.losses()).isEmpty();
+        }
+        nowNs += 31 * SECOND;
+        assertThat(launcher.losses()).containsExactly(new Report.CheckpointAway(7, 4));
+    }
+
+    @Test
+    void oneThatDoesNotFitIsNotLost() {
+        Launcher launcher = fetching();
+        fetch.completeExceptionally(new OutOfMemoryError());
+
+        assertThat(launcher.losses()).isEmpty();
+        assertThat(launcher.lackOfMemory()).isPresent();
+    }
+
+    private Launcher fetching() {
         var launcher = new Launcher(new CompletableFuture<>(), new Trickle(), () -> nowNs, 0);
         var layer = new Layer(3, new BlobRef("0".repeat(64), 37 << 20, List.of(1, 2, 3)), 0, 37 << 20);
         launcher.launch(
@@ -30,13 +51,7 @@ class LauncherTest {
                         4, null, new ShardScheduler(null, () -> nowNs), new Backlog(0, new Pages(), () -> 0), null),
                 Outlook.UNKNOWN,
                 List.of(layer));
-        for (int second = 0; second < 100; second++) {
-            nowNs += SECOND;
-            fetchedBytes += 300_000;
-            assertThat(launcher.losses()).isEmpty();
-        }
-        nowNs += 31 * SECOND;
-        assertThat(launcher.losses()).containsExactly(new Report.CheckpointAway(7, 4));
+        return launcher;
     }
 
     private final class Trickle implements Blobs {
@@ -52,7 +67,7 @@ class LauncherTest {
 
         @Override
         public CompletableFuture<byte[]> get(BlobRef blob) {
-            return new CompletableFuture<>();
+            return fetch;
         }
 
         @Override

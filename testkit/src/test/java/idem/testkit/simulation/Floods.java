@@ -118,6 +118,27 @@ final class Floods {
         }
     }
 
+    /** Starts tasks, and reads none. */
+    public static final class OfTasks implements Program {
+        static final int TASKS = 8000;
+
+        @Override
+        public void wire(Wiring wiring) {
+            wiring.create("source", Source.class, () -> {
+                        long[] block = block();
+                        for (int i = 0; i < TASKS; i++) {
+                            block[0] = i;
+                            var _ = Idem.task(Floods::first, block);
+                        }
+                    })
+                    .start();
+        }
+    }
+
+    private static Long first(long[] block) {
+        return block[0];
+    }
+
     private static final class SlowSink implements Sink {
         private final String name;
         private final Publisher results;

@@ -85,6 +85,31 @@ class OpenMemoryBugsTest {
     }
 
     @Test
+    void anObjectThatOutrunsItsTasksIsHeldBack() {
+        var script = onSmallNode(Workload.sized(Floods.OfTasks.class));
+
+        assertThat(peakBytes(script, MS)).as(FULLEST).isLessThan(Floods.OfTasks.TASKS * Floods.BLOCK_BYTES / 2);
+    }
+
+    /** The state takes an eighth of all the heaps. A real node would stop whichever run was growing when it filled. */
+    @Test
+    @OpenBug(name = "absent-nodes-shards-fill-a-survivor", symptom = FULLEST)
+    void theNodesThatAreLeftAreGivenNoMoreThanFits() {
+        long heapBytes = 16 * MIB;
+        var script = new Script(
+                Workload.sized(Ring.class, "stops=64", "tokens=1", "laps=1000", "table_words=131072", "filled=0"),
+                new Conditions(32, 64, HostSettings.of(1, heapBytes), MS / 10, MS, MS, MS, SECOND, 0, 0));
+        script.runUntil(() -> script.state().committedEpoch() > 0);
+
+        script.cluster.machines.stream()
+                .skip(script.cluster.log.voters.size())
+                .forEach(machine -> script.cluster.slandered.add(machine.node));
+        pass(script, 5 * SECOND);
+
+        assertThat(Footprint.bytesOnFullestNode(script.cluster)).as(FULLEST).isLessThan(3 * heapBytes / 4);
+    }
+
+    @Test
     void aParentThatIsReplayedHasCreditForItsChild() {
         var script = new Script(Workload.sized(Floods.IntoChildren.class), 4, 4);
         script.runUntilSaved(2);
