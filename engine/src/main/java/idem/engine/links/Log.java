@@ -25,6 +25,8 @@ final class Log extends ByteWriter {
     /** What follows a very large value must not make it move again. */
     private static final int SPARE_DIVISOR = 16;
 
+    private static final int LARGE_BYTES = 8 << 10;
+
     private final Pages pool;
     private final ArrayDeque<Page> pages = new ArrayDeque<>(1);
     private long pageBytes;
@@ -80,8 +82,7 @@ final class Log extends ByteWriter {
         long usual = Math.min(
                 Math.max(BATCHES_PER_PAGE * ((long) size + more), pageBytes / PAGES_PER_LOG), Pages.LARGEST_BYTES);
         long needed = (long) size + size / 2 + more + more / SPARE_DIVISOR;
-        // A value of just over half a page would waste the rest.
-        Page page = more > Pages.LARGEST_BYTES / BATCHES_PER_PAGE
+        Page page = wouldWasteAPage(more)
                 ? Pages.exactly(Math.toIntExact(needed))
                 : pool.take(Math.toIntExact(Math.max(usual, needed)));
         System.arraycopy(bytes, start, page.bytes, 0, size);
@@ -93,6 +94,11 @@ final class Log extends ByteWriter {
         bytes = page.bytes;
         start = 0;
         end = size;
+    }
+
+    /** The usual page would stay largely empty after a value of over a quarter of it, and be most of a short log. */
+    private boolean wouldWasteAPage(int more) {
+        return more > (pageBytes < Pages.LARGEST_BYTES ? LARGE_BYTES : Pages.LARGEST_BYTES / BATCHES_PER_PAGE);
     }
 
     private void release(Page page) {
