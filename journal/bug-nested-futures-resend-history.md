@@ -21,6 +21,6 @@ pin the next, so that a stream would be forgotten one link to an epoch.
 Neighbours: each tail of a stream that was computed ahead, lists of futures of lists, and parcels all go through the same decision. Left, by reasoning: a dropped history that is cut between several homes is
 forgotten one cut to an epoch, as a chain of large values always was.
 
-**Test.** `FutureChainsTest`: the bytes of a history and of a stream's tails, and both under random schedules. The reviewer's script exits with 0.
+**Test.** `FutureChainsTest`: the bytes of a history and of a stream's tails, and both under random schedules. Those caught each of four rules above being taken out, two of them only in thousands of schedules, so `FutureTableTest` has a case for each of those two. The reviewer's script exits with 0.
 
 **Cost.** A round trip for a reader of a named link. Pins for the links that objects hold, whose homes keep them meanwhile. No layout changed. The time was not measured.

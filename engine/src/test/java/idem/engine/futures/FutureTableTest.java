@@ -129,6 +129,61 @@ class FutureTableTest {
         assertThat(restored.keptForOthers()).containsExactly(NAME);
     }
 
+    /** Its reader pins it only at its next checkpoint, and the commit of the last one may come before that. */
+    @Test
+    void aLinkThatIsNamedAfterACheckpointOutlastsItsCommit() {
+        FutureTable home = table(true);
+        Cell last = history(home);
+        List<FutureName> keptAtCheckpoint = home.keptForOthers();
+
+        assertThat(namedInAMessageWith(last)).containsExactly(last.name());
+        home.forget(keptAtCheckpoint, Set.of());
+
+        assertThat(home.has(last.name())).isTrue();
+    }
+
+    @Test
+    void aRestoredShardNamesOnlyTheLinksThatItsCheckpointPinned() {
+        Cell last = history(table(true));
+        Parcel parcel = Parcel.ofSmall(List.of(last), 0, new byte[0]);
+        for (boolean lacked : new boolean[] {true, false}) {
+            FutureTable before = table(false);
+            if (lacked) {
+                var _ = before.named(last.name());
+            }
+            CellWriter held = CellWriter.forCheckpointOf(before);
+            held.add(before.absorb(new WordCursor(parcel.contents()))[0]);
+            var statics = StaticObjects.of(new TreeMap<>(), FutureTableTest.class.getClassLoader());
+            var image = new ImageWriter(statics);
+            Set<FutureName> pinned = before.save(image, held, null);
+
+            FutureTable restored = table(false);
+            Cell link = restored.named(last.name());
+            restored.restore(new ImageReader(statics, List.of(image.finish().blob())));
+
+            assertThat(pinned.contains(last.name())).isEqualTo(lacked);
+            assertThat(namedInAMessageWith(link).contains(last.name())).isEqualTo(lacked);
+        }
+    }
+
+    /** Returns the last of some futures that have been passed on, each of whose values mentions the one before. */
+    private static Cell history(FutureTable home) {
+        Cell[] previous = Cell.NONE;
+        for (int number = 0; number < 10; number++) {
+            Cell cell = home.call(new FutureName(7, number), "book", "post");
+            home.escape(cell);
+            home.reply(cell.name(), new int[100], previous);
+            previous = new Cell[] {cell};
+        }
+        return previous[0];
+    }
+
+    private static List<FutureName> namedInAMessageWith(Cell cell) {
+        CellWriter writer = CellWriter.forMessage();
+        writer.add(cell);
+        return writer.writeTo(new WordBuffer());
+    }
+
     /** Gives the future a large value, which is an array that starts with {@code first}. */
     private static Cell filled(FutureTable home, int first) {
         int[] value = new int[1000];
