@@ -42,6 +42,9 @@ public final class Inbox extends WordQueue {
     /** The position of the first word that is still queued. */
     long consumed;
 
+    /** Its part of {@link Post#queuedWords}. */
+    long countedWords;
+
     /** The sender gets more credit once words have been consumed up to here. */
     long creditAt = Post.LEAST_WINDOW_WORDS / 2;
     /** The limit of the last credit that this incarnation sent to another shard, if any, and when it did. */
@@ -266,6 +269,9 @@ public final class Inbox extends WordQueue {
         int packedAt = in.position();
         in.seek(packedAt + packedBytes);
         long overlap = received - start;
+        if (overlap > 0 && mayLackCredit(start, overlap > positions)) {
+            post.creditReplay(this);
+        }
         if (overlap > positions) {
             return false;
         }
@@ -342,6 +348,11 @@ public final class Inbox extends WordQueue {
         }
     }
 
+    void recount() {
+        post.queuedWords += received - consumed - countedWords;
+        countedWords = received - consumed;
+    }
+
     List<Cell> attached() {
         List<Cell> cells = new ArrayList<>();
         if (firstAttached != null) {
@@ -370,10 +381,20 @@ public final class Inbox extends WordQueue {
                 : keyAt(array, Entry.payload(array, entry), code == Entry.MARK || protocol.longKey(code));
     }
 
+    /**
+     * Says whether a sender that repeats itself from {@code start} could be held back with nothing to prompt more credit. One
+     * that begins again may have had no outbox when its credit came, and one that is {@code behind} may once have overrun it.
+     */
+    private boolean mayLackCredit(long start, boolean behind) {
+        return (start == 0 && creditAt > Post.LEAST_WINDOW_WORDS / 2)
+                || (behind && received > Math.max(invited, Post.LEAST_WINDOW_WORDS));
+    }
+
     /** Sees to what follows when so many positions have been queued. */
     private void arrived(int positions) {
         received += positions;
         post.receivedWords += positions;
+        recount();
         if (discarding || isEmpty()) {
             clear();
             consumed = received;
@@ -424,6 +445,10 @@ public final class Inbox extends WordQueue {
 
     private void leaveFront() {
         dropFront();
+        recount();
+        if (saved != null) {
+            saved.dropServed(consumed);
+        }
         if (isEmpty()) {
             requireNoneLost();
             firstAttached = null;
