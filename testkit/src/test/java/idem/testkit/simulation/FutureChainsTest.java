@@ -17,7 +17,7 @@ class FutureChainsTest {
         assertThat(bytesLogged(400)).as("bytes logged for four times the days").isLessThan(8 * bytesLogged(100));
     }
 
-    /** The reader's shard has followed the stream as it was made, and so has every value. */
+    /** The walker has read the whole stream by then, and is not its home. */
     @Test
     void theRestOfAStreamIsNotSentWithEachTail() {
         assertThat(bytesSentForTails(1600))
@@ -53,7 +53,7 @@ class FutureChainsTest {
 
     private static long bytesSentForTails(int items) {
         var script = new Script(Workload.sized(Tails.class, "items=" + items), 3, 3);
-        script.runUntil(() -> script.count("future_values_received") > 0);
+        script.runUntil(() -> script.count("shards") == 3);
         assertThat(script.machineOf("walker")).isNotSameAs(script.machineOf("judge"));
         assertThat(script.finish().violations()).isEmpty();
         return script.cluster.nodes.stream()
