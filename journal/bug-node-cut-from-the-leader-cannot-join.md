@@ -6,8 +6,8 @@
 
 **Cause.** A request to join goes directly, since the node has no place in the overlay yet.
 
-**Fix.** When two tries at one leader have had no answer, the next goes through another voter (`Joiner`). From then on the overlay routes around the link.
+**Fix.** When two tries at one leader have had no answer, the next goes through another node (`Joiner`). From then on the overlay routes around the link.
 
 **Test.** `OpenGroupBugsTest.aNodeJoinsThoughOnlyOthersReachTheLeader`.
 
-**Cost.** One more kind of request. A leader that is too busy to answer gets a third of its requests to join through the voters.
+**Cost.** One more kind of request. A leader that is too busy to answer gets a third of its requests to join through others.

@@ -14,6 +14,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -27,11 +28,15 @@ import org.slf4j.LoggerFactory;
  * it, so that one logs a new seat in its place.
  */
 final class Impasses {
+    private record Offer(Seat seat, LogPosition after) {}
+
     private static final Logger LOG = LoggerFactory.getLogger(Impasses.class);
 
     private final Calls calls;
     private final Loop loop;
     private final Executor io;
+    /** A try that failed is repeated with the same seat, or the moved node would get one more at each survey. */
+    private volatile @Nullable Offer offer;
 
     Impasses(Calls calls, Loop loop, Executor io) {
         this.calls = calls;
@@ -68,7 +73,13 @@ final class Impasses {
 
     private CompletableFuture<?> pair(Replica voter, Address node, Fence.Floor floor) {
         long term = floor.term() + 1;
-        Seat fresh = Seat.create(term, node, loop.random());
+        Offer last = offer;
+        Seat fresh = last != null
+                        && last.seat().address().equals(node)
+                        && last.after().equals(floor.log())
+                ? last.seat()
+                : Seat.create(term, node, loop.random());
+        offer = new Offer(fresh, floor.log());
         return calls.send(node, new Request.TakeSeat(fresh), Timeouts.SLOW_ANSWER)
                 .thenCompose(taken -> Tasks.call(
                         () -> {

@@ -19,7 +19,7 @@ final class Joiner {
     /** The voters have an election to hold, so a whole cluster asks them who leads about this often, at most. */
     private static final int SEARCHES_PER_SECOND = 400;
 
-    /** Of the tries at one leader, one in this many goes through another voter, in case only the link is broken. */
+    /** Of the tries at one leader, one in this many goes through another node, in case only the link is broken. */
     private static final int TRIES_PER_DETOUR = 3;
 
     /** The node that joins. It is called on the loop. */

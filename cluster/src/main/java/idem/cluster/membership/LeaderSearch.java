@@ -77,10 +77,10 @@ public final class LeaderSearch {
         return calls.findLeader(asked, TIMEOUT);
     }
 
-    /** Draws a voter that may be able to reach the leader for a node that can't. */
+    /** Draws a node that may be able to reach the leader for a node that can't. */
     Optional<Address> goBetween(Address self, Address leader) {
-        List<Address> others = voters.stream()
-                .filter(voter -> !voter.equals(self) && !voter.equals(leader))
+        List<Address> others = Stream.concat(voters.stream(), contacts.stream())
+                .filter(node -> !node.equals(self) && !node.equals(leader))
                 .toList();
         return others.isEmpty()
                 ? Optional.empty()

@@ -333,7 +333,7 @@ final class ModelReplica implements Replica {
             if (call instanceof RaftCall.Append append) {
                 fence.promise(append.term(), world.history.entry(append.entry()).position);
             } else if (call instanceof RaftCall.Vote vote && !vote.trial()) {
-                fence.promise(vote.term(), LogPosition.EMPTY);
+                fence.promise(vote.term(), state().log());
             }
         } catch (IOException e) {
             throw new UncheckedIOException(e);

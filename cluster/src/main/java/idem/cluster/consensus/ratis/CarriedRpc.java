@@ -113,7 +113,7 @@ final class CarriedRpc implements RaftServerRpc, ServerFactory {
                         call.kind() == Request.Raft.Kind.VOTE_FOR_ESTABLISHED && strangers.include(candidate)
                                 ? strangers.judge(request, logOf(request), server)
                                 : leaveToRatis(request, server);
-                fence.promise(vote.current().term(), LogPosition.EMPTY);
+                fence.promise(vote.current().term(), own.get().log());
                 yield answer;
             }
             case APPEND -> {
@@ -157,7 +157,7 @@ final class CarriedRpc implements RaftServerRpc, ServerFactory {
     public RequestVoteReplyProto requestVote(RequestVoteRequestProto request) throws IOException {
         require(admits(request) && fence.mayCampaign());
         recordVoteFor(request);
-        fence.promise(vote.current().term(), LogPosition.EMPTY);
+        fence.promise(vote.current().term(), own.get().log());
         Request.Raft.Kind kind = own.get().seating().established().contains(seat)
                 ? Request.Raft.Kind.VOTE_FOR_ESTABLISHED
                 : Request.Raft.Kind.VOTE;
