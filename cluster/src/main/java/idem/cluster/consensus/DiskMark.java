@@ -50,6 +50,9 @@ public final class DiskMark {
 
     /** Does as {@link #raise} does, and blocks until the mark is on the disk. */
     public void raiseAndSync(Mark told) throws IOException {
+        if (get().equals(Mark.NONE)) {
+            forgetGrowthBeyond(told.log());
+        }
         latest.accumulateAndGet(told, Mark::max);
         sync();
     }
@@ -82,6 +85,16 @@ public final class DiskMark {
             synced = now;
         }
         return now;
+    }
+
+    /** An empty disk that joins behind its node's growth has joined a cluster that was founded again. */
+    private void forgetGrowthBeyond(LogPosition committed) throws IOException {
+        synchronized (noting) {
+            if (committed.isBefore(growth.at())) {
+                growth = Growth.NONE;
+                memo.grown(growth);
+            }
+        }
     }
 
     private void syncSoon() {

@@ -314,7 +314,12 @@ public final class Seats implements AutoCloseable {
         Optional<Fence.Floor> found = survey.floor();
         found.ifPresent(floor -> fences.forEach((seat, fence) -> seat.lower(fence, floor, survey.electorate())));
         boolean overdue = isLeaderlessFor(PATIENCE);
-        if (found.isEmpty() && overdue && survey.showsHistory() && !survey.isContradicted()) {
+        // If all that answer have been down, the silent ones may have been recovered without them.
+        if (found.isEmpty()
+                && overdue
+                && survey.meetsCurrentVoter()
+                && survey.showsHistory()
+                && !survey.isContradicted()) {
             fences.forEach((seat, fence) -> seat.recall(fence, survey.electorate()));
         }
         if (!held.isEmpty()) {

@@ -81,6 +81,7 @@ public final class Node implements AutoCloseable {
         try {
             // The disk missed that recovery, or has been restored from before it.
             if (settings.config().era().isAfter(data.era())) {
+                new MemoFile(settings.memory(), settings.config(), settings.address(), data.era()).delete();
                 data.enter(settings.config().era());
             }
             int threads = Math.clamp(settings.cores() / 4, 1, 8);

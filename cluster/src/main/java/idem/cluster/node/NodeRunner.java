@@ -106,6 +106,7 @@ public final class NodeRunner implements AutoCloseable {
         // The era may be the one that it was in, if the recovery kept a group that had been restored.
         new GrowthFile(NodeSettings.clusterFolder(settings.config(), settings.data()), settings.address(), era)
                 .delete();
+        new MemoFile(settings.memory(), settings.config(), settings.address(), data.era()).delete();
         new MemoFile(settings.memory(), settings.config(), settings.address(), era).delete();
         data.enter(era);
     }

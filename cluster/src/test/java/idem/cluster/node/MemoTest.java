@@ -2,6 +2,7 @@ package idem.cluster.node;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import idem.cluster.recovery.Recovery;
 import idem.cluster.transport.Address;
 import idem.cluster.transport.ClusterConfig;
 import idem.cluster.transport.Faults;
@@ -33,12 +34,12 @@ class MemoTest {
 
     @ParameterizedTest
     @ValueSource(ints = {3, 5})
-    void aMajorityGoesOnWithoutTheRest(int voters) throws IOException {
+    void aMajorityOfWhichOneKeptRunningGoesOnWithoutTheRest(int voters) throws IOException {
         try (var cluster = found(voters)) {
             cluster.record("saved");
-            cluster.kill(cluster.addresses());
+            cluster.kill(cluster.addresses().subList(1, voters));
 
-            cluster.start(cluster.addresses().subList(0, voters / 2 + 1));
+            cluster.start(cluster.addresses().subList(1, voters / 2 + 1));
 
             assertThat(cluster.recorded()).containsExactly("saved");
         }
@@ -60,10 +61,11 @@ class MemoTest {
             Set<Address> all = Set.copyOf(cluster.addresses());
             cluster.setFaults(behind, Faults.NONE.withCuts(all, all));
             cluster.record("saved");
-            cluster.kill(cluster.addresses());
+            cluster.kill(List.of(old, sound));
             cluster.restore(old, backup);
+            cluster.setFaults(behind, Faults.NONE);
 
-            cluster.start(List.of(old, behind));
+            cluster.start(List.of(old));
             assertThat(cluster.answersWithin(LONG_ENOUGH_TO_GO_WRONG)).isFalse();
             cluster.start(List.of(sound));
             assertThat(cluster.recorded()).containsExactly("saved");
@@ -90,6 +92,24 @@ class MemoTest {
             assertThat(cluster.answersWithin(LONG_ENOUGH_TO_GO_WRONG)).isFalse();
             cluster.start(later);
             assertThat(cluster.recorded()).containsExactly("saved");
+        }
+    }
+
+    @Test
+    void votersThatWereAllDownDoNotReviveAGroupThatWasRecoveredWithoutThem() throws Exception {
+        try (var cluster = found(3)) {
+            List<Address> down = cluster.addresses().subList(0, 2);
+            cluster.kill(down);
+            InProcessCluster.await(() -> !cluster.answersWithin(Duration.ZERO));
+            try (Recovery recovery = Recovery.survey(cluster.config, List.of())) {
+                var _ = recovery.carryOut(0);
+            }
+            cluster.record("saved");
+            cluster.kill(cluster.addresses().subList(2, 3));
+
+            cluster.start(down);
+
+            assertThat(cluster.answersWithin(LONG_ENOUGH_TO_GO_WRONG)).isFalse();
         }
     }
 

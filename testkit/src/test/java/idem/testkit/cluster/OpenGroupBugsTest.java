@@ -5,11 +5,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import idem.bugs.OpenBug;
 import idem.cluster.consensus.Growth;
+import idem.cluster.consensus.Memo;
 import idem.cluster.protocol.LogPosition;
 import idem.cluster.protocol.Reply;
 import idem.cluster.protocol.Request;
 import idem.cluster.protocol.Seating;
 import java.util.List;
+import java.util.Map;
 import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
 import org.junit.jupiter.api.Test;
@@ -127,7 +129,9 @@ class OpenGroupBugsTest {
         assertCommits(scene);
     }
 
+    /** The four can't tell that the fifth has not been recovered without them. */
     @Test
+    @OpenBug(name = "a-majority-waits-for-one-dead-voter", symptom = COMMITTED)
     void fourOfFiveVotersGoOnIfTheirMachinesStayedUp() {
         Scene scene = idle(5);
         List<Server> returning = scene.followers();
@@ -176,6 +180,22 @@ class OpenGroupBugsTest {
         assertThat(holdsSoon(scene, () -> world.history.ledger().roster().lives() > 5))
                 .as("it joined within two minutes")
                 .isTrue();
+    }
+
+    @Test
+    void aNodeForgetsTheGrowthOfAClusterThatHasBeenFoundedAgain() {
+        Scene scene = idle(3);
+        World world = scene.world;
+        Server added = world.addServer();
+        added.memo = new Memo(Map.of(), new Growth(List.of(added.address), new LogPosition(99, 999)));
+        world.boot(added);
+        scene.await("its seat", 30, () -> scene.voters().contains(added));
+        scene.pass(2);
+
+        world.servers.forEach(server -> world.kill(server, true));
+        world.servers.forEach(world::boot);
+
+        assertCommits(scene);
     }
 
     private static boolean hasLogged(Server server, Predicate<Seating> seating) {
