@@ -235,6 +235,7 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [saved-on-one-disk-while-founding](bug-saved-on-one-disk-while-founding.md): A result counted as saved on one disk while the first nodes were joining.
 - [second-download-takes-another-runs-result](bug-second-download-takes-another-runs-result.md): A download that was tried again could take another run's result.
 - [second-recovery-gives-numbers-again](bug-second-recovery-gives-numbers-again.md): A second recovery skipped no numbers.
+- [second-restore-lets-a-disk-halt-the-cluster](bug-second-restore-lets-a-disk-halt-the-cluster.md): After a second restore, a returning disk halted the recovered cluster.
 - [shared-range-caches-its-size](bug-shared-range-caches-its-size.md): A constant range of a TreeSet was shared, though reading it changes it.
 - [short-outage-restarts-the-whole-run](bug-short-outage-restarts-the-whole-run.md): An outage of 31 s sent a run back to its beginning.
 - [slow-link-never-gets-results](bug-slow-link-never-gets-results.md): A client on a slow link gave up on results that were arriving.

@@ -15,9 +15,7 @@ So a seat now says which leaders its log has (`Replica.draws`), in surveys and w
 - A node gives no vote to a log that lacks the leader of its mark. In one history such a log could not win anyway.
 - A log that has got as far as a mark, and lacks its leader, is of another history. Each of the two disks counts the other as empty, so only a history with a majority of its own is elected.
 - That leader judges the marks that its node passed over by its ledger, before it answers anybody. It halts, with its log whole, unless a recovery has given those up.
-- A recovery at a higher version no longer passes for the later if its log lacks the other recovery. The two then halt like any two histories.
-
-Versions alone still decide if the disk with the higher one has no seat, and so no log to compare. By reasoning, that matters only at a voter's address, and keeps the others closed until it is stopped or they are recovered, where they would otherwise halt.
+- A recovery at a higher version no longer passes for the later if its log lacks the other recovery. The one with a majority is elected, and [gives the other up](bug-second-restore-lets-a-disk-halt-the-cluster.md).
 
 **Test.** `SecondHistoryTest.aDiskOfAHistoryThatWasLeftAtARestoreNeverAnswersForTheCluster`, and there also `aDiskOfAHistoryThatWasLeftAtARestoreIsNotElectedThoughThereWasNoRecovery`,
 `norIsItWhenTheMarksHadYetToHearOfTheRecovery` and `aCandidateThatLacksTheLeaderOfANodesMarkIsNotHeard`. `SurveyTest.aHistoryIsNotGivenUpForOneThatWasRecoveredAtAHigherVersionButLacksItsRecovery`.

@@ -192,7 +192,7 @@ class RecoverCommandTest {
         succeed("cluster", "up", "--nodes", 3, "--heap", "256m", "--cores", 1);
         Address ahead = FreePorts.onLoopback(1).getFirst();
         var index = new IndexSummary(Map.of("forgotten", new Extent(1, true, Set.of())), true);
-        var join = new Request.Join(new Applicant(1, "ahead", ahead, "ahead", 1), 0, Mark.NONE, index);
+        var join = new Request.Join(new Applicant(1, "ahead", ahead, "ahead", 1), 0, Mark.NONE, Set.of(), index);
         ClusterConfig config = ClusterConfig.load(folder.resolve("cluster"));
         try (Transport transport = Transport.client(config);
                 ClusterClient client = ClusterClient.connect(config)) {

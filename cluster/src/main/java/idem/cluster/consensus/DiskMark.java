@@ -5,10 +5,14 @@ import idem.cluster.protocol.Mark;
 import idem.cluster.time.Loop;
 import idem.cluster.time.Tasks;
 import idem.cluster.transport.Address;
+import idem.cluster.transport.DistinctLog;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.Collections;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicReference;
 
@@ -18,21 +22,52 @@ public final class DiskMark {
 
     private final SeatDisk disk;
     private final Loop loop;
+    private final DistinctLog log = new DistinctLog();
     private final AtomicReference<Mark> latest;
     private final AtomicBoolean syncing = new AtomicBoolean();
     private volatile Mark synced;
+
+    /** With each leader's draw, it has those of all that came before. */
+    private final AtomicReference<Set<Long>> draws;
+
+    private volatile Set<Long> syncedDraws;
     private volatile Growth growth;
 
     DiskMark(SeatDisk disk, Loop loop) {
         this.disk = disk;
         this.loop = loop;
         synced = disk.mark();
+        syncedDraws = disk.draws();
+        draws = new AtomicReference<>(syncedDraws);
         growth = disk.growth();
         latest = new AtomicReference<>(synced);
     }
 
     public Mark get() {
         return Objects.requireNonNull(latest.get());
+    }
+
+    /** Returns the draws of all the leaders up to one of this disk's marks, or none if they are not known. */
+    public Set<Long> drawsUpTo(Mark mark) {
+        Set<Long> known = Objects.requireNonNull(draws.get());
+        return known.contains(mark.draw()) ? known : Set.of();
+    }
+
+    /** Takes the draws of all the leaders so far. They are synced with the next mark, as are those that follow. */
+    public void learn(Set<Long> all) {
+        draws.set(all);
+    }
+
+    /** Takes the draws of the latest few leaders, unless there may be a gap before them. */
+    public void learnLatest(Set<Long> few) {
+        draws.updateAndGet(known -> {
+            if (known.containsAll(few) || Collections.disjoint(known, few)) {
+                return known;
+            }
+            Set<Long> more = new HashSet<>(known);
+            more.addAll(few);
+            return more;
+        });
     }
 
     /** Takes a mark of a history that includes this disk's. It never blocks. */
@@ -68,7 +103,21 @@ public final class DiskMark {
             disk.keepMark(now);
             synced = now;
         }
+        keepDraws();
         return now;
+    }
+
+    /** Without them a disk is only harder to place, so a node goes on though they find no room. */
+    private void keepDraws() {
+        Set<Long> now = Objects.requireNonNull(draws.get());
+        if (!now.equals(syncedDraws)) {
+            try {
+                disk.keepDraws(now);
+                syncedDraws = now;
+            } catch (IOException e) {
+                log.report("could not note the cluster's leaders on this disk: " + e);
+            }
+        }
     }
 
     private void syncSoon() {

@@ -7,6 +7,7 @@ import idem.cluster.transport.Address;
 import java.io.IOException;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;
 
@@ -48,6 +49,11 @@ public interface SeatDisk extends AutoCloseable {
     Mark mark();
 
     void keepMark(Mark mark) throws IOException;
+
+    /** Returns the draws of the leaders that were last synced, or none. */
+    Set<Long> draws();
+
+    void keepDraws(Set<Long> draws) throws IOException;
 
     /**
      * Names the node that was offered the second seat when this one last voted alone. That is kept apart from the node's

@@ -58,7 +58,7 @@ public final class Seats implements AutoCloseable {
     private final Calls calls;
     private final Runnable onChange;
     private final Map<String, HeldSeat> held = new ConcurrentHashMap<>();
-    private final Map<Address, Mark> foreignMarks =
+    private final Map<Address, NodeReport> foreignDisks =
             new ConcurrentSkipListMap<>(Comparator.comparing(Address::toString));
     private final List<Address> firstVoters;
     private final DiskMark mark;
@@ -101,9 +101,9 @@ public final class Seats implements AutoCloseable {
         return mark;
     }
 
-    /** Returns the marks of the disks of other histories that surveys have met since there was last a leader. */
-    public Map<Address, Mark> foreignMarks() {
-        return new LinkedHashMap<>(foreignMarks);
+    /** Returns the answers of the disks of other histories that surveys have met since there was last a leader. */
+    public Map<Address, NodeReport> foreignDisks() {
+        return new LinkedHashMap<>(foreignDisks);
     }
 
     /** Says why the group has no leader, if this node's surveys have shown that. */
@@ -134,7 +134,7 @@ public final class Seats implements AutoCloseable {
     public void heardFromLeader(List<String> retired, Mark committed) {
         mark.raise(committed);
         stalemate.end();
-        foreignMarks.clear();
+        foreignDisks.clear();
         ledAtNs = loop.nanoTime();
         everLed = true;
         retired.stream().map(held::get).filter(Objects::nonNull).forEach(HeldSeat::retire);
@@ -300,11 +300,12 @@ public final class Seats implements AutoCloseable {
                 seat.report().ifPresent(seats::add);
             }
         }
-        return new NodeReport(seats, mark.get(), mark.position());
+        Mark now = mark.get();
+        return new NodeReport(seats, now, mark.position(), mark.drawsUpTo(now));
     }
 
     private void conclude(Survey survey, Map<HeldSeat, Fence> fences) {
-        foreignMarks.putAll(survey.foreignMarks());
+        foreignDisks.putAll(survey.foreignDisks());
         Optional<Fence.Floor> found = survey.floor();
         found.ifPresent(floor -> fences.forEach((seat, fence) -> seat.lower(fence, floor, survey.electorate())));
         boolean overdue = isLeaderlessFor(PATIENCE);

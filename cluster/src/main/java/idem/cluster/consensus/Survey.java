@@ -1,7 +1,6 @@
 package idem.cluster.consensus;
 
 import idem.cluster.protocol.LogPosition;
-import idem.cluster.protocol.Mark;
 import idem.cluster.protocol.NodeReport;
 import idem.cluster.protocol.Seat;
 import idem.cluster.protocol.SeatReport;
@@ -110,12 +109,12 @@ final class Survey {
                 .toList();
     }
 
-    /** Returns the marks of the other disks that counted as empty, which a leader must compare with its ledger. */
-    Map<Address, Mark> foreignMarks() {
-        Map<Address, Mark> foreign = new LinkedHashMap<>();
+    /** Returns the answers of the other disks that counted as empty, which a leader must compare with its ledger. */
+    Map<Address, NodeReport> foreignDisks() {
+        Map<Address, NodeReport> foreign = new LinkedHashMap<>();
         answers.forEach((node, report) -> {
             if (!node.equals(self) && (isSuperseded(node) || hasParted(node))) {
-                foreign.put(node, report.mark());
+                foreign.put(node, report);
             }
         });
         return foreign;

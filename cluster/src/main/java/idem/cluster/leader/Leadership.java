@@ -13,7 +13,7 @@ import idem.cluster.membership.Membership;
 import idem.cluster.protocol.Calls;
 import idem.cluster.protocol.ClusterStatus;
 import idem.cluster.protocol.Leader;
-import idem.cluster.protocol.Mark;
+import idem.cluster.protocol.NodeReport;
 import idem.cluster.protocol.Reply;
 import idem.cluster.protocol.Request;
 import idem.cluster.store.Catalogue;
@@ -50,7 +50,7 @@ public final class Leadership implements Catalogue {
     public Leadership(
             Leader self,
             Replica voter,
-            Map<Address, Mark> foreignMarks,
+            Map<Address, NodeReport> foreignDisks,
             SeatDisk disk,
             Calls calls,
             RunPorts ports,
@@ -77,7 +77,7 @@ public final class Leadership implements Catalogue {
         health.preside(new Court(term, coordinators));
         this.runs = new RunDesk(term, clock, coordinators, custody);
         this.recovery = new RecoveryDesk(term, calls.era());
-        foreignMarks.forEach(recovery::haltUnlessReconciled);
+        foreignDisks.forEach(recovery::haltUnlessReconciled);
         this.audit = new DrainAudit(term, holders, custody, recovery);
         this.nodes = new NodeDesk(term, seats, audit);
         this.latecomers = new Latecomers(self, calls);
@@ -110,7 +110,8 @@ public final class Leadership implements Catalogue {
         return switch (request) {
             case Request.Join join -> registrar.join(join);
             case Request.Seated report
-            when !report.mark().isIn(term.ledger()) -> registrar.meetOtherHistory(report.node(), report.mark());
+            when !report.mark().isIn(term.ledger()) ->
+                registrar.meetOtherHistory(report.node(), report.mark(), Set.of());
             case Request.Seated report -> CompletableFuture.completedFuture(seats.hear(report));
             case Request.Submit submit -> term.read().thenCompose(_ -> runs.submit(submit));
             case Request.GiveUp failed -> {

@@ -7,6 +7,7 @@ import idem.cluster.ledger.Ledger;
 import idem.cluster.ledger.NodeRecord;
 import idem.cluster.protocol.IndexSummary;
 import idem.cluster.protocol.Mark;
+import idem.cluster.protocol.NodeReport;
 import idem.cluster.protocol.Reply;
 import idem.cluster.protocol.Request;
 import idem.cluster.transport.Address;
@@ -47,8 +48,9 @@ final class RecoveryDesk {
     }
 
     /** Halts the group from this moment, for a disk that its election passed over, unless a recovery has given that up. */
-    void haltUnlessReconciled(Address node, Mark mark) {
-        if (forkedAt() == null && !mark.isIn(term.ledger()) && !mark.isSupersededBy(term.ledger())) {
+    void haltUnlessReconciled(Address node, NodeReport disk) {
+        Mark mark = disk.mark();
+        if (forkedAt() == null && !mark.isIn(term.ledger()) && !mark.isSupersededBy(term.ledger(), disk.draws())) {
             halting = node;
             var _ = term.commit(new Entry.TwoHistories(node));
         }

@@ -20,6 +20,7 @@ import java.time.Duration;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
@@ -97,7 +98,7 @@ final class Registrar {
                 .filter(node -> node.standing() == Standing.REMOVED)
                 .isPresent();
         if (!removed && !join.mark().isIn(term.ledger())) {
-            return meetOtherHistory(join.who().address(), join.mark());
+            return meetOtherHistory(join.who().address(), join.mark(), join.draws());
         }
         Optional<NodeRecord> twin = roster.withFolder(join.who().folder())
                 .filter(node ->
@@ -119,13 +120,14 @@ final class Registrar {
                         + (ahead ? KEEP_THE_FOLDER : "give it an empty data folder to join again"));
             }
             tick(ledger);
-            return new Reply.Joined(node, issued, term.mark());
+            return new Reply.Joined(
+                    node, issued, term.mark(), term.ledger().roster().lineage().draws());
         });
     }
 
     /** Answers a node whose mark the ledger lacks. That may be only because this leader was deposed, but then it can't commit. */
-    CompletableFuture<Reply> meetOtherHistory(Address node, Mark mark) {
-        if (mark.isSupersededBy(term.ledger())) {
+    CompletableFuture<Reply> meetOtherHistory(Address node, Mark mark, Set<Long> draws) {
+        if (mark.isSupersededBy(term.ledger(), draws)) {
             return term.read().thenApply(_ -> new Reply.Superseded());
         }
         CompletableFuture<Ledger> halted = term.ledger().roster().lineage().forkedAt() != null

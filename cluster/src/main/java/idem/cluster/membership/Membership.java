@@ -20,6 +20,7 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
@@ -151,9 +152,10 @@ public final class Membership {
         loop.execute(() -> gossip.publish(whole));
     }
 
-    private void join(NodeRecord self, View whole, Mark mark) throws IOException {
+    private void join(NodeRecord self, View whole, Mark mark, Set<Long> draws) throws IOException {
         View held = view;
         View latest = held != null && held.stamp().isAfter(whole.stamp()) ? held : whole;
+        seats.mark().learn(draws);
         seats.mark().raiseAndSync(mark);
         directory.update(whole.changed());
         admitted = self;
@@ -241,8 +243,13 @@ public final class Membership {
     private final class Events implements Joiner.Candidate, Gossip.Holder, Health.Listener {
         @Override
         public Request.Join application() {
+            Mark mark = seats.mark().get();
             return new Request.Join(
-                    who, history, seats.mark().get(), admitted == null ? listener.index() : IndexSummary.EMPTY);
+                    who,
+                    history,
+                    mark,
+                    seats.mark().drawsUpTo(mark),
+                    admitted == null ? listener.index() : IndexSummary.EMPTY);
         }
 
         @Override
@@ -255,9 +262,10 @@ public final class Membership {
                 listener.copied(verdict);
             } else if (reply instanceof Reply.Superseded) {
                 listener.superseded();
-            } else if (reply instanceof Reply.Joined(NodeRecord self, View whole, Mark mark) && !refused) {
+            } else if (reply instanceof Reply.Joined(NodeRecord self, View whole, Mark mark, Set<Long> draws)
+                    && !refused) {
                 try {
-                    join(self, whole, mark);
+                    join(self, whole, mark, draws);
                     return true;
                 } catch (IOException | RuntimeException e) {
                     LOG.warn("{}: could not act on having joined, and will ask again", who.address(), e);
@@ -291,6 +299,7 @@ public final class Membership {
             // A view of this history may be behind the mark only if its own leader has since given that.
             Mark mark = seats.mark().get();
             if (later.includes(mark)) {
+                seats.mark().learnLatest(later.lineage().draws());
                 seats.mark().raise(later.mark());
             } else if (later.stamp().version() >= mark.version()
                     || later.leader().term() != mark.log().term()) {

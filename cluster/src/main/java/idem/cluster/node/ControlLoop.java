@@ -170,7 +170,7 @@ final class ControlLoop implements AutoCloseable {
             Leadership begun = new Leadership(
                     new Leader(term, address),
                     voter,
-                    seats.foreignMarks(),
+                    seats.foreignDisks(),
                     disk,
                     calls,
                     ports,

@@ -33,6 +33,7 @@ import org.slf4j.LoggerFactory;
  * probe      written now and then, to see that the disk answers
  * era        which recovery it has followed, if any; mirrored
  * mark       how far it was told that the control group had committed; mirrored
+ * leaders    the draws of the leaders up to there; mirrored
  * index      the runs, and their results' names and hashes
  * control/   a folder for each seat, and the reserve
  * fenced-N/  the seats of an earlier era or identity, which never open again

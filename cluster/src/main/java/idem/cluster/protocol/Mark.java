@@ -18,7 +18,7 @@ public record Mark(LogPosition log, long draw, long version, Lineage.Point recov
         return new Mark(applied, lineage.latestDraw(), ledger.version(), lineage.recovered());
     }
 
-    /** Says whether a log is known to lack a leader, given its {@link idem.cluster.consensus.Replica#draws}. */
+    /** Says whether a history is known to lack a leader, given the draws of all its leaders, or none if they are not known. */
     public static boolean isLacking(long draw, Set<Long> draws) {
         return draw != 0 && !draws.isEmpty() && !draws.contains(draw);
     }
@@ -27,11 +27,17 @@ public record Mark(LogPosition log, long draw, long version, Lineage.Point recov
         return ledger.roster().lineage().includes(draw, version, ledger.version());
     }
 
-    /** Says, of a mark that a ledger lacks, whether that ledger has been recovered since their histories parted. */
-    public boolean isSupersededBy(Ledger ledger) {
+    /**
+     * Says, of a mark that a ledger lacks, whether that ledger is sure to have been recovered since their histories parted.
+     *
+     * @param draws of all the leaders up to this mark, or none if they are not known
+     */
+    public boolean isSupersededBy(Ledger ledger, Set<Long> draws) {
         Lineage lineage = ledger.roster().lineage();
-        return !recovered.equals(lineage.recovered())
-                && lineage.includes(recovered.draw(), recovered.version(), ledger.version());
+        Lineage.Point latest = lineage.recovered();
+        // Had they shared that recovery, this mark's would be the same, or a later one that the ledger lacks.
+        return !recovered.equals(latest)
+                && (recovered.version() <= latest.version() || isLacking(latest.draw(), draws));
     }
 
     /** Says whether this mark has gone past the end of another's latest recovery, and knows nothing of it. */

@@ -9,8 +9,13 @@ import java.util.Set;
  * @param seats those that can be read
  * @param mark was read after them
  * @param committed the mark's position, or a later one that the node has kept apart from its data
+ * @param draws of all the leaders up to the mark, or none if they are not known
  */
-public record NodeReport(List<Held> seats, Mark mark, LogPosition committed) {
+public record NodeReport(List<Held> seats, Mark mark, LogPosition committed, Set<Long> draws) {
+    public NodeReport(List<Held> seats, Mark mark, LogPosition committed) {
+        this(seats, mark, committed, Set.of());
+    }
+
     /**
      * One of its seats.
      *
@@ -34,9 +39,11 @@ public record NodeReport(List<Held> seats, Mark mark, LogPosition committed) {
         return mark.isSupersededBy(other.mark) && !other.lacks(mark.recovered().draw(), other.mark.log());
     }
 
-    /** In one history, a log that has got as far as a committed position has every leader that came before that. */
+    /** In one history, a log or a mark that has got as far as a committed position has every leader that came before that. */
     private boolean lacks(long draw, LogPosition committed) {
-        return seats.stream()
-                .anyMatch(seat -> !seat.report().log().isBefore(committed) && Mark.isLacking(draw, seat.draws()));
+        return (!mark.log().isBefore(committed) && Mark.isLacking(draw, draws))
+                || seats.stream()
+                        .anyMatch(
+                                seat -> !seat.report().log().isBefore(committed) && Mark.isLacking(draw, seat.draws()));
     }
 }

@@ -12,6 +12,7 @@ import idem.engine.run.SavedResult;
 import idem.engine.trace.RunTrace;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** The answer to a {@link Request}. */
@@ -45,8 +46,8 @@ public sealed interface Reply {
 
     record Identified(Applicant who) implements Reply {}
 
-    /** The view is the leader's latest, and whole. It may be from just before the node joined. */
-    record Joined(NodeRecord self, View view, Mark mark) implements Reply {}
+    /** The view is the leader's latest, and whole. It may be from just before the node joined. The draws are of all leaders. */
+    record Joined(NodeRecord self, View view, Mark mark, Set<Long> draws) implements Reply {}
 
     /** Names those of the node's seats that have left the group for good. The mark is past their leaving. */
     record Retired(List<String> seats, Mark mark) implements Reply {}

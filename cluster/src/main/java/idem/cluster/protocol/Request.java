@@ -83,11 +83,12 @@ public sealed interface Request {
      * Asks to be admitted.
      *
      * @param history the {@link idem.cluster.ledger.Roster#history} that the disk has been part of, or 0 if none
+     * @param draws of all the leaders up to the mark, or none if they are not known
      * @param index is empty once the process has been admitted
      */
-    record Join(Applicant who, long history, Mark mark, IndexSummary index) implements ForLeader {
+    record Join(Applicant who, long history, Mark mark, Set<Long> draws, IndexSummary index) implements ForLeader {
         public Join(Applicant who, long history, Mark mark) {
-            this(who, history, mark, IndexSummary.EMPTY);
+            this(who, history, mark, Set.of(), IndexSummary.EMPTY);
         }
     }
 

@@ -156,7 +156,7 @@ class SurveyTest {
         survey.add(seats.get(2).address(), recovered(seats.get(2), seating, 5, 25));
 
         assertThat(survey.floor()).map(Fence.Floor::log).contains(new LogPosition(3, 30));
-        assertThat(survey.foreignMarks()).containsOnlyKeys(seats.get(2).address());
+        assertThat(survey.foreignDisks()).containsOnlyKeys(seats.get(2).address());
     }
 
     /** The history's second leader, whose term is also its draw, ended a recovery at that version. */

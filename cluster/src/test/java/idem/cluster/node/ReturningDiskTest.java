@@ -3,12 +3,17 @@ package idem.cluster.node;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import idem.bugs.OpenBug;
+import idem.cluster.consensus.ratis.MirroredFile;
 import idem.cluster.local.Folders;
+import idem.cluster.protocol.Mark;
+import idem.cluster.protocol.Reply;
+import idem.cluster.protocol.Request;
 import idem.cluster.recovery.Recovery;
 import idem.cluster.transport.Address;
 import idem.cluster.transport.ClusterConfig;
 import idem.cluster.transport.Era;
 import idem.cluster.transport.FreePorts;
+import idem.engine.wire.RecordCodec;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -17,6 +22,8 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A disk returns to a cluster that was restored from a backup. The nodes are real, and may be too slow to show the bug. */
 class ReturningDiskTest {
@@ -86,6 +93,45 @@ class ReturningDiskTest {
         }
     }
 
+    /**
+     * The returning disk has no seat, and knows of a recovery after the backup, at a higher version than the group's. Only
+     * one that came after the restore can have given the disk's history up.
+     */
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void aDiskWithARecoveryOfItsOwnHaltsTheGroupOnlyIfThatHasHadNoneSince(boolean since) throws Exception {
+        try (var cluster = new InProcessCluster(root, 1)) {
+            List<Address> founder = cluster.addresses();
+            recover(cluster);
+            Path backup = cluster.backUp(founder.getFirst());
+            for (int run = 0; run < 20; run++) {
+                cluster.record("abandoned " + run);
+            }
+            recover(cluster);
+            Address returning = cluster.newAddress();
+            awaitRecoveredMark(cluster.data(founder.getFirst()));
+            cluster.kill(founder);
+            cluster.restore(returning, cluster.data(founder.getFirst()));
+            MirroredFile.delete(cluster.data(returning).resolve("identity"));
+            Folders.delete(DataFolder.controlIn(cluster.data(returning)));
+            cluster.restore(founder.getFirst(), backup);
+            cluster.start(founder);
+            cluster.awaitSettled(1);
+            if (since) {
+                recover(cluster);
+            }
+
+            cluster.start(List.of(returning));
+
+            if (since) {
+                assertThat(cluster.awaitSettled(2).era()).isEqualTo(Era.FIRST);
+            } else {
+                InProcessCluster.await(() -> cluster.ask(new Request.Status()) instanceof Reply.NotYet(String why)
+                        && why.contains("halted"));
+            }
+        }
+    }
+
     /** The operator's copy of the cluster's folder is from before the recovery too, and the node's is not. */
     @Test
     @Timeout(240)
@@ -111,6 +157,19 @@ class ReturningDiskTest {
             Folders.delete(data);
             Folders.copy(root.resolve("backup"), data);
         }
+    }
+
+    private static void recover(InProcessCluster cluster) throws IOException, InterruptedException {
+        try (Recovery recovery = Recovery.survey(cluster.config, List.of())) {
+            recovery.carryOut(0);
+        }
+    }
+
+    private static void awaitRecoveredMark(Path data) {
+        InProcessCluster.await(() -> MirroredFile.read(data.resolve("mark"))
+                .map(RecordCodec.of(Mark.class)::decode)
+                .filter(mark -> mark.recovered().version() > 20)
+                .isPresent());
     }
 
     private static void assertKeepsAnswering(InProcessCluster cluster) {

@@ -22,6 +22,7 @@ final class ModelDisk implements RecordLog {
     final Set<String> spoilt = new HashSet<>();
     long history;
     Mark mark = Mark.NONE;
+    Set<Long> draws = Set.of();
 
     /** Whether it takes blobs, and then can't read them back. */
     boolean denying;
@@ -38,6 +39,7 @@ final class ModelDisk implements RecordLog {
         copy.index.addAll(index);
         copy.history = history;
         copy.mark = mark;
+        copy.draws = draws;
         copy.remade.addAll(remade);
         copy.spoilt.addAll(spoilt);
         return copy;

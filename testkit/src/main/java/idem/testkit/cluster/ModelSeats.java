@@ -13,6 +13,7 @@ import idem.cluster.transport.Transport;
 import java.io.IOException;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;
 
@@ -84,6 +85,16 @@ final class ModelSeats implements SeatDisk {
     @Override
     public void keepMark(Mark mark) {
         disk.mark = mark;
+    }
+
+    @Override
+    public Set<Long> draws() {
+        return disk.draws;
+    }
+
+    @Override
+    public void keepDraws(Set<Long> draws) {
+        disk.draws = draws;
     }
 
     @Override

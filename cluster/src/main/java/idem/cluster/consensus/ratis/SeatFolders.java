@@ -22,6 +22,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -43,7 +44,10 @@ public final class SeatFolders implements SeatDisk {
     /** No configuration names this seat, so a server that goes by it never stands for election. */
     private static final String READER = "0-f";
 
+    record Leaders(Set<Long> draws) {}
+
     private static final RecordCodec<Mark> MARKS = RecordCodec.of(Mark.class);
+    private static final RecordCodec<Leaders> LEADERS = RecordCodec.of(Leaders.class);
 
     private final Path root;
     private final Path markFile;
@@ -174,6 +178,20 @@ public final class SeatFolders implements SeatDisk {
     }
 
     @Override
+    public Set<Long> draws() {
+        return MirroredFile.readAndMend(leadersFile())
+                .map(LEADERS::decode)
+                .map(Leaders::draws)
+                .orElse(Set.of());
+    }
+
+    @Override
+    public synchronized void keepDraws(Set<Long> draws) throws IOException {
+        requireOpen();
+        MirroredFile.write(leadersFile(), LEADERS.encode(new Leaders(draws)));
+    }
+
+    @Override
     public Optional<Address> partner() {
         return partner.get();
     }
@@ -252,5 +270,9 @@ public final class SeatFolders implements SeatDisk {
         Files.createDirectories(folder);
         SealedFile.sync(folder.resolve(".."));
         SealedFile.sync(folder.resolve("../.."));
+    }
+
+    private Path leadersFile() {
+        return markFile.resolveSibling("leaders");
     }
 }
