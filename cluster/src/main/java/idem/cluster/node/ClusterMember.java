@@ -21,6 +21,7 @@ import idem.cluster.transport.Label;
 import idem.cluster.transport.LinkListener;
 import idem.cluster.transport.Service;
 import idem.cluster.transport.Transport;
+import idem.engine.ports.BlobRef;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.Objects;
@@ -283,6 +284,16 @@ public final class ClusterMember implements AutoCloseable {
         @Override
         public Optional<Ports> forRun(long run, String identity) {
             return hosts().map(joined -> joined.ports(run, identity));
+        }
+
+        @Override
+        public CompletableFuture<Optional<String>> check(BlobRef plan, BlobRef originals) {
+            BlobStore blobs = store;
+            return blobs == null
+                    ? CompletableFuture.failedFuture(new IllegalStateException("the leader has yet to join"))
+                    : blobs.get(plan)
+                            .thenCompose(planBytes -> blobs.get(originals)
+                                    .thenCompose(originalBytes -> machine.check(planBytes, originalBytes)));
         }
     }
 }

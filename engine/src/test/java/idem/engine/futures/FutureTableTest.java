@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import idem.engine.calls.SharedParts;
 import idem.engine.calls.Values;
 import idem.engine.calls.WordList;
 import idem.engine.snapshot.ImageReader;
@@ -54,7 +55,7 @@ class FutureTableTest {
 
         FutureTable restored = table(false);
         var in = new ImageReader(statics, List.of(image.finish().blob()));
-        var _ = restored.borrowed().read(1, int.class, 1000, in);
+        var _ = restored.borrowed().blank(1, SharedParts.Source.read(in), () -> new int[1000]);
         restored.restore(in);
         Set<FutureName> pinned = restored.save(new ImageWriter(statics), CellWriter.forCheckpointOf(restored), null);
         assertThat(restored.borrowed().areFilled(1, () -> {})).isFalse();
@@ -111,6 +112,23 @@ class FutureTableTest {
                 .allSatisfy(cell -> assertThat(cell.forward).isSameAs(end));
     }
 
+    /** A replay is sent a task's future before it has passed that on, and a checkpoint keeps only the task's argument. */
+    @Test
+    void aTaskThatIsRestoredBesideASecondCellIsForgottenInTheEnd() {
+        var statics = StaticObjects.of(new TreeMap<>(), FutureTableTest.class.getClassLoader());
+        FutureTable before = table(true);
+        before.named(NAME).escaped = true;
+        var image = new ImageWriter(statics);
+        before.save(image, CellWriter.forCheckpointOf(before), null);
+
+        FutureTable restored = table(true);
+        restored.call(NAME, "Idem", "task").producedBy(() -> {});
+        restored.restore(new ImageReader(statics, List.of(image.finish().blob())));
+        restored.reply(NAME, new int[] {Values.READY_FUTURE, Values.NULL}, Cell.NONE);
+
+        assertThat(restored.keptForOthers()).containsExactly(NAME);
+    }
+
     /** Gives the future a large value, which is an array that starts with {@code first}. */
     private static Cell filled(FutureTable home, int first) {
         int[] value = new int[1000];
@@ -128,7 +146,7 @@ class FutureTableTest {
 
     private static FutureTable table(boolean home) {
         var values = new Values(FutureTableTest.class.getClassLoader(), List.of());
-        return new FutureTable(values, _ -> home, new Deaf(), _ -> {});
+        return new FutureTable(values, new SharedParts(), _ -> home, new Deaf(), _ -> {});
     }
 
     private static final class Deaf implements FutureTable.Listener {
@@ -140,6 +158,9 @@ class FutureTableTest {
 
         @Override
         public void released(FutureName name) {}
+
+        @Override
+        public void kept(Cell cell) {}
 
         @Override
         public void available(Cell cell) {}
