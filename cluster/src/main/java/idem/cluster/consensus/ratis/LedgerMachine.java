@@ -87,6 +87,13 @@ final class LedgerMachine extends BaseStateMachine {
     @Override
     public void reinitialize() throws IOException {
         SingleFileSnapshotInfo latest = snapshots.loadLatestSnapshot();
+        if (latest == null && files.hasSnapshot()) {
+            // Ratis takes an error in reading a digest for having no snapshot, and finds it the next time that it
+            // looks.
+            var unread = new IOException("the digest of a snapshot could not be read");
+            files.failed(unread);
+            throw unread;
+        }
         if (latest != null) {
             ledger = LEDGERS.decode(SealedFile.read(latest.getFile().getPath()));
             setLastAppliedTermIndex(latest.getTermIndex());

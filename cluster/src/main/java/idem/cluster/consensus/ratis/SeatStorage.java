@@ -78,6 +78,10 @@ final class SeatStorage {
         return vote;
     }
 
+    boolean hasSnapshot() throws IOException {
+        return !snapshots().isEmpty();
+    }
+
     /** Takes note of a write that failed. Ratis carries on after most of them, with more in memory than on the disk. */
     void failed(Throwable cause) {
         if (failure == null) {

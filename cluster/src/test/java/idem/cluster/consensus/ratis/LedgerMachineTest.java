@@ -1,8 +1,11 @@
 package idem.cluster.consensus.ratis;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import idem.cluster.ledger.Entry;
+import idem.cluster.ledger.Ledger;
+import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -11,7 +14,10 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.FutureTask;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
 import org.apache.ratis.protocol.ClientId;
+import org.apache.ratis.protocol.RaftGroupId;
+import org.apache.ratis.server.storage.RaftStorage;
 import org.apache.ratis.thirdparty.com.google.protobuf.ByteString;
+import org.apache.ratis.util.SizeInBytes;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -37,6 +43,25 @@ class LedgerMachineTest {
 
         assertThat(closing.join(Duration.ofSeconds(30))).isTrue();
         assertThat(seat.voter.diskFailure()).isPresent();
+    }
+
+    /** It would otherwise apply the rest of the log to an empty ledger. */
+    @Test
+    void aSnapshotWhoseDigestCannotBeReadIsNotTakenForNone(@TempDir Path folder) throws Exception {
+        RaftGroupId group = RaftGroupId.randomId();
+        var machine = new LedgerMachine(new SeatStorage(folder, group), () -> false, () -> {});
+        try (RaftStorage storage = RaftStorage.newBuilder()
+                .setDirectory(folder.resolve(group.getUuid().toString()).toFile())
+                .setOption(RaftStorage.StartupOption.RECOVER)
+                .setStorageFreeSpaceMin(SizeInBytes.ZERO)
+                .build()) {
+            Path snapshots = storage.getStorageDir().getStateMachineDir().toPath();
+            SealedFile.write(snapshots.resolve("snapshot.1_9"), LedgerMachine.LEDGERS.encode(Ledger.EMPTY));
+            Files.createDirectory(snapshots.resolve("snapshot.1_9.md5"));
+            machine.getStateMachineStorage().init(storage);
+
+            assertThatThrownBy(machine::reinitialize).isInstanceOf(IOException.class);
+        }
     }
 
     private static AppendEntriesRequestProto.Builder aProposalAndThenNewVoters(LoneFollower seat) {
