@@ -20,3 +20,7 @@ a file that no `RecordCodec` writes.
 
 **Cost.** A change of format. No node runs on a folder of an earlier build, even of one whose records happen to be the same. Its
 results are fetched with `--data`, without those that only its seats knew to be confirmed, which are marked `unconfirmed`.
+
+**Format 2** only adds to format 1, so a node takes such a folder over by marking it (`FolderFormatTest`). `RecordCodec` numbers the kinds of a sealed interface by name, so an added kind is marked `@Since`.
+Three node processes of `5b89789`, with two finished runs and one that had a checkpoint, were killed and started with format 2, one of them half way through its takeover. The finished runs were fetched unchanged, a new run
+finished, and the old build then refused the folders. The unfinished run kept its results and failed, as a run does under any other build.

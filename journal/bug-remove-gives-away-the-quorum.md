@@ -12,4 +12,5 @@
 
 **Cost.** Such a removal waits until the dead seat has been dropped, which takes a minute if its machine is silent.
 If the dead machine is one of only two that would stay, the removal also waits until that is back or removed, [for its copies' sake](bug-drain-returns-with-one-copy.md).
-The test therefore removes the dead one too, after 5 s or after two minutes, which takes a leader.
+Real processes do as the simulator does: with a saved run such a removal waited, and with none it ended at once. So the test requires that the live seat goes by itself
+once the dead one has been dropped, and that the node waits. `LeavingDisksTest.aRemovalDoesNotWaitForItIfNothingHasBeenSaved` has the other case.

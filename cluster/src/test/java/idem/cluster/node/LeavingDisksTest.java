@@ -83,6 +83,21 @@ class LeavingDisksTest {
     }
 
     @Test
+    void aRemovalDoesNotWaitForItIfNothingHasBeenSaved() throws IOException {
+        try (var cluster = new InProcessCluster(root, 3)) {
+            Address leader = cluster.client.status().leader().address();
+            List<Address> followers = cluster.addresses().stream()
+                    .filter(node -> !node.equals(leader))
+                    .toList();
+            cluster.kill(followers.subList(0, 1));
+
+            InProcessCluster.await(() -> cluster.ask(new Request.Remove(followers.getLast())) instanceof Reply.Done);
+
+            assertThat(cluster.awaitSettled(1).voters()).hasSize(1);
+        }
+    }
+
+    @Test
     void resultsLeaveADiskThatIsNotYetOnRecordAsTheirHolder() throws IOException {
         try (var cluster = new InProcessCluster(root, 3)) {
             Address returned = cluster.newAddress();
