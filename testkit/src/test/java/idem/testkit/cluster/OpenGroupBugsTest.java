@@ -4,6 +4,7 @@ import static idem.testkit.cluster.Scene.seconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import idem.bugs.OpenBug;
+import idem.cluster.consensus.Growth;
 import idem.cluster.protocol.LogPosition;
 import idem.cluster.protocol.Reply;
 import idem.cluster.protocol.Request;
@@ -15,14 +16,12 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
 
-/** States in which the control group forgets, or waits although it need not. */
+/** States in which the control group forgot, or waited with a sound majority. Those that are marked can't be helped. */
 @Execution(ExecutionMode.CONCURRENT)
 class OpenGroupBugsTest {
     private static final String COMMITTED = "an entry was committed within two minutes";
 
-    /** The cluster's folder is marked only when a node votes for the first time. */
     @Test
-    @OpenBug(name = "two-old-disks-of-a-regrown-cluster", symptom = "was committed, and the leader of term")
     void twoOldDisksDoNotReviveTheThreeVotersThatAGroupOnceShrankTo() {
         Scene scene = idle(5);
         World world = scene.world;
@@ -48,9 +47,32 @@ class OpenGroupBugsTest {
         scene.pass(15);
     }
 
+    /** The three founders' machines hold just what they would if the group had never grown. */
+    @Test
+    @OpenBug(name = "two-machines-go-back-whole", symptom = "was committed, and the leader of term")
+    void twoMachinesThatGoBackWholeDoNotReviveTheirThreeVoters() {
+        Scene scene = idle(3);
+        World world = scene.world;
+        List<Server> founders = List.copyOf(world.servers);
+        List<Server> stale = List.of(world.leader(), scene.followers().getFirst());
+        List<ModelDisk> backups =
+                stale.stream().map(server -> server.disk.copy()).toList();
+        world.kill(scene.followers().getLast(), false);
+        List<Server> later = List.of(world.addServer(), world.addServer(), world.addServer());
+        later.forEach(world::boot);
+        scene.await("the later voters", 30, () -> scene.voters().containsAll(later));
+
+        scene.cutPower();
+        stale.getFirst().disk = backups.getFirst();
+        stale.getLast().disk = backups.getLast();
+        stale.forEach(server -> server.growth = Growth.NONE);
+        founders.forEach(world::boot);
+
+        scene.pass(15);
+    }
+
     /** The seat that is being removed may not stand, and refuses the shorter log of the one that may. */
     @Test
-    @OpenBug(name = "longest-log-on-a-leaving-seat", symptom = COMMITTED)
     void aLeaderMayFallWhileOnlyAnOutgoingSeatHasItsLastEntry() {
         Scene scene = idle(3);
         World world = scene.world;
@@ -71,7 +93,6 @@ class OpenGroupBugsTest {
 
     /** The fourth seat can't win without the one that has not heard of it, and refuses the shorter logs of the others. */
     @Test
-    @OpenBug(name = "longest-log-on-an-incoming-seat", symptom = COMMITTED)
     void aLeaderMayFallWhileOnlyANewSeatHasItsLastEntry() {
         Scene scene = idle(3);
         World world = scene.world;
@@ -107,7 +128,17 @@ class OpenGroupBugsTest {
     }
 
     @Test
-    @OpenBug(name = "a-majority-waits-for-one-dead-voter", symptom = COMMITTED)
+    void fourOfFiveVotersGoOnIfTheirMachinesStayedUp() {
+        Scene scene = idle(5);
+        List<Server> returning = scene.followers();
+
+        scene.voters().forEach(voter -> scene.world.kill(voter, true));
+        returning.forEach(scene.world::boot);
+
+        assertCommits(scene);
+    }
+
+    @Test
     void oneOfThreeVotersMayRestartJustAfterAnotherHasFallenSilent() {
         Scene scene = idle(3);
         Server restarted = scene.followers().getLast();
@@ -121,7 +152,6 @@ class OpenGroupBugsTest {
     }
 
     @Test
-    @OpenBug(name = "one-of-two-voters-cannot-move", symptom = COMMITTED)
     void oneOfTwoVotersMayMove() {
         Scene scene = idle(2);
         World world = scene.world;
@@ -136,7 +166,6 @@ class OpenGroupBugsTest {
     }
 
     @Test
-    @OpenBug(name = "node-cut-from-the-leader-cannot-join", symptom = "it joined within two minutes")
     void aNodeJoinsThoughOnlyOthersReachTheLeader() {
         Scene scene = idle(5);
         World world = scene.world;
