@@ -4,6 +4,7 @@ import idem.cli.report.Json;
 import idem.cluster.client.ClusterClient;
 import idem.cluster.protocol.ClusterStatus;
 import idem.cluster.transport.Address;
+import java.io.IOException;
 import java.util.List;
 import java.util.stream.Collectors;
 import picocli.CommandLine.Command;
@@ -25,7 +26,7 @@ final class ClusterDrainCommand extends NodesCommand {
     private boolean undo;
 
     @Override
-    int call(ClusterClient client) {
+    int call(ClusterClient client) throws IOException {
         ClusterStatus status = client.status();
         List<Address> nodes = named(status);
         if (undo) {
@@ -33,7 +34,9 @@ final class ClusterDrainCommand extends NodesCommand {
         } else {
             drain(nodes, status, client);
             if (!noWait) {
-                nodes.forEach(client::awaitDrained);
+                for (Address node : nodes) {
+                    awaitDrained(node, client);
+                }
             }
         }
         String state = undo ? "in service" : noWait ? "draining" : "drained";

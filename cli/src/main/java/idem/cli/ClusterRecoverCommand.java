@@ -34,6 +34,10 @@ import picocli.CommandLine.Parameters;
                     + " leader, the old group ends for good, and so do runs that were running. No saved result changes."
         })
 final class ClusterRecoverCommand extends Subcommand {
+    private interface Note {
+        void write() throws IOException;
+    }
+
     @Mixin
     private ClusterOption cluster = new ClusterOption();
 
@@ -100,7 +104,7 @@ final class ClusterRecoverCommand extends Subcommand {
         var unfinished = new UnfinishedRecovery(cluster.folder());
         unfinished.begin(recovery.survivors().nodes(), stderr());
         Recovery.Report done = recovery.carryOut(submitted.lastNumber());
-        unfinished.end();
+        note(unfinished::end, "delete its file `recovering`");
         ClusterStatus status = done.status();
         List<String> deeds = new ArrayList<>();
         for (RunStatus run : status.runs()) {
@@ -116,16 +120,25 @@ final class ClusterRecoverCommand extends Subcommand {
                 + " (voters: " + status.voters().size() + ", runs: "
                 + status.runs().size() + "); the next run is number "
                 + (status.lastRun() + 1));
-        noteEra(config, status.era());
+        note(
+                () -> ClusterConfig.enter(cluster.folder(), status.era()),
+                "add the line era=" + status.era() + " to its cluster.properties");
         // A local cluster finds each node's folder by its place among the founders.
         if (!LocalCluster.hasBeenUp(cluster.folder())
-                && Collections.disjoint(config.founders(), done.found().nodes())) {
-            ClusterConfig.addFounders(cluster.folder(), status.voters());
+                && Collections.disjoint(config.founders(), done.found().nodes())
+                && note(
+                        () -> ClusterConfig.addFounders(cluster.folder(), status.voters()),
+                        "none of the first nodes is left, so every client and node needs the line founders="
+                                + Stream.concat(status.voters().stream(), config.founders().stream())
+                                        .distinct()
+                                        .map(Address::toString)
+                                        .collect(Collectors.joining(","))
+                                + " at the end of its cluster.properties")) {
             deeds.add("none of the first nodes is left, so " + cluster.folder() + " now names the new voters too;"
                     + " copy it to every client and node");
         }
         List<SubmissionLog.Submission> lost = submitted.forgottenBy(status);
-        submitted.strikeOut(lost);
+        note(() -> submitted.strikeOut(lost), "commands will go on warning of the lost runs");
         return print(
                 new RecoveryReport(
                         done.kept(),
@@ -136,14 +149,14 @@ final class ClusterRecoverCommand extends Subcommand {
                 deeds);
     }
 
-    private void noteEra(ClusterConfig config, Era era) {
+    /** The recovery is over, and its report is made only once, so nothing may come in the way of that. */
+    private boolean note(Note note, String remedy) {
         try {
-            if (era.isAfter(config.era())) {
-                ClusterConfig.enter(cluster.folder(), era);
-            }
+            note.write();
+            return true;
         } catch (IOException e) {
-            stderr().println("warning: could not note the recovery in " + cluster.folder() + "; add the line era=" + era
-                    + " to its cluster.properties");
+            stderr().println("warning: could not note the recovery in " + cluster.folder() + "; " + remedy);
+            return false;
         }
     }
 

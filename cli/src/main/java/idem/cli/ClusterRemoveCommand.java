@@ -46,7 +46,7 @@ final class ClusterRemoveCommand extends NodesCommand {
         drain(nodes, status, client);
         for (NodeRecord node : members) {
             if (nodes.contains(node.address()) && (node.isLive() || !lost)) {
-                client.awaitDrained(node.address());
+                awaitDrained(node.address(), client);
             }
         }
         for (Address node : nodes) {

@@ -4,6 +4,7 @@ import idem.cluster.client.ClusterClient;
 import idem.cluster.ledger.NodeRecord;
 import idem.cluster.protocol.ClusterStatus;
 import idem.cluster.transport.Address;
+import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -46,5 +47,19 @@ abstract class NodesCommand extends ClientCommand {
         status.nodes().stream()
                 .filter(node -> !node.standing().isRetired() && leaving.contains(node.address()))
                 .forEach(node -> client.drain(node.address(), true));
+    }
+
+    /** Until a restored cluster has been recovered, only its folder knows that a disk which is down may be ahead of it. */
+    final void awaitDrained(Address node, ClusterClient client) throws IOException {
+        client.awaitDrained(node);
+        SubmissionLog submitted = new SubmissionLog(cluster.folder());
+        ClusterStatus status = client.status();
+        boolean unrecovered = !submitted.forgottenBy(status).isEmpty()
+                || !new UnfinishedRecovery(cluster.folder()).nodes().isEmpty();
+        if (unrecovered && status.live().stream().map(NodeRecord::address).noneMatch(node::equals)) {
+            throw CommandException.runFailed(
+                    node + " is down, and its disk may have runs that the cluster has forgotten;"
+                            + " start it and run `idem cluster recover`, or give those up with `idem cluster remove --lost`");
+        }
     }
 }

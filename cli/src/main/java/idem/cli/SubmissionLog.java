@@ -9,6 +9,7 @@ import java.io.PrintWriter;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -110,12 +111,21 @@ final class SubmissionLog {
     void strikeOut(List<Submission> lost) throws IOException {
         if (!lost.isEmpty() && Files.isWritable(file)) {
             Set<String> lines = lost.stream().map(Submission::toString).collect(Collectors.toSet());
-            Files.write(
+            // Written in place, the log could be emptied by a full disk or a kill. The copy has its permissions.
+            Path draft = Files.copy(
                     file,
+                    file.resolveSibling("submitted.draft"),
+                    StandardCopyOption.REPLACE_EXISTING,
+                    StandardCopyOption.COPY_ATTRIBUTES);
+            Files.write(
+                    draft,
                     Files.readAllLines(file, StandardCharsets.ISO_8859_1).stream()
                             .map(line -> lines.contains(line) ? "lost " + line : line)
                             .toList(),
-                    StandardCharsets.ISO_8859_1);
+                    StandardCharsets.ISO_8859_1,
+                    StandardOpenOption.TRUNCATE_EXISTING,
+                    StandardOpenOption.SYNC);
+            Files.move(draft, file, StandardCopyOption.ATOMIC_MOVE);
         }
     }
 }

@@ -75,7 +75,7 @@ public record RecoveryReport(Survivors found, List<String> traceless) {
     public static String phase(RunListing run) {
         return run.wholeStop()
                 .map(stop -> StatusReport.word(stop.phase().given(stop.why())))
-                .orElse("end unknown");
+                .orElse(ResultsReport.END_UNKNOWN);
     }
 
     private static Json json(FoundRun run) {

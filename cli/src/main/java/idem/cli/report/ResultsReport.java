@@ -22,6 +22,9 @@ public record ResultsReport(
     public static final String MISSING = "missing";
     public static final String DISPUTED = "disputed";
 
+    /** The phase of a run whose end no disk shows. */
+    static final String END_UNKNOWN = "end unknown";
+
     public String text() {
         String listing = results.stream()
                 .map(result -> String.format(
@@ -65,10 +68,14 @@ public record ResultsReport(
                 .filter(_ -> remarks.containsValue(MISSING));
     }
 
-    /** Says why the run saved only some of its results, if it is known to have stopped short. */
+    /** Says why these may be only some of the results of a run that is not going on. */
     public Optional<String> failure() {
         if (phase.equals(StatusReport.word(Phase.FAILED))) {
             return Optional.of("run " + run + " failed, so these may not be all of its results: " + error);
+        }
+        if (phase.equals(END_UNKNOWN)) {
+            return Optional.of(
+                    "these folders don't show that run " + run + " finished, so these may not be all of its results");
         }
         return Optional.of("run " + run + " was cancelled, so these may not be all of its results")
                 .filter(_ -> phase.equals(StatusReport.word(Phase.CANCELLED)));

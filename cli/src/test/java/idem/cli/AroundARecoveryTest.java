@@ -1,0 +1,111 @@
+package idem.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import idem.cluster.client.ClusterClient;
+import idem.cluster.index.ResultIndex;
+import idem.cluster.ledger.RunListing;
+import idem.cluster.node.Node;
+import idem.cluster.node.NodeRunner;
+import idem.cluster.node.NodeSettings;
+import idem.cluster.transport.Address;
+import idem.cluster.transport.ClusterConfig;
+import idem.cluster.transport.FreePorts;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.UUID;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+/** What the commands say just before a recovery, and after it. */
+@Timeout(240)
+class AroundARecoveryTest {
+    @TempDir
+    Path folder;
+
+    private final List<NodeRunner> nodes = new ArrayList<>();
+
+    @AfterEach
+    void stopNodes() throws IOException {
+        for (NodeRunner node : nodes) {
+            node.close();
+        }
+    }
+
+    @Test
+    void aDiskThatIsDownIsNotRemovedWhileTheClusterHasForgottenARun() throws Exception {
+        List<Address> addresses = FreePorts.onLoopback(3);
+        ClusterConfig config = found(addresses);
+        Address down = addresses.getLast();
+        nodes.getLast().close();
+        try (ClusterClient client = ClusterClient.connect(config)) {
+            while (client.status().live().size() > 2) {
+                Thread.sleep(50);
+            }
+        }
+        forgetARun();
+
+        for (String command : List.of("drain", "remove")) {
+            Invocation refused = Invocation.of("cluster", command, down, "--cluster", cluster());
+            assertThat(refused.exitCode()).as(command).isOne();
+            assertThat(refused.err()).contains("has forgotten", "--lost");
+        }
+        assertThat(Invocation.of("cluster", "remove", down, "--lost", "--cluster", cluster())
+                        .exitCode())
+                .isZero();
+    }
+
+    @Test
+    void aRecoveryReportsThoughItCannotNoteWhatWasLost() throws Exception {
+        found(FreePorts.onLoopback(1));
+        forgetARun();
+        Files.createDirectories(cluster().resolve("submitted.draft/in-the-way"));
+
+        Invocation recovered = Invocation.of("cluster", "recover", "--cluster", cluster());
+
+        assertThat(recovered.exitCode()).as(recovered.err()).isZero();
+        assertThat(recovered.out()).contains("was submitted from here");
+        assertThat(recovered.err()).contains("could not note the recovery");
+    }
+
+    @Test
+    void theResultsOfARunWhoseEndNoDiskShowsAreNotPassedOffAsAllOfThem() throws Exception {
+        Path data = folder.resolve("data");
+        List<Address> address = FreePorts.onLoopback(1);
+        Node.format(ClusterConfig.onLoopback(address), address.getFirst(), data);
+        new ResultIndex(data.resolve("index"))
+                .keep(List.of(new RunListing(1, "cut", null, null, List.of(), List.of())));
+
+        Invocation read = Invocation.of("results", 1, "--data", data, "--out", folder.resolve("out"));
+
+        assertThat(read.exitCode()).as(read.err()).isOne();
+        assertThat(read.err()).contains("may not be all of its results");
+        assertThat(Invocation.of("results", 1, "--data", data).exitCode()).isZero();
+    }
+
+    private ClusterConfig found(List<Address> addresses) throws Exception {
+        ClusterConfig config = ClusterConfig.create(cluster(), addresses, false);
+        for (Address address : addresses) {
+            Path data = folder.resolve("data-" + address.port());
+            Node.format(config, address, data);
+            nodes.add(NodeRunner.start(new NodeSettings(config, address, address.toString(), data, 1, false, false)));
+        }
+        try (ClusterClient client = ClusterClient.connect(config)) {
+            client.awaitMembers(addresses.size());
+        }
+        return config;
+    }
+
+    private void forgetARun() throws IOException {
+        Files.writeString(cluster().resolve("submitted"), "1 " + UUID.randomUUID() + "\n");
+    }
+
+    private Path cluster() {
+        return folder.resolve("cluster");
+    }
+}
