@@ -43,13 +43,7 @@ final class UnfinishedRecovery {
         }
     }
 
-    void end(PrintWriter err) {
-        try {
-            if (Files.exists(file)) {
-                Files.delete(file);
-            }
-        } catch (IOException e) {
-            err.println("warning: " + file + " can't be deleted, so the next recovery asks its nodes too");
-        }
+    void end() throws IOException {
+        Files.deleteIfExists(file);
     }
 }
