@@ -9,7 +9,8 @@
 **Fix.** When the old address is silent, also to the new one, the moved folder answers for it in the other voter's survey. That voter has it take a new seat, and logs the new pair in a term of its own, with no leader
 (`Impasses`). It is in every majority of both pairs, so they can't commit apart, and no entry is ever on one disk alone. The leader does not drop that seat while its node waits to join.
 In the model, with the original left running or an old copy in its place, there was no second history while at most one disk was stale. A pair of which both move still needs `idem cluster recover`, as any majority does.
+A tester of the control group found that this failed if the other voter's disk was old, since the moved seat did not count itself, and so never sent its log. It now does.
 
-**Test.** `MovedVoterTest` on Ratis, and `OpenGroupBugsTest.oneOfTwoVotersMayMove`.
+**Test.** `MovedVoterTest` on Ratis, and two cases of `OpenGroupBugsTest`.
 
-**Cost.** A copy of a silent voter's folder now takes its place in a pair, as it does in a larger group.
+**Cost.** A copy of a silent voter's folder now takes its place in a pair, as it does in a larger group. It is then one of the pair, so if it is stopped again, the cluster waits for it, and the original is no help.

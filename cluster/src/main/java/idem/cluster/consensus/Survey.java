@@ -101,23 +101,21 @@ final class Survey {
     }
 
     /**
-     * Finds the other seat of this node's pair at a new address, if the old one is silent. Every entry is on both seats, so
+     * Finds one seat of a pair at a new address, if the old one is silent. Every entry is on both seats, so
      * even a copy may speak for it: if that is old, it is the one stale disk that a pair bears.
      */
     Optional<Seat> movedFellow() {
         Seating seating = mostAdvanced().seating();
-        List<Seat> others = seating.seats().stream()
-                .filter(seat -> !seat.address().equals(self))
+        List<Seat> silent = seating.seats().stream()
+                .filter(seat -> !marks.containsKey(seat.address()))
                 .toList();
-        if (seating.isChanging()
-                || seating.seats().size() != 2
-                || others.size() != 1
-                || marks.containsKey(others.getFirst().address())) {
+        if (seating.isChanging() || seating.seats().size() != 2 || silent.size() != 1) {
             return Optional.empty();
         }
         return reports.keySet().stream()
-                .filter(seat -> seat.id().equals(others.getFirst().id())
-                        && !seat.address().equals(self))
+                .filter(seat -> seat.id().equals(silent.getFirst().id()))
+                .filter(seat -> seating.seats().stream()
+                        .noneMatch(named -> named.address().equals(seat.address())))
                 .findFirst();
     }
 

@@ -170,6 +170,24 @@ class OpenGroupBugsTest {
     }
 
     @Test
+    void oneOfTwoVotersMayMoveWhileTheOtherComesBackWithAnOldDisk() {
+        Scene scene = idle(2);
+        World world = scene.world;
+        Server staying = world.servers.getFirst();
+        Server left = world.servers.getLast();
+        ModelDisk backup = staying.disk.copy();
+        scene.restart(staying);
+        scene.cutPower();
+        staying.disk = backup;
+        Server taken = world.addServer();
+        taken.disk = left.disk;
+        left.disk = world.newDisk();
+        List.of(staying, taken).forEach(world::boot);
+
+        assertCommits(scene);
+    }
+
+    @Test
     void aNodeJoinsThoughOnlyOthersReachTheLeader() {
         Scene scene = idle(5);
         World world = scene.world;
