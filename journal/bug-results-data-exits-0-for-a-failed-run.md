@@ -1,13 +1,13 @@
-# `results --data --out` gave part of a run, and exited with 0
+# `results --data --out` exited with 0 for a run that a recovery had failed
 
-**Found by** a tester of the store and the operator's tools.
+**Found by** a tester of the operator's tools.
 
-**How it showed.** For a run that a recovery had failed it wrote 15 of 1,000 results, with no warning. Asking the cluster gave exit code 1.
+**How it showed.** It wrote 15 of 1,000 results, said `end unknown`, and exited with 0.
 
-**Cause.** An index keeps no end for such a run, so that a disk which turns up later can supply one. The command took that for a run that is still going.
+**Cause.** An index has no end for a run that was cut short, since another disk may yet bring the true one, and only `failed` and `cancelled` counted as stopping short.
 
-**Fix.** With no cluster nothing is going. Unless the folders show that the run finished, the command writes what they have, says so, and exits with 1.
+**Fix.** With `--out`, a run whose end the folders don't show exits with 1, after writing what there is.
 
-**Test.** `RecoverCommandTest.resultsFromDisksThatDoNotShowTheRunsEndAreNotTakenForAll`.
+**Test.** `AroundARecoveryTest.theResultsOfARunWhoseEndNoDiskShowsAreNotPassedOffAsAllOfThem`.
 
-**Cost.** A run that did finish, read from a disk that had yet to hear of its end, now gives 1 too.
+**Cost.** So does a run that is still going, or that finished in the last second that a disk saw.

@@ -15,7 +15,6 @@ import idem.cluster.transport.Reach;
 import idem.cluster.transport.Transport;
 import idem.cluster.transport.TurnedAwayException;
 import java.io.IOException;
-import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -35,6 +34,10 @@ import picocli.CommandLine.Parameters;
                     + " leader, the old group ends for good, and so do runs that were running. No saved result changes."
         })
 final class ClusterRecoverCommand extends Subcommand {
+    private interface Note {
+        void write() throws IOException;
+    }
+
     @Mixin
     private ClusterOption cluster = new ClusterOption();
 
@@ -101,7 +104,7 @@ final class ClusterRecoverCommand extends Subcommand {
         var unfinished = new UnfinishedRecovery(cluster.folder());
         unfinished.begin(recovery.survivors().nodes(), stderr());
         Recovery.Report done = recovery.carryOut(submitted.lastNumber());
-        unfinished.end(stderr());
+        note(unfinished::end, "delete its file `recovering`");
         ClusterStatus status = done.status();
         List<String> deeds = new ArrayList<>();
         for (RunStatus run : status.runs()) {
@@ -117,14 +120,25 @@ final class ClusterRecoverCommand extends Subcommand {
                 + " (voters: " + status.voters().size() + ", runs: "
                 + status.runs().size() + "); the next run is number "
                 + (status.lastRun() + 1));
-        noteEra(config, status.era());
+        note(
+                () -> ClusterConfig.enter(cluster.folder(), status.era()),
+                "add the line era=" + status.era() + " to its cluster.properties");
         // A local cluster finds each node's folder by its place among the founders.
         if (!LocalCluster.hasBeenUp(cluster.folder())
-                && Collections.disjoint(config.founders(), done.found().nodes())) {
-            deeds.add(nameNewFounders(cluster.folder(), config, status.voters()));
+                && Collections.disjoint(config.founders(), done.found().nodes())
+                && note(
+                        () -> ClusterConfig.addFounders(cluster.folder(), status.voters()),
+                        "none of the first nodes is left, so every client and node needs the line founders="
+                                + Stream.concat(status.voters().stream(), config.founders().stream())
+                                        .distinct()
+                                        .map(Address::toString)
+                                        .collect(Collectors.joining(","))
+                                + " at the end of its cluster.properties")) {
+            deeds.add("none of the first nodes is left, so " + cluster.folder() + " now names the new voters too;"
+                    + " copy it to every client and node");
         }
         List<SubmissionLog.Submission> lost = submitted.forgottenBy(status);
-        submitted.strikeOut(lost, stderr());
+        note(() -> submitted.strikeOut(lost), "commands will go on warning of the lost runs");
         return print(
                 new RecoveryReport(
                         done.kept(),
@@ -135,31 +149,14 @@ final class ClusterRecoverCommand extends Subcommand {
                 deeds);
     }
 
-    /** The recovery is done, and its report is given only once, so no failure to write may end the command. */
-    static String nameNewFounders(Path folder, ClusterConfig config, List<Address> voters) {
+    /** The recovery is over, and its report is made only once, so nothing may come in the way of that. */
+    private boolean note(Note note, String remedy) {
         try {
-            ClusterConfig.addFounders(folder, voters);
-            return "none of the first nodes is left, so " + folder + " now names the new voters too;"
-                    + " copy it to every client and node";
+            note.write();
+            return true;
         } catch (IOException e) {
-            return Stream.concat(voters.stream(), config.founders().stream())
-                    .map(Address::toString)
-                    .collect(Collectors.joining(
-                            ",",
-                            "none of the first nodes is left, and " + folder
-                                    + " can't be written; add the line founders=",
-                            " to cluster.properties for every client and node"));
-        }
-    }
-
-    private void noteEra(ClusterConfig config, Era era) {
-        try {
-            if (era.isAfter(config.era())) {
-                ClusterConfig.enter(cluster.folder(), era);
-            }
-        } catch (IOException e) {
-            stderr().println("warning: could not note the recovery in " + cluster.folder() + "; add the line era=" + era
-                    + " to its cluster.properties");
+            stderr().println("warning: could not note the recovery in " + cluster.folder() + "; " + remedy);
+            return false;
         }
     }
 

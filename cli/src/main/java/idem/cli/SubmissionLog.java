@@ -108,25 +108,24 @@ final class SubmissionLog {
     }
 
     /** Strikes out runs that a recovery has reported as lost, so that nothing warns of them again. */
-    void strikeOut(List<Submission> lost, PrintWriter err) {
-        if (lost.isEmpty() || !Files.isWritable(file)) {
-            return;
-        }
-        Set<String> lines = lost.stream().map(Submission::toString).collect(Collectors.toSet());
-        Path draft = file.resolveSibling("submitted.draft");
-        try {
+    void strikeOut(List<Submission> lost) throws IOException {
+        if (!lost.isEmpty() && Files.isWritable(file)) {
+            Set<String> lines = lost.stream().map(Submission::toString).collect(Collectors.toSet());
+            // Written in place, the log could be emptied by a full disk or a kill. The copy has its permissions.
+            Path draft = Files.copy(
+                    file,
+                    file.resolveSibling("submitted.draft"),
+                    StandardCopyOption.REPLACE_EXISTING,
+                    StandardCopyOption.COPY_ATTRIBUTES);
             Files.write(
                     draft,
                     Files.readAllLines(file, StandardCharsets.ISO_8859_1).stream()
                             .map(line -> lines.contains(line) ? "lost " + line : line)
                             .toList(),
                     StandardCharsets.ISO_8859_1,
-                    StandardOpenOption.CREATE,
                     StandardOpenOption.TRUNCATE_EXISTING,
                     StandardOpenOption.SYNC);
             Files.move(draft, file, StandardCopyOption.ATOMIC_MOVE);
-        } catch (IOException e) {
-            err.println("warning: " + file + " can't be written, so commands will go on warning of the lost runs");
         }
     }
 }

@@ -290,14 +290,16 @@ public final class Node implements AutoCloseable {
             return new BlobFolder(data.blobs(), System::nanoTime);
         }
 
-        /** One at a time, since each may need much of a small heap. */
+        /** One at a time, since each may need much memory. */
         @Override
         public CompletableFuture<Optional<String>> check(byte[] plan, byte[] originals) {
             return Tasks.call(
                     () -> {
                         synchronized (checking) {
                             warmUp.close();
-                            return SecondCheck.objectionTo(plan, originals);
+                            return settings.ownsProcess()
+                                    ? CheckProcess.objectionTo(plan, originals)
+                                    : SecondCheck.objectionTo(plan, originals);
                         }
                     },
                     Thread.ofPlatform().name("second-check").daemon()::start);

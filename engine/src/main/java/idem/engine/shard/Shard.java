@@ -76,6 +76,11 @@ public final class Shard {
 
     private static final int LONG_METHOD_SLICES = 64;
 
+    /** Waiting tasks may take so many times what queues do, and this much in any case. */
+    private static final int TASK_BYTES_PER_QUEUE_BYTE = 4;
+
+    private static final long LEAST_TASK_BYTES = 4 << 20;
+
     private final int index;
     private final Surroundings world;
     private final Driver driver;
@@ -148,7 +153,7 @@ public final class Shard {
         population = new Population(program, post, futures, tracer);
         post.tell(population);
         int incarnation = outlook.owners().get(index).incarnation();
-        results = new Results(index, incarnation, world, driver, tracer);
+        results = new Results(index, incarnation, world, driver, tracer, post.catchUp());
         tasks = new TaskQueue(futures, population::taskThrew);
         taskRunner = world.newTaskRunner(tasks, this::isSliceOver);
         services = new Services(population, tasks, results::add);
@@ -235,7 +240,7 @@ public final class Shard {
             if (checkpoints.close(next.committed())) {
                 links.commit();
                 subscriptions.commit(next.committed(), futures);
-                futures.sightings().commit();
+                futures.commitSightings(population::isYetToMake);
                 sweeper.commit();
                 post.commit();
                 population.commit();
@@ -247,7 +252,10 @@ public final class Shard {
                 post.allowSlack(next.slackWords());
             }
             if (!outlook.owners().equals(owners)) {
-                tellOfSightings(home -> !outlook.owners().get(home).equals(owners.get(home)));
+                IntPredicate hasRestarted =
+                        shard -> !outlook.owners().get(shard).equals(owners.get(shard));
+                tellOfSightings(hasRestarted);
+                post.tellOfArrivals(hasRestarted);
                 owners = outlook.owners();
             }
         }
@@ -436,8 +444,16 @@ public final class Shard {
         return new Demand(objects, objects ? population.phase() : null, tasks.next());
     }
 
+    /** Says whether its objects must wait for some of their tasks to finish, which needs nothing else. */
+    public boolean hasTooManyTasks() {
+        return tasks.sizeBytes()
+                > Math.max(
+                        LEAST_TASK_BYTES,
+                        TASK_BYTES_PER_QUEUE_BYTE * world.tuning().queueBytes());
+    }
+
     public boolean isIdle() {
-        return !isRunnable() && results.unsaved() == 0;
+        return !isRunnable() && results.beingSaved() == 0;
     }
 
     /** Returns a count that grows whenever anything happens. */
@@ -452,7 +468,11 @@ public final class Shard {
 
     /** Estimates the memory that only a commit, or the saving of results, can free. */
     public long backlogBytes() {
-        return links.backlogBytes() + subscriptions.backlogBytes() + population.backlogBytes() + results.backlogBytes();
+        return links.backlogBytes()
+                + subscriptions.backlogBytes()
+                + futures.sightings().backlogBytes()
+                + population.backlogBytes()
+                + results.backlogBytes();
     }
 
     /** Estimates the memory of the requests that wait to be served. */
@@ -590,7 +610,7 @@ public final class Shard {
 
         var census = new Census(
                 activity(),
-                population.awake() + tasks.size() + results.unsaved(),
+                population.awake() + tasks.size() + results.beingSaved(),
                 population.held(),
                 post.imbalance(),
                 results.published());
