@@ -18,7 +18,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
 
-/** States in which the control group forgot, or waited with a sound majority. Those that are marked can't be helped. */
+/** States in which the control group forgot, or waited with a sound majority. Those that are marked still do. */
 @Execution(ExecutionMode.CONCURRENT)
 class OpenGroupBugsTest {
     private static final String COMMITTED = "an entry was committed within two minutes";
@@ -185,6 +185,24 @@ class OpenGroupBugsTest {
         taken.disk = left.disk;
         left.disk = world.newDisk();
         List.of(staying, taken).forEach(world::boot);
+
+        assertCommits(scene);
+    }
+
+    @Test
+    @OpenBug(name = "copy-keeps-the-seat-of-a-pair", symptom = COMMITTED)
+    void oneOfTwoVotersMayTakeItsPlaceBackFromACopy() {
+        Scene scene = idle(2);
+        World world = scene.world;
+        Server original = world.servers.getLast();
+        world.kill(original, false);
+        Server copy = world.addServer();
+        copy.disk = original.disk.copy();
+        world.boot(copy);
+        scene.await("the copy's seat", 60, () -> scene.voters().contains(copy));
+
+        world.kill(copy, false);
+        world.boot(original);
 
         assertCommits(scene);
     }
