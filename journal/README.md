@@ -175,6 +175,7 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [lone-founder-rolled-back-simulated](bug-lone-founder-rolled-back-simulated.md): The simulator no longer drew the fault that began a second history.
 - [lone-founder-second-history](bug-lone-founder-second-history.md): A founder's old disk began a second history.
 - [long-delay-keeps-the-cluster-unsettled](bug-long-delay-keeps-the-cluster-unsettled.md): With 3 s of delay each way, a node could never join.
+- [long-delay-outlasts-the-clients-patience](bug-long-delay-outlasts-the-clients-patience.md): Under a long delay, a client said that no leader answered.
 - [longest-log-on-a-leaving-seat](bug-longest-log-on-a-leaving-seat.md): The longest log was on a seat that was leaving.
 - [longest-log-on-an-incoming-seat](bug-longest-log-on-an-incoming-seat.md): The longest log was on a seat that was not yet in.
 - [loopback-id-told-to-any-listener](bug-loopback-id-told-to-any-listener.md): A local cluster's only secret was sent to whoever listened on one of its ports.
@@ -222,6 +223,7 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [recover-of-another-build-founds-a-second-group](bug-recover-of-another-build-founds-a-second-group.md): A recovery took the nodes of another build for dead.
 - [recover-on-a-new-build-deletes-results](bug-recover-on-a-new-build-deletes-results.md): Another build's folders counted as damage.
 - [recover-skips-a-run-in-the-backup](bug-recover-skips-a-run-in-the-backup.md): A recovery left out the later results of a run that was running in the backup.
+- [recover-takes-over-the-submitted-file](bug-recover-takes-over-the-submitted-file.md): After root had recovered a cluster, its owner's runs were no longer noted.
 - [reference-deep-recursion-with-a-wait](bug-reference-deep-recursion-with-a-wait.md): The reference failed on a deep recursion that waits at its bottom.
 - [reference-rewalks-forwarded-futures](bug-reference-rewalks-forwarded-futures.md): The reference walked a chain of forwarded futures at every reading.
 - [reference-runs-deleted-default](bug-reference-runs-deleted-default.md): The check deleted a default method that a reference runs.

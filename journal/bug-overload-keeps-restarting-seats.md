@@ -14,4 +14,6 @@ Each restart for a delay at least doubles the allowance. The simulator's seats n
 
 **Test.** `SteadyDelayTest.aDelayThatComesAndGoesDoesNotKeepRestartingTheSeats` counts 3 restarts, and counted 34 with the old rule. `TimingTest` has the rule's edges.
 
+A tester then starved 56 real nodes on six cores. The old build went through six leaders and finished no run, and this one had one gap, of 18 s.
+
 **Cost.** When a real delay begins, the first leader under it comes later by about four round trips. No format or protocol changes.

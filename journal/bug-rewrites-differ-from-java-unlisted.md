@@ -24,6 +24,7 @@
 - A formatter, a matcher and a buffer print as `@1`. The text of some of their parts holds an address.
 - `sorted().distinct()` drops every repeat, as its contract says, where the JDK drops only neighbours.
 
+A tester of the fix saw two more, which have not been mended: the message of a bad format names a stand-in's class, and the spliterator of a tree's range does not call itself sorted.
 A lead about an iterator of a changed `PriorityQueue` did not show in two tries.
 
 The tester's script counts those three as differences too, so it still exits with 1.

@@ -98,8 +98,9 @@ final class LeaderLine {
     Reply answerTo(Request.ForLeader request, Class<? extends Reply> expected) {
         AwakeDeadline deadline = new AwakeDeadline(patience);
         Duration held = Duration.ofMillis(request instanceof Request.Watch watch ? watch.waitMillis() : 0);
+        var answer = new CompletableFuture<Reply>();
         while (true) {
-            Reply reply = attempt(request, held, deadline);
+            Reply reply = attempt(request, held, deadline, expected, answer);
             if (expected.isInstance(reply)) {
                 search.succeeded();
                 return reply;
@@ -145,7 +146,16 @@ final class LeaderLine {
         directory.update(status.nodes());
     }
 
-    private Reply attempt(Request request, Duration held, AwakeDeadline deadline) {
+    /** @param answer gets the expected reply to any of a request's attempts, also to one that has been given up */
+    private Reply attempt(
+            Request request,
+            Duration held,
+            AwakeDeadline deadline,
+            Class<? extends Reply> expected,
+            CompletableFuture<Reply> answer) {
+        if (answer.isDone()) {
+            return answer.join();
+        }
         Leader target = leader;
         if (target == null) {
             target = search.find().join().orElse(null);
@@ -154,10 +164,17 @@ final class LeaderLine {
         if (target == null) {
             return SILENCE;
         }
+        CompletableFuture<Reply> sent =
+                calls.send(target.address(), request, held.plus(timeout).plus(patience));
+        var _ = sent.thenApply(reply -> expected.isInstance(reply) && answer.complete(reply));
+        Duration limit = held.plus(timeout).plus(calls.allowance(target.address()));
         CompletableFuture<Reply> reply =
-                calls.send(target.address(), request, held.plus(timeout)).exceptionally(_ -> SILENCE);
+                sent.exceptionally(_ -> SILENCE).completeOnTimeout(SILENCE, limit.toNanos(), TimeUnit.NANOSECONDS);
         // A leader that is paused or cut off has a successor well before the request times out.
         for (Duration wait = held.plus(OVERDUE); !isDoneWithin(wait, reply); wait = OVERDUE) {
+            if (answer.isDone()) {
+                return answer.join();
+            }
             deadline.advance();
             long term = target.term();
             var _ = search.find()

@@ -1,0 +1,44 @@
+package idem.cluster.client;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import idem.cluster.protocol.Calls;
+import idem.cluster.protocol.Leader;
+import idem.cluster.protocol.Reply;
+import idem.cluster.protocol.Request;
+import idem.cluster.transport.Address;
+import idem.cluster.transport.ClusterConfig;
+import idem.cluster.transport.FreePorts;
+import idem.cluster.transport.Transport;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.junit.jupiter.api.Test;
+
+class LateAnswerTest {
+    /** This leader answers only the first attempt, and only once the client has given that up and asked again. */
+    @Test
+    void theAnswerToAnEarlierAttemptCounts() throws IOException {
+        Address address = FreePorts.onLoopback(1).getFirst();
+        ClusterConfig config = ClusterConfig.onLoopback(List.of(address));
+        var first = new CompletableFuture<Reply>();
+        var attempts = new AtomicInteger();
+        try (Transport leader = Transport.listen(config, address, 1, false);
+                Transport client = Transport.client(config)) {
+            new Calls(leader).serve(request -> {
+                if (request instanceof Request.WhoLeads) {
+                    return CompletableFuture.completedFuture(new Reply.Redirect(new Leader(1, address)));
+                } else if (attempts.incrementAndGet() == 1) {
+                    return first;
+                }
+                first.complete(new Reply.Done());
+                return new CompletableFuture<>();
+            });
+            var line = new LeaderLine(config, new Calls(client), client.loop(), Duration.ofSeconds(30));
+
+            assertThat(line.ask(new Request.SkipRuns(0), Reply.Done.class)).isNotNull();
+        }
+    }
+}
