@@ -192,6 +192,7 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [moved-voter-leaves-a-ghost-seat](bug-moved-voter-leaves-a-ghost-seat.md): A voter that moved left a seat that nothing removed.
 - [multi-release-library-runs-old-code](bug-multi-release-library-runs-old-code.md): A multi-release library ran its oldest classes.
 - [nested-futures-resend-history](bug-nested-futures-resend-history.md): A chain of futures was sent whole with every message.
+- [new-folder-taken-for-an-old-one](bug-new-folder-taken-for-an-old-one.md): A data folder that was just being made could be refused as another build's.
 - [node-cut-from-the-leader-cannot-join](bug-node-cut-from-the-leader-cannot-join.md): A node that was cut from the leader could not join.
 - [oasis-accepts-broken-tables](bug-oasis-accepts-broken-tables.md): `oasis` took repeated and missing rows.
 - [oasis-ignores-zipped-settings](bug-oasis-ignores-zipped-settings.md): `oasis` passed over `settings.csv.gz`.
@@ -264,6 +265,7 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [second-download-takes-another-runs-result](bug-second-download-takes-another-runs-result.md): A download that was tried again could take another run's result.
 - [second-recovery-gives-numbers-again](bug-second-recovery-gives-numbers-again.md): A second recovery skipped no numbers.
 - [second-restore-lets-a-disk-halt-the-cluster](bug-second-restore-lets-a-disk-halt-the-cluster.md): After a second restore, a returning disk halted the recovered cluster.
+- [sending-foreach-differs-from-java](bug-sending-foreach-differs-from-java.md): A `forEach` that sends could give another answer than Java.
 - [shared-range-caches-its-size](bug-shared-range-caches-its-size.md): A constant range of a TreeSet was shared, though reading it changes it.
 - [short-outage-restarts-the-whole-run](bug-short-outage-restarts-the-whole-run.md): An outage of 31 s sent a run back to its beginning.
 - [slow-link-never-gets-results](bug-slow-link-never-gets-results.md): A client on a slow link gave up on results that were arriving.

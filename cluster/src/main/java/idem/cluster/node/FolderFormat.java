@@ -49,6 +49,8 @@ public final class FolderFormat {
         if (!Files.isDirectory(root)) {
             return CURRENT;
         }
+        // A folder is marked before it is used, so in this order one that is just being made does not look unmarked.
+        boolean used = DataFolder.hasBeenUsed(root);
         List<String> names;
         try (Stream<Path> files = Files.list(root)) {
             names = files.map(file -> file.toFile().getName()).toList();
@@ -59,7 +61,7 @@ public final class FolderFormat {
                 .map(mark -> Integer.parseInt(mark.group(1)))
                 .toList();
         if (marks.isEmpty()) {
-            return DataFolder.hasBeenUsed(root) ? UNNUMBERED : CURRENT;
+            return used ? UNNUMBERED : CURRENT;
         }
         return Collections.max(marks);
     }

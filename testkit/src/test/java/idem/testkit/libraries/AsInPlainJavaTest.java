@@ -66,4 +66,25 @@ class AsInPlainJavaTest {
     void aProgramGetsJavasAnswer(String body) throws Exception {
         new Compiled(folder, PROGRAM.replace("BODY", body)).assertRunsAsPlainJava();
     }
+
+    /** A call through an interface of the program's may be a send, so each of these may become a loop. */
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "var own = new ArrayList<>(List.of(1, 2)) { public void forEach(java.util.function.Consumer<? super Integer> a) { reversed().forEach(a); } }; Collections.unmodifiableList(own).forEach(x -> sink.put(x));",
+                "Collection<Integer> own = new ArrayList<>() { public java.util.stream.Stream<Integer> stream() { return List.of(List.of(1, 2)).stream().flatMap(List::stream); } }; own.stream().map(x -> x + seen.size()).forEach(x -> sink.put(x));",
+                "var list = new ArrayList<>(List.of(1)); list.stream().forEach(x -> { sink.put(x); list.add(2); });",
+                "var list = new ArrayList<>(List.of(1)); list.forEach(x -> { sink.put(x); list.clear(); list.add(2); });",
+                "var deque = new ArrayDeque<>(List.of(1, 2)); deque.stream().forEach(x -> { sink.put(x); deque.add(9); });",
+                "var queue = new PriorityQueue<>(List.of(1, 2)); queue.forEach(x -> { sink.put(1); queue.remove(2); });",
+                "var map = tree(); map.forEach((key, value) -> { sink.put(key); map.put(key / 3 + 3, value); });",
+                "var map = new LinkedHashMap<>(tree()); map.forEach((key, value) -> { sink.put(key); map.put(4, value); });",
+                "var map = new LinkedHashMap<>(tree()); map.keySet().forEach(key -> { sink.put(key); map.remove(2); });"
+            })
+    void soDoesAForEachThatMaySend(String loop) throws Exception {
+        aProgramGetsJavasAnswer(
+                "interface Sink { void put(int x); } var seen = new ArrayList<Object>(); Sink sink = seen::add;"
+                        + " try { " + loop
+                        + " } catch (ConcurrentModificationException e) { seen.add(\"changed\"); } return seen;");
+    }
 }

@@ -58,20 +58,32 @@ public final class Callbacks implements Program {
 
         list.forEach(put);
         List.copyOf(list).forEach(put);
-        Collections.unmodifiableList(list.subList(1, count)).forEach(put);
-        new LinkedList<>(list).reversed().forEach(put);
-        new ArrayDeque<>(list).forEach(put);
+        Collections.unmodifiableList(list).forEach(put);
+        new LinkedList<>(list).forEach(put);
         new HashSet<>(list).forEach(put);
         new TreeSet<>(list).forEach(put);
         map.values().forEach(put);
         map.forEach((key, value) -> sink.put(3L * key + value, block));
         new TreeMap<>(map).descendingMap().forEach((key, value) -> sink.put(3L * key + value, block));
-        map.entrySet().stream().map(Map.Entry::getValue).sorted().forEachOrdered(put);
-        list.stream().peek(put).filter(number -> number % 2 == 0).distinct().forEach(put);
+        IntStream.range(0, count).mapToObj(map::get).sorted().forEachOrdered(put);
+        IntStream.range(0, count)
+                .boxed()
+                .peek(put)
+                .filter(number -> number % 2 == 0)
+                .distinct()
+                .forEach(put);
         Stream.iterate(1, number -> number + 2).peek(put).skip(1).limit(count).forEach(put);
         Arrays.stream(new double[count]).forEach(number -> sink.put((long) number, block));
-        LongStream numbers = new Random(2).longs(count);
+        LongStream numbers = LongStream.rangeClosed(1, count);
         numbers.takeWhile(number -> number != 0).forEach(number -> sink.put(number, block));
+
+        // These stay calls of the JDK's, and are not held back.
+        List<Integer> few = new ArrayList<>(list.subList(0, 3));
+        Collections.unmodifiableList(few.subList(1, 3)).forEach(put);
+        new LinkedList<>(few).reversed().forEach(put);
+        new ArrayDeque<>(few).forEach(put);
+        few.stream().peek(put).distinct().sorted().forEachOrdered(put);
+        new Random(2).longs(3).forEach(number -> sink.put(number, block));
         Stream.of(1, 2).flatMap(number -> Stream.of(number, -number).peek(put)).forEach(put);
         try {
             list.forEach(number -> {

@@ -11,9 +11,9 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import org.objectweb.asm.Opcodes;
-import org.objectweb.asm.Type;
 import org.objectweb.asm.tree.AbstractInsnNode;
 import org.objectweb.asm.tree.ClassNode;
 import org.objectweb.asm.tree.LineNumberNode;
@@ -34,6 +34,9 @@ public final class SendingLoops {
             ("map mapToInt mapToLong mapToDouble mapToObj boxed asLongStream asDoubleStream filter distinct peek limit"
                             + " skip takeWhile dropWhile sequential parallel")
                     .split(" "));
+
+    private static final Pattern PLAIN_SOURCES = Pattern.compile(
+            "java/util/stream/(Int|Long|Double)?Stream\\.(range|rangeClosed|of|iterate|generate)|java/util/Arrays\\.stream");
 
     private final Hierarchy hierarchy;
     private final Map<String, List<MethodNode>> bySignature = new HashMap<>();
@@ -107,11 +110,9 @@ public final class SendingLoops {
         return call.getOpcode() != Opcodes.INVOKESTATIC && hierarchy.isSubtype(call.owner, BASE_STREAM);
     }
 
-    private boolean isPlainSource(MethodInsnNode call) {
-        return Hierarchy.isPlatform(call.owner)
-                && !call.owner.endsWith("/StreamSupport")
-                && !call.name.equals("concat")
-                && hierarchy.isSubtype(Type.getReturnType(call.desc).getInternalName(), BASE_STREAM);
+    /** A collection's stream may be the program's own, and its iterator notices a change at other times than its {@code forEach}. */
+    private static boolean isPlainSource(MethodInsnNode call) {
+        return PLAIN_SOURCES.matcher(call.owner + "." + call.name).matches();
     }
 
     /** {@return the call that an operand always comes from, or null if there is none} */

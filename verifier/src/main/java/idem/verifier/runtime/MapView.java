@@ -68,12 +68,36 @@ abstract sealed class MapView<K, V, E> extends AbstractCollection<E> implements 
         map.requireUnchanged(seen);
     }
 
+    /** Returns the steps of {@link #forEach}, for a loop that asks {@code hasNext} once before each {@code next}. */
+    final Iterator<E> walk() {
+        return new Walk();
+    }
+
     private @Nullable Node<K, V> first() {
         return backwards ? map.youngest : map.eldest;
     }
 
     private @Nullable Node<K, V> following(Node<K, V> node) {
         return backwards ? node.before : node.after;
+    }
+
+    private final class Walk implements Iterator<E> {
+        private final int seen = map.changes;
+        private @Nullable Node<K, V> node;
+
+        @Override
+        public boolean hasNext() {
+            node = node == null ? first() : following(node);
+            if (node == null) {
+                map.requireUnchanged(seen);
+            }
+            return node != null;
+        }
+
+        @Override
+        public E next() {
+            return elementOf(Objects.requireNonNull(node));
+        }
     }
 
     private final class Cursor implements Iterator<E> {
