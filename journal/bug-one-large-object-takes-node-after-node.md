@@ -8,13 +8,14 @@
 time that the guard had waited for it and given it a measured turn, the heap had no room to grow, so the verdict took 11 s. The checkpoint then
 went on, until the node restarted. Meanwhile the node was suspected and its shard moved, so the coordinator dropped the report.
 
-**Fix.** The guard blames a run at once if it alone can't be held while a full heap grows. A dismissed shard abandons the image of a large graph. The
+**Fix.** The guard blames a run at once if it alone can't be held while a full heap grows, or is the only run and can't be held on one. A dismissed shard abandons the image of a large graph. The
 coordinator judges a report whether or not its shards have moved, and a host's successor repeats it until it is answered. `Fillings` fails a run that
-needs a third deal in quick succession, unless nodes are away that it did not fill.
+needs a third deal in quick succession, unless nodes are away that it did not fill. That still allowed three fillings on real nodes: the
+object had come to share a node with other empty shards than at first, so a deal seemed worth a try. Reports now leave those out.
 
 Left as it was: a node that restarts before its guard has given a verdict counts only on that node, at its second restart. A new leader counts deals from zero.
 
-**Test.** `OpenMemoryBugsTest.aRunThatFillsNodeAfterNodeFailsThoughEachReportIsLate`, `OutOfMemoryTest.soDoesWhatHasEachFullNodeSuspectedBeforeItReports`
+**Test.** `OpenMemoryBugsTest.aRunThatFillsNodeAfterNodeFailsThoughEachReportIsLate`, the case after it, `OutOfMemoryTest.soDoesWhatHasEachFullNodeSuspectedBeforeItReports`
 and `PagedGraphTest.anImageCanBeAbandoned`. The guard's part has only the review's script, on real nodes.
 
 **Cost.** One new kind of packet.

@@ -34,6 +34,9 @@ final class MemoryGuard implements AutoCloseable {
     /** How long the others wait for a task that overruns its turn. */
     private static final long OVERRUN_MS = 2000;
 
+    /** And how long a run that is alone may overrun on a full heap. Each further collection could take many seconds. */
+    private static final long LONE_OVERRUN_MS = 500;
+
     /** How long the heap may stay full, though no run is seen to add to it, before the likeliest is blamed. */
     private static final Duration PATIENCE = Duration.ofSeconds(5);
 
@@ -141,6 +144,12 @@ final class MemoryGuard implements AutoCloseable {
                 all.stream().filter(run -> !run.isResting()).toList();
         if (heap.isFull(liveBytes) && !overrunning.isEmpty()) {
             // A task that can't be held, such as a checkpoint, may leave no room in which to measure a turn.
+            if (all.size() == 1) {
+                waitWhile(() -> !all.getFirst().isResting(), LONE_OVERRUN_MS, 1);
+                if (!all.getFirst().isResting()) {
+                    return Optional.of(all.getFirst());
+                }
+            }
             long before = liveBytes;
             rest(all);
             liveBytes = lastingBytes(heap);

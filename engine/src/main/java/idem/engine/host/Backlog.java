@@ -26,6 +26,9 @@ final class Backlog {
     private final AtomicLong queuedBytes = new AtomicLong();
     private final AtomicLong imageBytes = new AtomicLong();
 
+    /** The part of those that is only expected. */
+    private final AtomicLong claimedBytes = new AtomicLong();
+
     /** The most that queues and images have lately taken. Once they take it again, it is too late to make room. */
     private final AtomicLong reservedBytes = new AtomicLong();
 
@@ -37,11 +40,13 @@ final class Backlog {
         private long held;
         private long queued;
         private long image;
+        private long claimed;
 
         void set(long newHeldBytes, long newQueuedBytes, long newImageBytes) {
             held = change(heldBytes, held, newHeldBytes);
             queued = change(queuedBytes, queued, newQueuedBytes);
             image = change(imageBytes, image, newImageBytes);
+            claimed = change(claimedBytes, claimed, 0);
             reserve();
         }
 
@@ -53,6 +58,7 @@ final class Backlog {
                     return false;
                 }
                 image = change(imageBytes, image, bytes);
+                claimed = change(claimedBytes, claimed, bytes);
                 reserve();
                 return true;
             }
@@ -88,7 +94,7 @@ final class Backlog {
 
     /** Counts all that the node would get back if it only committed, and ran no objects. */
     long passingBytes() {
-        return heldBytes() + imageBytes.get() + trailingBytes.getAsLong();
+        return heldBytes() + imageBytes.get() - claimedBytes.get() + trailingBytes.getAsLong();
     }
 
     /** Says whether queues and images have lately needed more than half of the limit, and more than {@code leastBytes}. */

@@ -88,6 +88,9 @@ public final class RunHost implements AutoCloseable {
     /** Those that were here at any time since the last commit. */
     private final Set<Integer> recentShards = new TreeSet<>();
 
+    /** Those of them that have been stopped, and may have had objects. Parting them from the others would not help. */
+    private final Set<Integer> peopledShards = new TreeSet<>();
+
     private @Nullable String lackOfMemory;
 
     /** The epoch from which a host that has run out of memory may be replaced, or 0. */
@@ -448,6 +451,7 @@ public final class RunHost implements AutoCloseable {
         }
         if (next.standing().committed() >= known) {
             recentShards.clear();
+            peopledShards.clear();
         }
         outlook = next;
         backlog.see(next.standing());
@@ -531,6 +535,9 @@ public final class RunHost implements AutoCloseable {
         if (runner != null) {
             LOG.log(Level.DEBUG, () -> "stops shard " + shard);
             runner.dismiss();
+            if (!runner.isEmpty()) {
+                peopledShards.add(shard);
+            }
             launcher.cancel(shard);
             relay.dismiss(shard);
         }
@@ -556,8 +563,13 @@ public final class RunHost implements AutoCloseable {
     }
 
     private synchronized Report.OutOfMemory lackOfMemoryReport() {
+        List<Integer> peopled = recentShards.stream()
+                .filter(shard -> peopledShards.contains(shard) || runners.containsKey(shard))
+                .toList();
         return new Report.OutOfMemory(
-                outlook.standing().epoch(), List.copyOf(recentShards), Objects.requireNonNull(lackOfMemory));
+                outlook.standing().epoch(),
+                peopled.isEmpty() ? List.copyOf(recentShards) : peopled,
+                Objects.requireNonNull(lackOfMemory));
     }
 
     private void reportStandbys() {

@@ -70,6 +70,7 @@ final class ShardRunner implements Driver, Contention.Contender {
     private volatile boolean paused;
     private volatile boolean awaitsRoomForImage;
     private volatile boolean idle;
+    private volatile boolean empty;
     private volatile int accountedEpoch;
     private volatile long activity;
     private volatile long exposureNs;
@@ -177,6 +178,11 @@ final class ShardRunner implements Driver, Contention.Contender {
     /** Says whether it is queued for more than its tasks. */
     boolean awaitsTurn() {
         return isQueued() && (objectsWait || hasMail());
+    }
+
+    /** Says whether the shard is known never to have had an object. */
+    boolean isEmpty() {
+        return empty;
     }
 
     boolean isIdle() {
@@ -367,6 +373,7 @@ final class ShardRunner implements Driver, Contention.Contender {
             event.accept(running);
         }
         account(running);
+        empty = running.isEmpty();
         exposureNs = running.exposureNs();
         accountedEpoch = running.epoch();
         awaitsRoomForImage = running.isCheckpointDue() && !share.claimImage(running.expectedImageBytes());

@@ -87,7 +87,7 @@ public sealed interface Report {
      * The run has filled a node, whose host has stopped its shards and waits for them to get new owners.
      *
      * @param epoch the latest that the host knew of
-     * @param shards all that it has had since the last commit, which may still have taken up memory
+     * @param shards all that it has had since the last commit, which may still have taken up memory; empty ones only if all are
      */
     record OutOfMemory(int epoch, List<Integer> shards, String why) implements Report {}
 

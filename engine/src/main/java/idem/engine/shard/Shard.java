@@ -449,6 +449,10 @@ public final class Shard {
                         TASK_BYTES_PER_QUEUE_BYTE * world.tuning().queueBytes());
     }
 
+    public boolean isEmpty() {
+        return population.size() == 0;
+    }
+
     public boolean isIdle() {
         return !isRunnable() && results.unsaved() == 0;
     }

@@ -149,6 +149,20 @@ class OpenMemoryBugsTest {
         assertThat(filled).as("nodes that were filled").isLessThanOrEqualTo(3);
     }
 
+    @Test
+    void oneLargeObjectIsNotDealtOutAgainForTheSakeOfEmptyShards() {
+        var script = new Script(Workload.sized(Floods.OfTasks.class), 3, 9);
+        script.runUntil(() -> script.state().course().hasBegun());
+        script.cluster.crash(script.machineOf("source"));
+        script.runUntil(() -> script.state().recoveries() > 0);
+        pass(script, 100 * MS);
+
+        GatheringTest.fill(script, script.state().ownerOf(0));
+
+        var _ = script.finish();
+        assertThat(script.state().error()).isEqualTo("the heap is full");
+    }
+
     /** The clock takes long steps, so that many epochs pass in little work. */
     private static Script stepping(int rates, int machines) {
         var settings = new HostSettings(1, 1 << 30, Script.TUNING);
