@@ -111,7 +111,6 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [a-fault-gathers-the-run](bug-a-fault-gathers-the-run.md): The stall of a fault made a busy run gather on one node.
 - [a-majority-waits-for-one-dead-voter](bug-a-majority-waits-for-one-dead-voter.md): A majority with sound disks waits for one dead voter.
 - [abandoned-history-is-elected-after-a-recovery](bug-abandoned-history-is-elected-after-a-recovery.md): A disk of an abandoned history was elected, and denied a saved run.
-- [block-of-a-gibibyte-overflows](bug-block-of-a-gibibyte-overflows.md): A page's block could not grow past 1 GiB.
 - [broken-link-and-restart-of-three](bug-broken-link-and-restart-of-three.md): One cut link, and a restart of its ends, stopped three nodes.
 - [caught-exception-in-a-constant](bug-caught-exception-in-a-constant.md): A constant that holds a caught exception failed every run on a cluster.
 - [charset-without-a-name](bug-charset-without-a-name.md): A reader for some charsets could be saved, and never restored.
@@ -156,6 +155,7 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [hashmap-subclass-gains-callbacks](bug-hashmap-subclass-gains-callbacks.md): A subclass of HashMap had callbacks that the check did not know.
 - [hashmap-subclass-sequenced-views](bug-hashmap-subclass-sequenced-views.md): A HashMap subclass's own `sequencedKeySet` became its `keySet`.
 - [healthy-nodes-quit-at-start](bug-healthy-nodes-quit-at-start.md): Healthy nodes exited because a stranger had a founder's address.
+- [huge-string-breaks-a-paged-checkpoint](bug-huge-string-breaks-a-paged-checkpoint.md): A page's block could not grow past 1 GiB.
 - [hung-blob-syncs-go-unseen](bug-hung-blob-syncs-go-unseen.md): A node whose syncs of blobs hung was shown as sound.
 - [input-names-follow-the-locale](bug-input-names-follow-the-locale.md): The client's locale changed the names of input files.
 - [interrupt-leaves-half-a-result](bug-interrupt-leaves-half-a-result.md): Ctrl-C or a kill left part of a result under its own name.
@@ -164,12 +164,14 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [jit-rotates-by-the-wrong-distance](bug-jit-rotates-by-the-wrong-distance.md): A loop that rotated a long by its counter saved wrong bytes.
 - [lagging-voter-refuses-new-seats](bug-lagging-voter-refuses-new-seats.md): A voter that had missed a change of seats refused the new ones.
 - [lagging-voter-surveys-old-seats](bug-lagging-voter-surveys-old-seats.md): After a power cut, a voter that had missed a change of seats never reopened.
+- [large-value-before-the-first-view](bug-large-value-before-the-first-view.md): A large value that came before a host's first view threw.
 - [large-value-never-arrives](bug-large-value-never-arrives.md): A large value that held a future was sent again in every epoch.
 - [last-seed-runs-nothing](bug-last-seed-runs-nothing.md): `idem simulate` reported success for schedules that it had not run.
 - [latecomer-is-fenced-but-never-joins](bug-latecomer-is-fenced-but-never-joins.md): A node that was told of a recovery never joined.
 - [later-era-disk-stops-a-restored-cluster](bug-later-era-disk-stops-a-restored-cluster.md): A disk of a later era stopped a restored cluster (open in part).
 - [leader-whose-log-blocks-stays](bug-leader-whose-log-blocks-stays.md): A leader whose log blocked stopped the cluster.
 - [leader-whose-syncs-hang-stays](bug-leader-whose-syncs-hang-stays.md): A leader whose syncs hung kept its office.
+- [library-declares-an-absent-type](bug-library-declares-an-absent-type.md): A library was rejected for a type that it only declares.
 - [lone-founder-rolled-back-simulated](bug-lone-founder-rolled-back-simulated.md): The simulator no longer drew the fault that began a second history.
 - [lone-founder-second-history](bug-lone-founder-second-history.md): A founder's old disk began a second history.
 - [long-delay-keeps-the-cluster-unsettled](bug-long-delay-keeps-the-cluster-unsettled.md): With 3 s of delay each way, a node could never join.
@@ -221,10 +223,11 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [recover-on-a-new-build-deletes-results](bug-recover-on-a-new-build-deletes-results.md): Another build's folders counted as damage.
 - [recover-skips-a-run-in-the-backup](bug-recover-skips-a-run-in-the-backup.md): A recovery left out the later results of a run that was running in the backup.
 - [reference-deep-recursion-with-a-wait](bug-reference-deep-recursion-with-a-wait.md): The reference failed on a deep recursion that waits at its bottom.
+- [reference-rewalks-forwarded-futures](bug-reference-rewalks-forwarded-futures.md): The reference walked a chain of forwarded futures at every reading.
 - [reference-runs-deleted-default](bug-reference-runs-deleted-default.md): The check deleted a default method that a reference runs.
-- [reference-walks-forwarded-futures](bug-reference-walks-forwarded-futures.md): The reference walked a chain of forwarded futures at every reading.
 - [refused-submission-blocks-a-run](bug-refused-submission-blocks-a-run.md): A refused submission's garbage kept a sound run waiting for ever.
 - [remove-after-a-restore-retires-an-unseen-disk](bug-remove-after-a-restore-retires-an-unseen-disk.md): After a restore, `remove` retired a stopped disk with the only copies of a run.
+- [remove-before-the-recovery-retires-an-unseen-disk](bug-remove-before-the-recovery-retires-an-unseen-disk.md): Between a restore and its recovery, `remove` retired the only disk with a saved run.
 - [remove-during-submit-loses-accepted-run](bug-remove-during-submit-loses-accepted-run.md): A run was accepted after `remove` had taken its program.
 - [remove-gives-away-the-quorum](bug-remove-gives-away-the-quorum.md): Removing a live voter, while another was dead, stopped the cluster.
 - [remove-of-a-stopped-disk-forgets-its-runs](bug-remove-of-a-stopped-disk-forgets-its-runs.md): After a change of leader, `remove` retired a stopped disk with the only copies of a forgotten run.
@@ -244,7 +247,7 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [restore-changes-decoded-text](bug-restore-changes-decoded-text.md): A restored reader of Shift_JIS decoded the same bytes to other text.
 - [restore-copies-shared-value](bug-restore-copies-shared-value.md): A restore copied a shared value for each holder.
 - [result-name-escapes-out](bug-result-name-escapes-out.md): A result's name could make the client write outside `--out`.
-- [results-data-exits-0-for-a-failed-run](bug-results-data-exits-0-for-a-failed-run.md): `results --data --out` gave part of a run, and exited with 0.
+- [results-data-exits-0-for-a-failed-run](bug-results-data-exits-0-for-a-failed-run.md): `results --data --out` exited with 0 for a run that a recovery had failed.
 - [results-data-needs-the-key](bug-results-data-needs-the-key.md): `results --data` needed the key of a local cluster.
 - [results-lost-through-interim](bug-results-lost-through-interim.md): A fenced-off owner was told that its results were saved.
 - [results-out-waits-a-minute-for-each-result](bug-results-out-waits-a-minute-for-each-result.md): With its holders down, `results --out` waited a minute for every four results.
@@ -253,8 +256,10 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [rewrites-differ-from-java-unlisted](bug-rewrites-differ-from-java-unlisted.md): In corners of the JDK, accepted code gave another answer than plain Java.
 - [saved-after-its-copies-are-gone](bug-saved-after-its-copies-are-gone.md): A result was recorded as saved after its copies had been destroyed.
 - [saved-on-one-disk-while-founding](bug-saved-on-one-disk-while-founding.md): A result counted as saved on one disk while the first nodes were joining.
+- [second-check-fells-leader-after-leader](bug-second-check-fells-leader-after-leader.md): The leader's check of a program brought down leader after leader.
 - [second-download-takes-another-runs-result](bug-second-download-takes-another-runs-result.md): A download that was tried again could take another run's result.
 - [second-recovery-gives-numbers-again](bug-second-recovery-gives-numbers-again.md): A second recovery skipped no numbers.
+- [second-restore-lets-a-disk-halt-the-cluster](bug-second-restore-lets-a-disk-halt-the-cluster.md): After a second restore, a returning disk halted the recovered cluster.
 - [shared-range-caches-its-size](bug-shared-range-caches-its-size.md): A constant range of a TreeSet was shared, though reading it changes it.
 - [short-outage-restarts-the-whole-run](bug-short-outage-restarts-the-whole-run.md): An outage of 31 s sent a run back to its beginning.
 - [slow-link-never-gets-results](bug-slow-link-never-gets-results.md): A client on a slow link gave up on results that were arriving.
@@ -279,6 +284,7 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [two-old-founders-of-a-grown-cluster](bug-two-old-founders-of-a-grown-cluster.md): Two old disks among the first three voters revived that group.
 - [two-ups-lose-the-nodes](bug-two-ups-lose-the-nodes.md): After two `cluster up`s at once, `down` could not stop the nodes.
 - [unlike-jdk-objects-are-the-same](bug-unlike-jdk-objects-are-the-same.md): == was true for some of the JDK's objects that are not the same.
+- [unread-digest-empties-the-ledger](bug-unread-digest-empties-the-ledger.md): One error in reading a snapshot's digest left a voter with an empty ledger.
 - [unread-failure-is-done](bug-unread-failure-is-done.md): A request that threw into a future that nobody read was never reported.
 - [unreadable-copy-counts-as-sound](bug-unreadable-copy-counts-as-sound.md): A copy that gave an I/O error was never replaced.
 - [unreadable-index-lets-results-be-collected](bug-unreadable-index-lets-results-be-collected.md): One read error in an index let the last copies be deleted.

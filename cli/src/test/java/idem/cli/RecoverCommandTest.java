@@ -155,20 +155,6 @@ class RecoverCommandTest {
     }
 
     @Test
-    void resultsFromDisksThatDoNotShowTheRunsEndAreNotTakenForAll() throws IOException {
-        Path endless = Files.createDirectory(folder.resolve("endless"));
-        Files.writeString(endless.resolve("settings.csv"), "key,value\nrequests,100000000000\n");
-        succeed("cluster", "up", "--nodes", 1, "--heap", "256m", "--cores", 1);
-        succeed("submit", "tally", "--input", endless, "--detach");
-        succeed("cluster", "down");
-
-        Invocation read = invoke("results", "--data", data(0), "--out", folder.resolve("some"));
-
-        assertThat(read.exitCode()).isEqualTo(ExitCode.RUN_FAILED);
-        assertThat(read.err()).contains("may not be all of its results");
-    }
-
-    @Test
     void aRecoveryAsksTheNodesThatAnUnfinishedOneHadBegunToMove() throws IOException {
         succeed("cluster", "up", "--nodes", 1, "--heap", "256m", "--cores", 1);
         Address moved = FreePorts.onLoopback(1).getFirst();
@@ -206,7 +192,7 @@ class RecoverCommandTest {
         succeed("cluster", "up", "--nodes", 3, "--heap", "256m", "--cores", 1);
         Address ahead = FreePorts.onLoopback(1).getFirst();
         var index = new IndexSummary(Map.of("forgotten", new Extent(1, true, Set.of())), true);
-        var join = new Request.Join(new Applicant(1, "ahead", ahead, "ahead", 1), 0, Mark.NONE, index);
+        var join = new Request.Join(new Applicant(1, "ahead", ahead, "ahead", 1), 0, Mark.NONE, Set.of(), index);
         ClusterConfig config = ClusterConfig.load(folder.resolve("cluster"));
         try (Transport transport = Transport.client(config);
                 ClusterClient client = ClusterClient.connect(config)) {

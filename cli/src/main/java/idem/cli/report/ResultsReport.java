@@ -19,9 +19,11 @@ import java.util.stream.Stream;
 public record ResultsReport(
         long run, String identity, String phase, String error, List<SavedResult> results, Map<String, String> remarks) {
     public static final String UNCONFIRMED = "unconfirmed";
-    public static final String END_UNKNOWN = "end unknown";
     public static final String MISSING = "missing";
     public static final String DISPUTED = "disputed";
+
+    /** The phase of a run whose end no disk shows. */
+    static final String END_UNKNOWN = "end unknown";
 
     public String text() {
         String listing = results.stream()
@@ -66,7 +68,7 @@ public record ResultsReport(
                 .filter(_ -> remarks.containsValue(MISSING));
     }
 
-    /** Says why these may be only some of the results, unless the run has finished or is still running. */
+    /** Says why these may be only some of the results of a run that is not going on. */
     public Optional<String> failure() {
         if (phase.equals(StatusReport.word(Phase.FAILED))) {
             return Optional.of("run " + run + " failed, so these may not be all of its results: " + error);

@@ -58,7 +58,7 @@ public final class Seats implements AutoCloseable {
     private final Calls calls;
     private final Runnable onChange;
     private final Map<String, HeldSeat> held = new ConcurrentHashMap<>();
-    private final Map<Address, Mark> foreignMarks =
+    private final Map<Address, NodeReport> foreignDisks =
             new ConcurrentSkipListMap<>(Comparator.comparing(Address::toString));
     private final List<Address> firstVoters;
     private final MemoKeeper memo;
@@ -105,9 +105,9 @@ public final class Seats implements AutoCloseable {
         return mark;
     }
 
-    /** Returns the marks of the disks of other histories that surveys have met since there was last a leader. */
-    public Map<Address, Mark> foreignMarks() {
-        return new LinkedHashMap<>(foreignMarks);
+    /** Returns the answers of the disks of other histories that surveys have met since there was last a leader. */
+    public Map<Address, NodeReport> foreignDisks() {
+        return new LinkedHashMap<>(foreignDisks);
     }
 
     /** Says why the group has no leader, if this node's surveys have shown that. */
@@ -138,7 +138,7 @@ public final class Seats implements AutoCloseable {
     public void heardFromLeader(List<String> retired, Mark committed) {
         mark.raise(committed);
         stalemate.end();
-        foreignMarks.clear();
+        foreignDisks.clear();
         ledAtNs = loop.nanoTime();
         everLed = true;
         retired.stream().map(held::get).filter(Objects::nonNull).forEach(HeldSeat::retire);
@@ -306,15 +306,21 @@ public final class Seats implements AutoCloseable {
                 seat.report().ifPresent(seats::add);
             }
         }
-        return new NodeReport(seats, mark.get(), mark.position());
+        Mark now = mark.get();
+        return new NodeReport(seats, now, mark.position(), mark.drawsUpTo(now));
     }
 
     private CompletableFuture<Void> conclude(Survey survey, Map<HeldSeat, Fence> fences) {
-        foreignMarks.putAll(survey.foreignMarks());
+        foreignDisks.putAll(survey.foreignDisks());
         Optional<Fence.Floor> found = survey.floor();
         found.ifPresent(floor -> fences.forEach((seat, fence) -> seat.lower(fence, floor, survey.electorate())));
         boolean overdue = isLeaderlessFor(PATIENCE);
-        if (found.isEmpty() && overdue && survey.showsHistory() && !survey.isContradicted()) {
+        // If all that answer have been down, the silent ones may have been recovered without them.
+        if (found.isEmpty()
+                && overdue
+                && survey.meetsCurrentVoter()
+                && survey.showsHistory()
+                && !survey.isContradicted()) {
             fences.forEach((seat, fence) -> seat.recall(fence, survey.electorate()));
         }
         if (!held.isEmpty()) {
