@@ -452,6 +452,10 @@ public final class Shard {
                         TASK_BYTES_PER_QUEUE_BYTE * world.tuning().queueBytes());
     }
 
+    public boolean isEmpty() {
+        return population.size() == 0;
+    }
+
     public boolean isIdle() {
         return !isRunnable() && results.beingSaved() == 0;
     }
