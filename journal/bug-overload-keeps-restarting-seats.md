@@ -1,5 +1,7 @@
 # A starved control group could be without a leader for over a minute
 
+**The needless restarts are fixed. Starved voters still change leaders often,** which is open as `starved-voters-hold-elections`.
+
 **Found by** `SweepTest`, on a machine with about four times as many busy threads as cores.
 
 **How it showed.** Two of eight trials had no leader for 60 s, though every node was up. The same two passed on a calmer machine, among 56 that all did.
@@ -14,6 +16,8 @@ Each restart for a delay at least doubles the allowance. The simulator's seats n
 
 **Test.** `SteadyDelayTest.aDelayThatComesAndGoesDoesNotKeepRestartingTheSeats` counts 3 restarts, and counted 34 with the old rule. `TimingTest` has the rule's edges.
 
-A tester then starved 56 real nodes on six cores. The old build went through six leaders and finished no run, and this one had one gap, of 18 s.
+**What is left.** A tester then starved 56 real nodes on six cores. The old build went through six leaders, with gaps of up to 37 s, and finished no run. This one had two leaders
+and finished four runs in one trial. In another it had six, with gaps of up to 16 s, and answered no `status` for 158 s. By reading, a leader keeps the short timeouts that it started
+with until it has fallen. `HealthTest.starvedVotersKeepTheirLeader` is expected to fail.
 
 **Cost.** When a real delay begins, the first leader under it comes later by about four round trips. No format or protocol changes.

@@ -3,6 +3,7 @@ package idem.testkit.cluster;
 import static idem.testkit.cluster.Scene.seconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import idem.bugs.OpenBug;
 import idem.cluster.ledger.Entry;
 import idem.cluster.ledger.NodeRecord;
 import idem.engine.run.SavedResult;
@@ -343,6 +344,22 @@ class HealthTest {
 
         assertThat(scene.term() == term || !votersSpared).isTrue();
         assertThat(scene.verdicts.entries()).isZero();
+    }
+
+    /** Each voter stands still now and then for longer than an election's timeout, as on a starved machine. */
+    @Test
+    @OpenBug(name = "starved-voters-hold-elections", symptom = "elections")
+    void starvedVotersKeepTheirLeader() {
+        var scene = new Scene(Periods.on(2, 2), 5, SEED);
+        scene.finish();
+        long term = scene.term();
+
+        for (int spell = 0; spell < 20; spell++) {
+            scene.world.servers.forEach(server -> scene.world.pause(server, scene.world.dice.upTo(seconds(3))));
+            scene.pass(3.5);
+        }
+
+        assertThat(scene.term() - term).as("elections").isZero();
     }
 
     private static long pairsThrough(Scene scene, Server corner) {
