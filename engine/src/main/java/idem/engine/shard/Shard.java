@@ -81,6 +81,9 @@ public final class Shard {
 
     private static final long LEAST_TASK_BYTES = 4 << 20;
 
+    /** So many hold nobody up, however large, since one of them may never end. */
+    private static final int FEW_TASKS = 16;
+
     private final int index;
     private final Surroundings world;
     private final Driver driver;
@@ -446,7 +449,7 @@ public final class Shard {
 
     /** Says whether its objects must wait for some of their tasks to finish, which needs nothing else. */
     public boolean hasTooManyTasks() {
-        return tasks.sizeBytes()
+        return tasks.size() > FEW_TASKS && tasks.sizeBytes()
                 > Math.max(
                         LEAST_TASK_BYTES,
                         TASK_BYTES_PER_QUEUE_BYTE * world.tuning().queueBytes());
