@@ -15,6 +15,7 @@ import idem.cluster.transport.Reach;
 import idem.cluster.transport.Transport;
 import idem.cluster.transport.TurnedAwayException;
 import java.io.IOException;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -34,10 +35,6 @@ import picocli.CommandLine.Parameters;
                     + " leader, the old group ends for good, and so do runs that were running. No saved result changes."
         })
 final class ClusterRecoverCommand extends Subcommand {
-    private interface Note {
-        void write() throws IOException;
-    }
-
     @Mixin
     private ClusterOption cluster = new ClusterOption();
 
@@ -104,7 +101,7 @@ final class ClusterRecoverCommand extends Subcommand {
         var unfinished = new UnfinishedRecovery(cluster.folder());
         unfinished.begin(recovery.survivors().nodes(), stderr());
         Recovery.Report done = recovery.carryOut(submitted.lastNumber());
-        note(unfinished::end, "delete its file `recovering`");
+        unfinished.end(stderr());
         ClusterStatus status = done.status();
         List<String> deeds = new ArrayList<>();
         for (RunStatus run : status.runs()) {
@@ -120,25 +117,14 @@ final class ClusterRecoverCommand extends Subcommand {
                 + " (voters: " + status.voters().size() + ", runs: "
                 + status.runs().size() + "); the next run is number "
                 + (status.lastRun() + 1));
-        note(
-                () -> ClusterConfig.enter(cluster.folder(), status.era()),
-                "add the line era=" + status.era() + " to its cluster.properties");
+        noteEra(config, status.era());
         // A local cluster finds each node's folder by its place among the founders.
         if (!LocalCluster.hasBeenUp(cluster.folder())
-                && Collections.disjoint(config.founders(), done.found().nodes())
-                && note(
-                        () -> ClusterConfig.addFounders(cluster.folder(), status.voters()),
-                        "none of the first nodes is left, so every client and node needs the line founders="
-                                + Stream.concat(status.voters().stream(), config.founders().stream())
-                                        .distinct()
-                                        .map(Address::toString)
-                                        .collect(Collectors.joining(","))
-                                + " at the end of its cluster.properties")) {
-            deeds.add("none of the first nodes is left, so " + cluster.folder() + " now names the new voters too;"
-                    + " copy it to every client and node");
+                && Collections.disjoint(config.founders(), done.found().nodes())) {
+            deeds.add(nameNewFounders(cluster.folder(), config, status.voters()));
         }
         List<SubmissionLog.Submission> lost = submitted.forgottenBy(status);
-        note(() -> submitted.strikeOut(lost), "commands will go on warning of the lost runs");
+        submitted.strikeOut(lost, stderr());
         return print(
                 new RecoveryReport(
                         done.kept(),
@@ -149,14 +135,31 @@ final class ClusterRecoverCommand extends Subcommand {
                 deeds);
     }
 
-    /** The recovery is over, and its report is made only once, so nothing may come in the way of that. */
-    private boolean note(Note note, String remedy) {
+    /** The recovery is done, and its report is given only once, so no failure to write may end the command. */
+    static String nameNewFounders(Path folder, ClusterConfig config, List<Address> voters) {
         try {
-            note.write();
-            return true;
+            ClusterConfig.addFounders(folder, voters);
+            return "none of the first nodes is left, so " + folder + " now names the new voters too;"
+                    + " copy it to every client and node";
         } catch (IOException e) {
-            stderr().println("warning: could not note the recovery in " + cluster.folder() + "; " + remedy);
-            return false;
+            return Stream.concat(voters.stream(), config.founders().stream())
+                    .map(Address::toString)
+                    .collect(Collectors.joining(
+                            ",",
+                            "none of the first nodes is left, and " + folder
+                                    + " can't be written; add the line founders=",
+                            " to cluster.properties for every client and node"));
+        }
+    }
+
+    private void noteEra(ClusterConfig config, Era era) {
+        try {
+            if (era.isAfter(config.era())) {
+                ClusterConfig.enter(cluster.folder(), era);
+            }
+        } catch (IOException e) {
+            stderr().println("warning: could not note the recovery in " + cluster.folder() + "; add the line era=" + era
+                    + " to its cluster.properties");
         }
     }
 

@@ -23,6 +23,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /**
  * The nodes that answer, and what their disks hold.
@@ -108,6 +109,18 @@ public record Survivors(
                     }));
         }
         return unsound;
+    }
+
+    /** A node that enters a new era sets its seats aside, so a later reading no longer comes upon their damage. */
+    Survivors withDamageOf(Survivors earlier) {
+        return new Survivors(
+                eras,
+                silent,
+                runs,
+                lastRun,
+                Stream.concat(earlier.unreadable.stream(), unreadable.stream())
+                        .distinct()
+                        .toList());
     }
 
     Survivors withRuns(List<FoundRun> nextRuns) {

@@ -26,6 +26,7 @@ import idem.engine.run.SavedResult;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -208,6 +209,22 @@ class LostGroupTest {
 
             assertThat(recover(cluster).status().era().number()).isEqualTo(2);
             assertThat(fetchAll(cluster, run.id())).isEqualTo(SQUARES);
+        }
+    }
+
+    @Test
+    void theReportNamesADamagedSeatThoughThatHasBeenSetAside() throws Exception {
+        try (var cluster = new InProcessCluster(root, 1)) {
+            cluster.kill(cluster.addresses());
+            Path snapshots = cluster.data(cluster.addresses().getFirst())
+                    .resolve("control/0-0/00000000-0000-0000-0000-000000000001/sm");
+            Files.writeString(snapshots.resolve("snapshot.1_99"), "damaged");
+            cluster.start(cluster.addresses());
+
+            assertThat(recover(cluster).kept().unreadable())
+                    .singleElement()
+                    .asString()
+                    .contains("snapshot.1_99");
         }
     }
 
