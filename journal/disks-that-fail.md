@@ -92,4 +92,8 @@ protocol though its node had never started. A peer that keeps dialling a closed 
 To see that the sweep can fail, fixes were taken out. Without the sync of a new segment's name, 3 of 3 power cuts lost the
 ledger. Without `Newcomer`, `TornTail` and `Promises`, 3 of 18 power cuts while one node became two left no leader.
 
-It does not fail reads, reorder the sectors of one write, or strike during a recovery, and it makes one fault at a time.
+**Reads** were added later, with a last stage in which every node restarts: 741 more trials. Of the first 62 that ran, one found
+[a voter with an empty ledger](bug-unread-digest-empties-the-ledger.md). With that fixed, 193 of the 302 that strike a lone node, or every node as all restart, ran on four cores
+before the time was up, and all survived. The whole sweep has not been run since `45f468b`.
+
+It does not fail the opening or listing of a file, reorder the sectors of one write, or strike during a recovery, and it makes one fault at a time.
