@@ -111,7 +111,6 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [a-fault-gathers-the-run](bug-a-fault-gathers-the-run.md): The stall of a fault made a busy run gather on one node.
 - [a-majority-waits-for-one-dead-voter](bug-a-majority-waits-for-one-dead-voter.md): A majority with sound disks waits for one dead voter.
 - [abandoned-history-is-elected-after-a-recovery](bug-abandoned-history-is-elected-after-a-recovery.md): A disk of an abandoned history was elected, and denied a saved run.
-- [block-of-a-gibibyte-overflows](bug-block-of-a-gibibyte-overflows.md): A page's block could not grow past 1 GiB.
 - [broken-link-and-restart-of-three](bug-broken-link-and-restart-of-three.md): One cut link, and a restart of its ends, stopped three nodes.
 - [caught-exception-in-a-constant](bug-caught-exception-in-a-constant.md): A constant that holds a caught exception failed every run on a cluster.
 - [charset-without-a-name](bug-charset-without-a-name.md): A reader for some charsets could be saved, and never restored.
@@ -127,6 +126,7 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [cluster-runs-unchecked-program](bug-cluster-runs-unchecked-program.md): The nodes ran a program that nobody checked.
 - [commit-too-large-for-the-log](bug-commit-too-large-for-the-log.md): A commit that was too large for the log.
 - [constructors-escape-static-state](bug-constructors-escape-static-state.md): A hand-made constructor could change a constant that all objects share.
+- [copy-keeps-the-seat-of-a-pair](bug-copy-keeps-the-seat-of-a-pair.md): A copy keeps the seat of a pair.
 - [counted-loops-are-never-paused](bug-counted-loops-are-never-paused.md): A nested loop was not paused for minutes.
 - [csv-misreads-silently](bug-csv-misreads-silently.md): `Csv` misread text that is not UTF-8, and dropped the rest of a damaged gzip file.
 - [currency-symbol-race](bug-currency-symbol-race.md): Two objects that formatted money at once could get "null" for the symbol.
@@ -149,12 +149,14 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [forwarded-futures-stall-checkpoint](bug-forwarded-futures-stall-checkpoint.md): A chain of forwarded futures made a checkpoint take minutes.
 - [full-disk-cannot-join-a-later-era](bug-full-disk-cannot-join-a-later-era.md): A full disk could not write its mark after a recovery.
 - [full-heap-ends-a-timer](bug-full-heap-ends-a-timer.md): A moment without memory could end a node's periodic work for good.
+- [full-heap-taken-for-a-lost-checkpoint](bug-full-heap-taken-for-a-lost-checkpoint.md): A fetch that ran out of memory was taken for a lost checkpoint.
 - [full-out-folder-destroys-saved-results](bug-full-out-folder-destroys-saved-results.md): With `--out` full, `idem run` deleted the only copies of the other results.
 - [grown-cluster-unreachable-without-founder](bug-grown-cluster-unreachable-without-founder.md): No command reached a grown cluster whose founder was down (open in part).
 - [handler-guard-names-a-hidden-class](bug-handler-guard-names-a-hidden-class.md): A multi-catch crashed only the reference.
 - [hashmap-subclass-gains-callbacks](bug-hashmap-subclass-gains-callbacks.md): A subclass of HashMap had callbacks that the check did not know.
 - [hashmap-subclass-sequenced-views](bug-hashmap-subclass-sequenced-views.md): A HashMap subclass's own `sequencedKeySet` became its `keySet`.
 - [healthy-nodes-quit-at-start](bug-healthy-nodes-quit-at-start.md): Healthy nodes exited because a stranger had a founder's address.
+- [huge-string-breaks-a-paged-checkpoint](bug-huge-string-breaks-a-paged-checkpoint.md): A page's block could not grow past 1 GiB.
 - [hung-blob-syncs-go-unseen](bug-hung-blob-syncs-go-unseen.md): A node whose syncs of blobs hung was shown as sound.
 - [input-names-follow-the-locale](bug-input-names-follow-the-locale.md): The client's locale changed the names of input files.
 - [interrupt-leaves-half-a-result](bug-interrupt-leaves-half-a-result.md): Ctrl-C or a kill left part of a result under its own name.
@@ -163,15 +165,18 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [jit-rotates-by-the-wrong-distance](bug-jit-rotates-by-the-wrong-distance.md): A loop that rotated a long by its counter saved wrong bytes.
 - [lagging-voter-refuses-new-seats](bug-lagging-voter-refuses-new-seats.md): A voter that had missed a change of seats refused the new ones.
 - [lagging-voter-surveys-old-seats](bug-lagging-voter-surveys-old-seats.md): After a power cut, a voter that had missed a change of seats never reopened.
+- [large-value-before-the-first-view](bug-large-value-before-the-first-view.md): A large value that came before a host's first view threw.
 - [large-value-never-arrives](bug-large-value-never-arrives.md): A large value that held a future was sent again in every epoch.
 - [last-seed-runs-nothing](bug-last-seed-runs-nothing.md): `idem simulate` reported success for schedules that it had not run.
 - [latecomer-is-fenced-but-never-joins](bug-latecomer-is-fenced-but-never-joins.md): A node that was told of a recovery never joined.
 - [later-era-disk-stops-a-restored-cluster](bug-later-era-disk-stops-a-restored-cluster.md): A disk of a later era stopped a restored cluster (open in part).
 - [leader-whose-log-blocks-stays](bug-leader-whose-log-blocks-stays.md): A leader whose log blocked stopped the cluster.
 - [leader-whose-syncs-hang-stays](bug-leader-whose-syncs-hang-stays.md): A leader whose syncs hung kept its office.
+- [library-declares-an-absent-type](bug-library-declares-an-absent-type.md): A library was rejected for a type that it only declares.
 - [lone-founder-rolled-back-simulated](bug-lone-founder-rolled-back-simulated.md): The simulator no longer drew the fault that began a second history.
 - [lone-founder-second-history](bug-lone-founder-second-history.md): A founder's old disk began a second history.
 - [long-delay-keeps-the-cluster-unsettled](bug-long-delay-keeps-the-cluster-unsettled.md): With 3 s of delay each way, a node could never join.
+- [long-delay-outlasts-the-clients-patience](bug-long-delay-outlasts-the-clients-patience.md): Under a long delay, a client said that no leader answered.
 - [longest-log-on-a-leaving-seat](bug-longest-log-on-a-leaving-seat.md): The longest log was on a seat that was leaving.
 - [longest-log-on-an-incoming-seat](bug-longest-log-on-an-incoming-seat.md): The longest log was on a seat that was not yet in.
 - [loopback-id-told-to-any-listener](bug-loopback-id-told-to-any-listener.md): A local cluster's only secret was sent to whoever listened on one of its ports.
@@ -198,10 +203,11 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [one-bad-folder-stops-results-data](bug-one-bad-folder-stops-results-data.md): One damaged folder kept `results --data` from the others.
 - [one-bad-node-stops-cluster-up](bug-one-bad-node-stops-cluster-up.md): `cluster up` killed every node if one could not start.
 - [one-dead-one-restarted-stops-cluster](bug-one-dead-one-restarted-stops-cluster.md): With one of three dead, restarting another stopped the cluster.
-- [one-large-object-takes-node-after-node](bug-one-large-object-takes-node-after-node.md): An object that is too large fills node after node.
+- [one-large-object-takes-node-after-node](bug-one-large-object-takes-node-after-node.md): An object that was too large filled node after node.
 - [one-machine-holds-a-majority-of-seats](bug-one-machine-holds-a-majority-of-seats.md): One machine of three held a majority of the seats.
 - [one-of-two-voters-cannot-move](bug-one-of-two-voters-cannot-move.md): One of two voters could not move.
 - [one-slow-node-blinds-the-detector](bug-one-slow-node-blinds-the-detector.md): One slow node delayed the verdicts on all the others.
+- [ordinals-repeat-every-pattern](bug-ordinals-repeat-every-pattern.md): A restored shard sent all of a publisher's patterns with each result.
 - [original-disk-turned-away-by-its-backup](bug-original-disk-turned-away-by-its-backup.md): A disk was turned away by its own backup.
 - [out-inside-input-fails-verify](bug-out-inside-input-fails-verify.md): With `--out` inside `--input`, `verify` called a sound run different.
 - [outage-of-other-nodes-fails-the-run](bug-outage-of-other-nodes-fails-the-run.md): A run that fitted its cluster failed while other nodes were away.
@@ -210,7 +216,7 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [own-code-taken-for-a-library](bug-own-code-taken-for-a-library.md): A program's own call of Math.random was accepted in another root package.
 - [pause-ends-a-healthy-run](bug-pause-ends-a-healthy-run.md): A pause of a minute made `idem run` destroy its own run.
 - [power-cut-while-founding](bug-power-cut-while-founding.md): A power cut just after the first election left no leader for good.
-- [queued-arrays-fill-the-heap](bug-queued-arrays-fill-the-heap.md): Arrays in requests take several times their size.
+- [queued-arrays-fill-the-heap](bug-queued-arrays-fill-the-heap.md): Arrays in requests took several times their size.
 - [recover-after-a-restore-races-the-halt](bug-recover-after-a-restore-races-the-halt.md): A recovery after a restore waited for a node that had halted the group.
 - [recover-counts-a-corrupt-copy-as-found](bug-recover-counts-a-corrupt-copy-as-found.md): A recovery counted a corrupt copy as found.
 - [recover-deletes-traces](bug-recover-deletes-traces.md): A recovery of a sound cluster deleted the traces of stopped runs.
@@ -219,10 +225,11 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [recover-of-another-build-founds-a-second-group](bug-recover-of-another-build-founds-a-second-group.md): A recovery took the nodes of another build for dead.
 - [recover-on-a-new-build-deletes-results](bug-recover-on-a-new-build-deletes-results.md): Another build's folders counted as damage.
 - [recover-skips-a-run-in-the-backup](bug-recover-skips-a-run-in-the-backup.md): A recovery left out the later results of a run that was running in the backup.
+- [recover-takes-over-the-submitted-file](bug-recover-takes-over-the-submitted-file.md): After root had recovered a cluster, its owner's runs were no longer noted.
 - [recovery-forgets-a-damaged-seat](bug-recovery-forgets-a-damaged-seat.md): A recovery's report left out a seat that it could not read.
 - [reference-deep-recursion-with-a-wait](bug-reference-deep-recursion-with-a-wait.md): The reference failed on a deep recursion that waits at its bottom.
+- [reference-rewalks-forwarded-futures](bug-reference-rewalks-forwarded-futures.md): The reference walked a chain of forwarded futures at every reading.
 - [reference-runs-deleted-default](bug-reference-runs-deleted-default.md): The check deleted a default method that a reference runs.
-- [reference-walks-forwarded-futures](bug-reference-walks-forwarded-futures.md): The reference walked a chain of forwarded futures at every reading.
 - [refused-submission-blocks-a-run](bug-refused-submission-blocks-a-run.md): A refused submission's garbage kept a sound run waiting for ever.
 - [remove-after-a-restore-retires-an-unseen-disk](bug-remove-after-a-restore-retires-an-unseen-disk.md): After a restore, `remove` retired a stopped disk with the only copies of a run.
 - [remove-before-the-recovery-retires-an-unseen-disk](bug-remove-before-the-recovery-retires-an-unseen-disk.md): Between a restore and its recovery, `remove` retired the only disk with a saved run.
@@ -238,14 +245,14 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [repair-stops-on-a-large-disk](bug-repair-stops-on-a-large-disk.md): Repair stopped looking at a disk with a few hundred thousand blobs.
 - [repeated-recovery-loses-sight-of-nodes](bug-repeated-recovery-loses-sight-of-nodes.md): A recovery that was run again left running nodes out.
 - [replay-disagrees-unnoticed](bug-replay-disagrees-unnoticed.md): A replay could give a future another value, or a result another name, unnoticed.
-- [replay-loses-childs-credit](bug-replay-loses-childs-credit.md): A replayed parent has no credit for its child.
+- [replay-loses-childs-credit](bug-replay-loses-childs-credit.md): A replayed parent had no credit for its child.
 - [replay-saves-a-renamed-result](bug-replay-saves-a-renamed-result.md): A result that a replay gave another name was saved.
 - [report-differs-without-line-numbers](bug-report-differs-without-line-numbers.md): The report differed between the executors for classes without line numbers.
 - [request-over-frame-limit-hangs](bug-request-over-frame-limit-hangs.md): A request of over half its receiver's heap was sent for ever.
 - [restore-changes-decoded-text](bug-restore-changes-decoded-text.md): A restored reader of Shift_JIS decoded the same bytes to other text.
 - [restore-copies-shared-value](bug-restore-copies-shared-value.md): A restore copied a shared value for each holder.
 - [result-name-escapes-out](bug-result-name-escapes-out.md): A result's name could make the client write outside `--out`.
-- [results-data-exits-0-for-a-failed-run](bug-results-data-exits-0-for-a-failed-run.md): `results --data --out` gave part of a run, and exited with 0.
+- [results-data-exits-0-for-a-failed-run](bug-results-data-exits-0-for-a-failed-run.md): `results --data --out` exited with 0 for a run that a recovery had failed.
 - [results-data-needs-the-key](bug-results-data-needs-the-key.md): `results --data` needed the key of a local cluster.
 - [results-lost-through-interim](bug-results-lost-through-interim.md): A fenced-off owner was told that its results were saved.
 - [results-out-waits-a-minute-for-each-result](bug-results-out-waits-a-minute-for-each-result.md): With its holders down, `results --out` waited a minute for every four results.
@@ -254,6 +261,7 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [rewrites-differ-from-java-unlisted](bug-rewrites-differ-from-java-unlisted.md): In corners of the JDK, accepted code gave another answer than plain Java.
 - [saved-after-its-copies-are-gone](bug-saved-after-its-copies-are-gone.md): A result was recorded as saved after its copies had been destroyed.
 - [saved-on-one-disk-while-founding](bug-saved-on-one-disk-while-founding.md): A result counted as saved on one disk while the first nodes were joining.
+- [second-check-fells-leader-after-leader](bug-second-check-fells-leader-after-leader.md): The leader's check of a program brought down leader after leader.
 - [second-download-takes-another-runs-result](bug-second-download-takes-another-runs-result.md): A download that was tried again could take another run's result.
 - [second-recovery-gives-numbers-again](bug-second-recovery-gives-numbers-again.md): A second recovery skipped no numbers.
 - [second-restore-lets-a-disk-halt-the-cluster](bug-second-restore-lets-a-disk-halt-the-cluster.md): After a second restore, a returning disk halted the recovered cluster.
@@ -264,14 +272,15 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [small-shared-parts-are-copied](bug-small-shared-parts-are-copied.md): Small parts of a shared value count as each holder's own.
 - [spawn-rules-skipped](bug-spawn-rules-skipped.md): The rules on a child's interface were skipped when reflection threw.
 - [stack-overflow-pins-the-worker](bug-stack-overflow-pins-the-worker.md): A stack overflow left the worker pinned.
-- [stall-unbounds-every-queue](bug-stall-unbounds-every-queue.md): One deep queue loosens every other for good.
+- [stall-unbounds-every-queue](bug-stall-unbounds-every-queue.md): One deep queue loosened every other for good.
 - [status-drops-queued-requests](bug-status-drops-queued-requests.md): `idem status` could delete queued requests.
 - [status-fails-without-the-receipt](bug-status-fails-without-the-receipt.md): `status RUN` showed nothing if the run's receipt was lost.
 - [steady-delay-stops-the-cluster](bug-steady-delay-stops-the-cluster.md): A steady delay stopped the cluster.
 - [strangers-use-up-the-descriptors](bug-strangers-use-up-the-descriptors.md): Idle connections without the key stopped a cluster from saving.
-- [stream-ignores-credit](bug-stream-ignores-credit.md): Requests from a stream are never held back.
+- [stream-ignores-credit](bug-stream-ignores-credit.md): Requests from a stream were never held back.
 - [substitute-skips-an-override](bug-substitute-skips-an-override.md): A rewrite skipped the program's own override of a JDK method.
 - [task-cell-never-forgotten](bug-task-cell-never-forgotten.md): A restored task's future was never forgotten.
+- [tasks-have-no-flow-control](bug-tasks-have-no-flow-control.md): Waiting tasks were not bounded.
 - [trap-in-an-initializer-is-silent](bug-trap-in-an-initializer-is-silent.md): A forbidden call in a library's initializer silently changed the answer.
 - [two-machines-go-back-whole](bug-two-machines-go-back-whole.md): Two machines that go back whole revive the three voters of their time.
 - [two-nodes-one-empty-disk-never-returns](bug-two-nodes-one-empty-disk-never-returns.md): In a cluster of two, an empty disk never caught up.

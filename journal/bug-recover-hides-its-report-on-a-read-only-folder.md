@@ -1,13 +1,13 @@
 # `cluster recover` from a read-only folder never showed its report
 
-**Found by** a tester of the store and the operator's tools.
+**Found by** a tester of the operator's tools.
 
-**How it showed.** With no founder left, it recovered the cluster, failed to write `cluster.properties`, and exited with 1. The report, which alone names lost results, was not printed.
+**How it showed.** With no first node left, the recovery was carried out, and the command then failed on writing the new founders, before it had printed anything.
 
-**Cause.** Three writes to the folder could throw between the recovery and the report.
+**Cause.** Three of the four notes that it makes in the cluster's folder afterwards could end the command.
 
-**Fix.** None ends the command now. The report gives the line that must be added by hand. `submitted` is replaced by a synced draft, where a full disk could have emptied it.
+**Fix.** Each now only warns, and says which line to add by hand. A neighbour: `submitted` was rewritten in place, so a full disk could have emptied it. It is now replaced whole.
 
-**Test.** `UnwritableFolderTest` covers the line of founders. The tester's script, which mounts the folder read-only, was rerun.
+**Test.** `AroundARecoveryTest.aRecoveryReportsThoughItCannotNoteWhatWasLost`.
 
 **Cost.** None.

@@ -9,6 +9,6 @@
 **Fix.** `drain` and `remove` refuse a node that is down while `submitted` names a run that the cluster has forgotten, or a recovery is unfinished. `--lost` still removes it.
 With a copy of the folder that knows of no later run, nothing that is up can tell. Such a disk is then told to keep its folder, and how to join with it, if it is started again.
 
-**Test.** `BeforeARecoveryTest.aDiskThatIsDownIsNotRemovedWhileTheClusterHasForgottenARun`.
+**Test.** `AroundARecoveryTest.aDiskThatIsDownIsNotRemovedWhileTheClusterHasForgottenARun`.
 
 **Cost.** One more question to the leader for each node.

@@ -85,6 +85,9 @@ public final class DiskMark {
 
     /** Does as {@link #raise} does, and blocks until the mark is on the disk. */
     public void raiseAndSync(Mark told) throws IOException {
+        if (get().equals(Mark.NONE)) {
+            forgetGrowthBeyond(told.log());
+        }
         latest.accumulateAndGet(told, Mark::max);
         sync();
     }
@@ -118,6 +121,16 @@ public final class DiskMark {
         }
         keepDraws();
         return now;
+    }
+
+    /** An empty disk that joins behind its node's growth has joined a cluster that was founded again. */
+    private void forgetGrowthBeyond(LogPosition committed) throws IOException {
+        synchronized (noting) {
+            if (committed.isBefore(growth.at())) {
+                growth = Growth.NONE;
+                memo.grown(growth);
+            }
+        }
     }
 
     /** Without them a disk is only harder to place, so a node goes on though they find no room. */

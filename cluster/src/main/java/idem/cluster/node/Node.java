@@ -81,6 +81,7 @@ public final class Node implements AutoCloseable {
         try {
             // The disk missed that recovery, or has been restored from before it.
             if (settings.config().era().isAfter(data.era())) {
+                new MemoFile(settings.memory(), settings.config(), settings.address(), data.era()).delete();
                 data.enter(settings.config().era());
             }
             int threads = Math.clamp(settings.cores() / 4, 1, 8);
@@ -181,7 +182,7 @@ public final class Node implements AutoCloseable {
         if (settings.ownsProcess()) {
             host.whenRestartIsNeeded(why -> disabledClass = why);
         }
-        workers.watch(run, share, host::tick, host::outOfMemory);
+        workers.watch(run, share, host::tick, new MemoryGuard.Ward(host::passingBytes, host::outOfMemory));
         return new Machine.Hosted(host, () -> workers.forget(run, share));
     }
 
@@ -289,14 +290,16 @@ public final class Node implements AutoCloseable {
             return new BlobFolder(data.blobs(), System::nanoTime);
         }
 
-        /** One at a time, since each may need much of a small heap. */
+        /** One at a time, since each may need much memory. */
         @Override
         public CompletableFuture<Optional<String>> check(byte[] plan, byte[] originals) {
             return Tasks.call(
                     () -> {
                         synchronized (checking) {
                             warmUp.close();
-                            return SecondCheck.objectionTo(plan, originals);
+                            return settings.ownsProcess()
+                                    ? CheckProcess.objectionTo(plan, originals)
+                                    : SecondCheck.objectionTo(plan, originals);
                         }
                     },
                     Thread.ofPlatform().name("second-check").daemon()::start);

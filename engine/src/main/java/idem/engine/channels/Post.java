@@ -7,6 +7,7 @@ import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.IntPredicate;
 import java.util.function.LongSupplier;
 import java.util.function.LongToIntFunction;
 import org.jspecify.annotations.Nullable;
@@ -31,12 +32,19 @@ public final class Post {
     final Map<Channel, Outbox> outboxes = new HashMap<>();
     final Inboxes inboxes = new Inboxes();
     final HeldBatches heldBatches;
+    private final CatchUp catchUp = new CatchUp();
+
+    /** By sender. Only those that were held back at a stall have one. */
+    final Map<Long, Overdraft> overdrafts = new HashMap<>();
+
     private final List<Outbox> writtenLocally = new ArrayList<>();
     private Buffers buffers = Buffers.ofThisThread();
-    private long slackWords;
 
     /** How many words have come, on all channels together. */
     long receivedWords;
+
+    /** About how many of those are still queued. */
+    long queuedWords;
 
     /** The share of {@link #imbalance} that belongs to channels which have been forgotten. */
     long forgottenImbalance;
@@ -128,12 +136,28 @@ public final class Post {
         dispatch.endTurn(buffers);
     }
 
-    /** Lets every sender overrun its credit by {@code words}, because the run has stalled with less. */
+    /** Lets the senders that are held back overrun their credit further, and by at least {@code words}, unless that is 0. */
     public void allowSlack(long words) {
-        if (words > slackWords) {
-            slackWords = words;
-            outboxes.values().forEach(outbox -> outbox.credit(0));
+        if (words == 0) {
+            return;
         }
+        List<Outbox> overrun = outboxes.values().stream()
+                .filter(outbox -> outbox.overrunWords() > 0)
+                .toList();
+        for (Outbox outbox : overrun) {
+            overdrafts.computeIfAbsent(outbox.channel.sender(), _ -> new Overdraft());
+            var _ = outbox.spareWords();
+        }
+        overdrafts.values().forEach(overdraft -> overdraft.widenIfSpent(words));
+        outboxes.values().forEach(outbox -> outbox.credit(0));
+    }
+
+    public long queuedBytes() {
+        return queuedWords * Integer.BYTES;
+    }
+
+    public void commit() {
+        overdrafts.values().forEach(Overdraft::commit);
     }
 
     /** Returns this shard's part of {@link idem.engine.protocol.Census#imbalance}. */
@@ -146,6 +170,31 @@ public final class Post {
             sum -= inbox.channel.digest(inbox.received, inbox.hash);
         }
         return sum;
+    }
+
+    public CatchUp catchUp() {
+        return catchUp;
+    }
+
+    /** Tells the shards that have started again what has come from them. A child's channels may have been forgotten there. */
+    public void tellOfArrivals(IntPredicate hasRestarted) {
+        for (Inbox inbox : inboxes.list()) {
+            Channel channel = inbox.channel;
+            if (inbox.received > 0
+                    && !ObjectIds.isChild(channel.sender())
+                    && !ObjectIds.isChild(channel.receiver())
+                    && !channel.isSorted()) {
+                int senderShard = shardOf.applyAsInt(channel.sender());
+                if (senderShard != shard && hasRestarted.test(senderShard)) {
+                    dispatch.mark(senderShard, new CatchUp.Mark(channel, inbox.received, inbox.hash));
+                }
+            }
+        }
+    }
+
+    void hear(CatchUp.Mark mark) {
+        Outbox outbox = outboxes.get(mark.channel());
+        catchUp.hear(mark, outbox == null ? 0 : outbox.position, outbox == null ? 0 : outbox.hash);
     }
 
     /** Returns the inbox for words that have come, and makes the receiver if it is a new child. */
@@ -190,6 +239,8 @@ public final class Post {
     /** Drops an inbox whose sender has forgotten it. */
     public void drop(Inbox inbox) {
         inboxes.remove(inbox.channel);
+        queuedWords -= inbox.countedWords;
+        inbox.countedWords = 0;
         forgottenImbalance -= inbox.channel.digest(inbox.received, inbox.hash);
     }
 
@@ -224,6 +275,15 @@ public final class Post {
         return step;
     }
 
+    /** Invites the sender to replay all that has come, which takes no room, and again gives the credit that it may have lost. */
+    void creditReplay(Inbox inbox) {
+        if (!inbox.channel.replies()) {
+            // The sender's credit must always reach the point at which it is due more.
+            inbox.invited = Math.max(Math.max(inbox.invited, inbox.received), inbox.creditAt + LEAST_WINDOW_WORDS / 2);
+            dispatch.credit(shardOf.applyAsInt(inbox.sender()), inbox.channel, inbox.invited, 0);
+        }
+    }
+
     void written(Outbox outbox) {
         if (outbox.receiverShard == shard) {
             writtenLocally.add(outbox);
@@ -253,8 +313,9 @@ public final class Post {
         return (int) Math.min(queueBudgetWords, Buffers.LARGEST_WORDS - Entry.NAME_WORDS);
     }
 
-    long slackWords() {
-        return slackWords;
+    @Nullable
+    Overdraft overdraftOf(long sender) {
+        return overdrafts.isEmpty() ? null : overdrafts.get(sender);
     }
 
     static boolean isFromParent(Channel channel) {

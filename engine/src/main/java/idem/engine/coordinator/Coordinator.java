@@ -68,6 +68,7 @@ public final class Coordinator {
     private final SavedNames savedNames = new SavedNames();
     private final OutcomeCollector outcomes = new OutcomeCollector();
     private final Outage outage = new Outage();
+    private final Fillings fillings = new Fillings();
     private List<Member> live = List.of();
     private List<Member> suspected = List.of();
 
@@ -415,24 +416,38 @@ public final class Coordinator {
         }
     }
 
-    /** A run that fills a node fails only where it would have, had no shard ever moved and no node been away. */
+    /**
+     * A run that fills a node fails only where it would have, had no shard ever moved and no node been away, or when deals
+     * don't help. A report counts though its shards have moved since: a full node is often suspected before it can tell.
+     */
     private void dealAgain(Known now, int node, Report.OutOfMemory full) {
         Course course = now.state.course();
         boolean current = course.shards().stream()
                 .map(ShardRecord::owner)
                 .anyMatch(owner -> owner.node() == node && owner.incarnation() <= full.epoch());
-        if (!current || admitted().isEmpty()) {
+        byte[] answer = new Direction.DealtAgain(full.epoch()).toPacket();
+        if (!current && fillings.isAnswered(full.epoch())) {
+            network.toHost(node, answer);
             return;
         }
-        if (now.rebalancer.wouldPart(full.shards(), admitted())) {
+        if (deciding || admitted().isEmpty()) {
+            return;
+        }
+        List<Member> all = Stream.concat(live.stream(), suspected.stream()).toList();
+        boolean partedAmongAll = now.rebalancer.wouldPart(full.shards(), all);
+        boolean partedNow = (current || partedAmongAll) && now.rebalancer.wouldPart(full.shards(), admitted());
+        Set<Integer> disks = disksOf(all.stream()
+                .filter(member -> member.node() == node || member.former() == node)
+                .toList());
+        if (partedNow && fillings.allowsDeal(course, disks, disksOf(away()))) {
+            network.toHost(node, answer);
             handovers.abandon();
             move(course, movesOf(now.rebalancer.deal(admitted()), RunCommand.Cause.PLACEMENT));
-        } else if (now.rebalancer.wouldPart(
-                full.shards(), Stream.concat(live.stream(), suspected.stream()).toList())) {
+        } else if (partedNow || !partedAmongAll) {
+            attempt(() -> propose.apply(new RunCommand.Fail(full.why())));
+        } else if (current) {
             // The host repeats its report until they are back, or have been removed.
             await(Holdup.Lack.ROOM, disksOf(away()));
-        } else {
-            attempt(() -> propose.apply(new RunCommand.Fail(full.why())));
         }
     }
 
@@ -452,7 +467,8 @@ public final class Coordinator {
 
     private void saveIfInOrder(Known now, int node, Report.Published published) {
         // Until this coordinator has seen an incarnation begin, it may not know all that the earlier ones saved.
-        if (published.incarnation() > now.epoch.number()) {
+        // A report that gets no answer is sent again, with its patterns.
+        if (!savedNames.learn(published.ordinals()) || published.incarnation() > now.epoch.number()) {
             return;
         }
         savedNames

@@ -3,6 +3,7 @@ package idem.engine.host;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import idem.engine.checkpoint.Layer;
+import idem.engine.links.Pages;
 import idem.engine.ports.BlobRef;
 import idem.engine.ports.Blobs;
 import idem.engine.ports.Retention;
@@ -16,18 +17,13 @@ import org.junit.jupiter.api.Test;
 class LauncherTest {
     private static final long SECOND = 1_000_000_000;
 
+    private final CompletableFuture<byte[]> fetch = new CompletableFuture<>();
     private long nowNs;
     private long fetchedBytes;
 
     @Test
     void aCheckpointIsReportedAwayOnlyOnceItsBytesHaveStoppedComing() {
-        var launcher = new Launcher(new CompletableFuture<>(), new Trickle(), () -> nowNs, 0);
-        var layer = new Layer(3, new BlobRef("0".repeat(64), 37 << 20, List.of(1, 2, 3)), 0, 37 << 20);
-        launcher.launch(
-                7,
-                new ShardRunner(4, null, new ShardScheduler(null, () -> nowNs), null),
-                Outlook.UNKNOWN,
-                List.of(layer));
+        Launcher launcher = fetching();
         for (int second = 0; second < 100; second++) {
             nowNs += SECOND;
             fetchedBytes += 300_000;
@@ -35,6 +31,27 @@ class LauncherTest {
         }
         nowNs += 31 * SECOND;
         assertThat(launcher.losses()).containsExactly(new Report.CheckpointAway(7, 4));
+    }
+
+    @Test
+    void oneThatDoesNotFitIsNotLost() {
+        Launcher launcher = fetching();
+        fetch.completeExceptionally(new OutOfMemoryError());
+
+        assertThat(launcher.losses()).isEmpty();
+        assertThat(launcher.lackOfMemory()).isPresent();
+    }
+
+    private Launcher fetching() {
+        var launcher = new Launcher(new CompletableFuture<>(), new Trickle(), () -> nowNs, 0);
+        var layer = new Layer(3, new BlobRef("0".repeat(64), 37 << 20, List.of(1, 2, 3)), 0, 37 << 20);
+        launcher.launch(
+                7,
+                new ShardRunner(
+                        4, null, new ShardScheduler(null, () -> nowNs), new Backlog(0, new Pages(), () -> 0), null),
+                Outlook.UNKNOWN,
+                List.of(layer));
+        return launcher;
     }
 
     private final class Trickle implements Blobs {
@@ -50,7 +67,7 @@ class LauncherTest {
 
         @Override
         public CompletableFuture<byte[]> get(BlobRef blob) {
-            return new CompletableFuture<>();
+            return fetch;
         }
 
         @Override

@@ -5,18 +5,20 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import idem.bugs.OpenBug;
 import idem.cluster.consensus.Growth;
+import idem.cluster.consensus.Memo;
 import idem.cluster.protocol.LogPosition;
 import idem.cluster.protocol.Reply;
 import idem.cluster.protocol.Request;
 import idem.cluster.protocol.Seating;
 import java.util.List;
+import java.util.Map;
 import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
 
-/** States in which the control group forgot, or waited with a sound majority. Those that are marked can't be helped. */
+/** States in which the control group forgot, or waited with a sound majority. Those that are marked still do. */
 @Execution(ExecutionMode.CONCURRENT)
 class OpenGroupBugsTest {
     private static final String COMMITTED = "an entry was committed within two minutes";
@@ -85,7 +87,9 @@ class OpenGroupBugsTest {
         stepUntil(world, () -> hasLogged(outgoing, Seating::isChanging));
 
         world.kill(leader, false);
-        scene.pass(1);
+        // By then all that the leader sent has landed, and no election has begun.
+        long landedNs = world.timeline.nowNs() + seconds(1) / 5;
+        stepUntil(world, () -> world.timeline.nowNs() >= landedNs);
         assertThat(logOf(staying)).isLessThan(logOf(outgoing));
 
         assertCommits(scene);
@@ -127,7 +131,9 @@ class OpenGroupBugsTest {
         assertCommits(scene);
     }
 
+    /** The four can't tell that the fifth has not been recovered without them. */
     @Test
+    @OpenBug(name = "a-majority-waits-for-one-dead-voter", symptom = COMMITTED)
     void fourOfFiveVotersGoOnIfTheirMachinesStayedUp() {
         Scene scene = idle(5);
         List<Server> returning = scene.followers();
@@ -166,6 +172,42 @@ class OpenGroupBugsTest {
     }
 
     @Test
+    void oneOfTwoVotersMayMoveWhileTheOtherComesBackWithAnOldDisk() {
+        Scene scene = idle(2);
+        World world = scene.world;
+        Server staying = world.servers.getFirst();
+        Server left = world.servers.getLast();
+        ModelDisk backup = staying.disk.copy();
+        scene.restart(staying);
+        scene.cutPower();
+        staying.disk = backup;
+        Server taken = world.addServer();
+        taken.disk = left.disk;
+        left.disk = world.newDisk();
+        List.of(staying, taken).forEach(world::boot);
+
+        assertCommits(scene);
+    }
+
+    @Test
+    @OpenBug(name = "copy-keeps-the-seat-of-a-pair", symptom = COMMITTED)
+    void oneOfTwoVotersMayTakeItsPlaceBackFromACopy() {
+        Scene scene = idle(2);
+        World world = scene.world;
+        Server original = world.servers.getLast();
+        world.kill(original, false);
+        Server copy = world.addServer();
+        copy.disk = original.disk.copy();
+        world.boot(copy);
+        scene.await("the copy's seat", 60, () -> scene.voters().contains(copy));
+
+        world.kill(copy, false);
+        world.boot(original);
+
+        assertCommits(scene);
+    }
+
+    @Test
     void aNodeJoinsThoughOnlyOthersReachTheLeader() {
         Scene scene = idle(5);
         World world = scene.world;
@@ -176,6 +218,22 @@ class OpenGroupBugsTest {
         assertThat(holdsSoon(scene, () -> world.history.ledger().roster().lives() > 5))
                 .as("it joined within two minutes")
                 .isTrue();
+    }
+
+    @Test
+    void aNodeForgetsTheGrowthOfAClusterThatHasBeenFoundedAgain() {
+        Scene scene = idle(3);
+        World world = scene.world;
+        Server added = world.addServer();
+        added.memo = new Memo(Map.of(), new Growth(List.of(added.address), new LogPosition(99, 999)));
+        world.boot(added);
+        scene.await("its seat", 30, () -> scene.voters().contains(added));
+        scene.pass(2);
+
+        world.servers.forEach(server -> world.kill(server, true));
+        world.servers.forEach(world::boot);
+
+        assertCommits(scene);
     }
 
     private static boolean hasLogged(Server server, Predicate<Seating> seating) {

@@ -77,12 +77,14 @@ final class Floods {
 
         @Override
         public void wire(Wiring wiring) {
-            int waiting = new Sizes(wiring.input(), "waiting").get("waiting", 0, 0);
+            var sizes = new Sizes(wiring.input(), "waiting", "blocks");
+            int waiting = sizes.get("waiting", 0, 0);
+            int blocks = sizes.get("blocks", 0, BLOCKS);
             List<Source> sources = new ArrayList<>();
             for (int pair = 0; pair < PAIRS; pair++) {
                 String name = "sum-" + pair;
                 Sink sink = wiring.create("sink-" + pair, Sink.class, new SlowSink(name, wiring.publisher(name)));
-                sources.add(wiring.create("source-" + pair, Source.class, () -> pour(sink, BLOCKS)));
+                sources.add(wiring.create("source-" + pair, Source.class, () -> pour(sink, blocks)));
             }
             Sink gate = wiring.declare("gate", Sink.class);
             Source signal = wiring.create("signal", Source.class, () -> gate.done());
@@ -114,6 +116,27 @@ final class Floods {
                     })
                     .start();
         }
+    }
+
+    /** Starts tasks, and reads none. */
+    public static final class OfTasks implements Program {
+        static final int TASKS = 8000;
+
+        @Override
+        public void wire(Wiring wiring) {
+            wiring.create("source", Source.class, () -> {
+                        long[] block = block();
+                        for (int i = 0; i < TASKS; i++) {
+                            block[0] = i;
+                            var _ = Idem.task(Floods::first, block);
+                        }
+                    })
+                    .start();
+        }
+    }
+
+    private static Long first(long[] block) {
+        return block[0];
     }
 
     private static final class SlowSink implements Sink {

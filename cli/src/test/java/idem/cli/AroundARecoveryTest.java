@@ -3,6 +3,8 @@ package idem.cli;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import idem.cluster.client.ClusterClient;
+import idem.cluster.index.ResultIndex;
+import idem.cluster.ledger.RunListing;
 import idem.cluster.node.Node;
 import idem.cluster.node.NodeRunner;
 import idem.cluster.node.NodeSettings;
@@ -20,9 +22,9 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 
-/** The cluster has been restored, and only its folder shows that. */
+/** What the commands say just before a recovery, and after it. */
 @Timeout(240)
-class BeforeARecoveryTest {
+class AroundARecoveryTest {
     @TempDir
     Path folder;
 
@@ -56,6 +58,34 @@ class BeforeARecoveryTest {
         assertThat(Invocation.of("cluster", "remove", down, "--lost", "--cluster", cluster())
                         .exitCode())
                 .isZero();
+    }
+
+    @Test
+    void aRecoveryReportsThoughItCannotNoteWhatWasLost() throws Exception {
+        found(FreePorts.onLoopback(1));
+        forgetARun();
+        Files.createDirectories(cluster().resolve("submitted.draft/in-the-way"));
+
+        Invocation recovered = Invocation.of("cluster", "recover", "--cluster", cluster());
+
+        assertThat(recovered.exitCode()).as(recovered.err()).isZero();
+        assertThat(recovered.out()).contains("was submitted from here");
+        assertThat(recovered.err()).contains("could not note the recovery");
+    }
+
+    @Test
+    void theResultsOfARunWhoseEndNoDiskShowsAreNotPassedOffAsAllOfThem() throws Exception {
+        Path data = folder.resolve("data");
+        List<Address> address = FreePorts.onLoopback(1);
+        Node.format(ClusterConfig.onLoopback(address), address.getFirst(), data);
+        new ResultIndex(data.resolve("index"))
+                .keep(List.of(new RunListing(1, "cut", null, null, List.of(), List.of())));
+
+        Invocation read = Invocation.of("results", 1, "--data", data, "--out", folder.resolve("out"));
+
+        assertThat(read.exitCode()).as(read.err()).isOne();
+        assertThat(read.err()).contains("may not be all of its results");
+        assertThat(Invocation.of("results", 1, "--data", data).exitCode()).isZero();
     }
 
     private ClusterConfig found(List<Address> addresses) throws Exception {
