@@ -198,6 +198,8 @@ final class Coordinators {
         int unnamed = holdup.disks().size() - MOST_NAMED;
         String nodes = holdup.disks().stream()
                 .limit(MOST_NAMED)
+                // A submission that was sent again across a recovery may name a holder by its old number.
+                .filter(disk -> disk < roster.disks().size())
                 .map(disk -> roster.disks().get(disk).address().toString())
                 .collect(Collectors.joining(", ", " (", unnamed > 0 ? " and " + unnamed + " more)" : ")"));
         String advice = "start them, or `idem cluster remove` those that are gone for good";
