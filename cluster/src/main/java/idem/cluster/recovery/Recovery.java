@@ -156,6 +156,7 @@ public final class Recovery implements AutoCloseable {
                 calls,
                 Stream.concat(nodes.stream(), survivors.silent().stream()).toList(),
                 joined);
+        found = needsNewGroup() ? found.withDamageOf(survivors) : found;
         long lastRun = NUMBERS_SKIPPED
                 + found.runs().stream()
                         .mapToLong(run -> run.listing().number())
