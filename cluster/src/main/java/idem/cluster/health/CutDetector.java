@@ -230,7 +230,12 @@ final class CutDetector {
     }
 
     private void challenge(NodeRecord node, long sinceNs) {
-        transport.sendEveryWay(node.address(), Service.HEALTH, new Signal.Challenge(node.node(), sinceNs).encode());
+        Case open = cases.get(node.node());
+        transport.sendEveryWay(
+                node.address(),
+                Service.HEALTH,
+                new Signal.Challenge(node.node(), sinceNs).encode(),
+                open != null && open.weight() > 0);
     }
 
     private void commit(Entry verdict) {

@@ -159,6 +159,10 @@ final class FailureDetector {
         }
     }
 
+    boolean missesAnyone() {
+        return watches.values().stream().anyMatch(watch -> watch.accused);
+    }
+
     void seconded(Address voter, long term) {
         if (term == duties.leader().term()) {
             secondedMs.put(voter, nowMs);

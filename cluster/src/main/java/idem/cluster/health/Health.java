@@ -114,7 +114,11 @@ public final class Health implements LinkListener {
             case Signal.LeaderSilent(long term) -> asJudge(judge -> judge.seconded(from, term));
             case Signal.Challenge(int node, long sinceNs) -> {
                 if (node == self && !withdrawn) {
-                    transport.sendEveryWay(from, Service.HEALTH, new Signal.Answer(node, sinceNs).encode());
+                    transport.sendEveryWay(
+                            from,
+                            Service.HEALTH,
+                            new Signal.Answer(node, sinceNs).encode(),
+                            detector != null && detector.missesAnyone());
                 }
             }
             case Signal.Accusation accusation -> asLeader(leader -> leader.hear(accusation));

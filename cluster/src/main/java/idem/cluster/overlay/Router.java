@@ -67,12 +67,14 @@ public final class Router {
         wake();
     }
 
-    /** Takes both corners, the path that is in use, and a detour that is drawn anew each time. */
-    public void sendEveryWay(Address to, Frame datagram) {
+    /** Takes both corners, the path that is in use, and some detours that are drawn anew each time. */
+    public void sendEveryWay(Address to, Frame datagram, int detours) {
         Grid now = grid;
         Set<Path> paths = new LinkedHashSet<>(now.shortest(self, to));
         paths.add(pairWith(to).path());
-        now.detour(self, to, 1, links.loop().random()).ifPresent(paths::add);
+        for (int i = 0; i < detours; i++) {
+            now.detour(self, to, 1, links.loop().random()).ifPresent(paths::add);
+        }
         for (Path path : paths) {
             var envelope = new Envelope(links.self().life(), Envelope.UNNUMBERED, 0, 0, path.stops());
             links.send(path.route(), datagram.in(envelope));

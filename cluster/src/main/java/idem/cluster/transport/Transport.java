@@ -23,6 +23,8 @@ import org.jspecify.annotations.Nullable;
  * once it has been sent.
  */
 public final class Transport implements AutoCloseable {
+    private static final int DETOURS_IN_TROUBLE = 4;
+
     private final Peer self;
     private final Era era;
     private final Links links;
@@ -176,10 +178,16 @@ public final class Transport implements AutoCloseable {
      * may come twice, and nobody is told if it is lost.
      */
     public void sendEveryWay(Address to, Service service, byte[] body) {
+        sendEveryWay(to, service, body, false);
+    }
+
+    /** @param troubled whether links near either end are known to be silent, so that one detour may well meet them too */
+    public void sendEveryWay(Address to, Service service, byte[] body, boolean troubled) {
         if (router == null || to.equals(self.address())) {
             send(to, service, Label.NONE, body);
         } else {
-            router.sendEveryWay(to, new Frame(Frame.Kind.DATAGRAM, service, Label.NONE, body));
+            router.sendEveryWay(
+                    to, new Frame(Frame.Kind.DATAGRAM, service, Label.NONE, body), troubled ? DETOURS_IN_TROUBLE : 1);
         }
     }
 

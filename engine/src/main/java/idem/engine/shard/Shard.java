@@ -449,10 +449,11 @@ public final class Shard {
 
     /** Says whether its objects must wait for some of their tasks to finish, which needs nothing else. */
     public boolean hasTooManyTasks() {
-        return tasks.size() > FEW_TASKS && tasks.sizeBytes()
-                > Math.max(
-                        LEAST_TASK_BYTES,
-                        TASK_BYTES_PER_QUEUE_BYTE * world.tuning().queueBytes());
+        return tasks.size() > FEW_TASKS
+                && tasks.sizeBytes()
+                        > Math.max(
+                                LEAST_TASK_BYTES,
+                                TASK_BYTES_PER_QUEUE_BYTE * world.tuning().queueBytes());
     }
 
     public boolean isEmpty() {
