@@ -33,6 +33,10 @@ public final class CatchUp {
         return ahead.isEmpty() && !diverged;
     }
 
+    public boolean hasDiverged() {
+        return diverged;
+    }
+
     /** Takes a mark for an outbox that has sent so much. One that it has passed is left to the receiver. */
     void hear(Mark mark, long position, long hash) {
         if (mark.position > position) {

@@ -32,6 +32,8 @@ import org.jspecify.annotations.Nullable;
  */
 final class Results {
     private static final int MOST_IN_FLIGHT = 64;
+    private static final long LEAST_HELD_BYTES = 1 << 20;
+    private static final int HELD_BYTES_PER_QUEUE_BYTE = 4;
     private static final long RETRY_NS = 300_000_000;
     private static final System.Logger LOG = System.getLogger(Results.class.getName());
 
@@ -94,12 +96,12 @@ final class Results {
 
     /** Leaves out those that wait for the replay, since the run must be able to stall or end while they do. */
     int beingSaved() {
-        return catchUp.isDone() ? unsaved.size() : 0;
+        return areHeld() ? 0 : unsaved.size();
     }
 
     /** Objects that were paused for the sake of those would never catch up. */
     long backlogBytes() {
-        return catchUp.isDone() ? bytes : 0;
+        return areHeld() ? 0 : bytes;
     }
 
     void saved(String last) {
@@ -141,7 +143,7 @@ final class Results {
             }
         }
         long nowNs = world.nanoClock().getAsLong();
-        if (!stored.isEmpty() && catchUp.isDone() && (!reported || nowNs - reportedNs >= RETRY_NS)) {
+        if (!stored.isEmpty() && !areHeld() && (!reported || nowNs - reportedNs >= RETRY_NS)) {
             if (reported) {
                 // The last report got no answer, so it may have been lost, or have met a new coordinator.
                 toldPatterns.clear();
@@ -195,6 +197,13 @@ final class Results {
         }
         Map<String, Ordinal> ordinals = services.ordinalsOf(List.copyOf(contents.keySet()));
         contents.forEach((name, content) -> queue(name, content, Objects.requireNonNull(ordinals.get(name))));
+    }
+
+    /** A long replay may publish more than the heap holds. The oldest then go, which are the likeliest to be saved already. */
+    private boolean areHeld() {
+        long mostBytes = Math.max(
+                LEAST_HELD_BYTES, HELD_BYTES_PER_QUEUE_BYTE * world.tuning().queueBytes());
+        return catchUp.hasDiverged() || (!catchUp.isDone() && bytes <= mostBytes);
     }
 
     private void queue(String name, byte[] content, Ordinal ordinal) {
