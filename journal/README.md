@@ -207,6 +207,7 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [one-large-object-takes-node-after-node](bug-one-large-object-takes-node-after-node.md): An object that was too large filled node after node.
 - [one-machine-holds-a-majority-of-seats](bug-one-machine-holds-a-majority-of-seats.md): One machine of three held a majority of the seats.
 - [one-of-two-voters-cannot-move](bug-one-of-two-voters-cannot-move.md): One of two voters could not move.
+- [one-shard-takes-all-the-room](bug-one-shard-takes-all-the-room.md): A run with a full backlog ran one slice of one shard in each epoch.
 - [one-slow-node-blinds-the-detector](bug-one-slow-node-blinds-the-detector.md): One slow node delayed the verdicts on all the others.
 - [ordinals-repeat-every-pattern](bug-ordinals-repeat-every-pattern.md): A restored shard sent all of a publisher's patterns with each result.
 - [original-disk-turned-away-by-its-backup](bug-original-disk-turned-away-by-its-backup.md): A disk was turned away by its own backup.

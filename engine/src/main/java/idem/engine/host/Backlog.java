@@ -2,6 +2,8 @@ package idem.engine.host;
 
 import idem.engine.links.Pages;
 import idem.engine.protocol.Direction;
+import java.util.LinkedHashSet;
+import java.util.SequencedSet;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.LongSupplier;
 
@@ -19,6 +21,11 @@ final class Backlog {
     /** What queues and images have lately taken fades by this part at each commit. */
     private static final int FADING_DIVISOR = 8;
 
+    /** A shard that still waits after so many commits has seen others take all the room that one of them made. */
+    private static final int OVERDUE_COMMITS = 2;
+
+    private static final long NEVER = Long.MAX_VALUE;
+
     private final long limitBytes;
     private final Pages pages;
     private final LongSupplier trailingBytes;
@@ -32,6 +39,11 @@ final class Backlog {
     /** The most that queues and images have lately taken. Once they take it again, it is too late to make room. */
     private final AtomicLong reservedBytes = new AtomicLong();
 
+    /** The shards whose objects wait for room, in the order in which they began to. */
+    private final SequencedSet<Share> waiting = new LinkedHashSet<>();
+
+    private volatile long firstDueAt = NEVER;
+    private volatile long commits;
     private int committed;
     private volatile boolean ended;
 
@@ -41,6 +53,9 @@ final class Backlog {
         private long queued;
         private long image;
         private long claimed;
+
+        /** The count of commits at which it is overdue, if it waits. */
+        private long dueAt = NEVER;
 
         void set(long newHeldBytes, long newQueuedBytes, long newImageBytes) {
             held = change(heldBytes, held, newHeldBytes);
@@ -64,6 +79,36 @@ final class Backlog {
             }
         }
 
+        /**
+         * Says whether the shard's objects must wait, for a commit or for those of an overdue shard. The shard that has
+         * filled the backlog is the first to see a commit empty it, and could otherwise fill it again every time.
+         */
+        boolean lacksRoom() {
+            long first = firstDueAt;
+            return isFull() || (first <= commits && first < dueAt);
+        }
+
+        /** Takes a place among the shards that wait for room, unless it has one. */
+        void startWaiting() {
+            if (dueAt == NEVER) {
+                synchronized (Backlog.this) {
+                    waiting.add(this);
+                    dueAt = commits + OVERDUE_COMMITS;
+                    firstDueAt = waiting.getFirst().dueAt;
+                }
+            }
+        }
+
+        void stopWaiting() {
+            if (dueAt != NEVER) {
+                synchronized (Backlog.this) {
+                    waiting.remove(this);
+                    dueAt = NEVER;
+                    firstDueAt = waiting.isEmpty() ? NEVER : waiting.getFirst().dueAt;
+                }
+            }
+        }
+
         private static long change(AtomicLong total, long from, long to) {
             if (to != from) {
                 total.addAndGet(to - from);
@@ -79,10 +124,12 @@ final class Backlog {
         this.trailingBytes = trailingBytes;
     }
 
+    @SuppressWarnings("NonAtomicVolatileUpdate") // The host calls it under its lock.
     void see(Direction.Standing next) {
         ended = next.ended();
         if (next.committed() != committed) {
             committed = next.committed();
+            commits++;
             reservedBytes.updateAndGet(bytes -> Math.min(limitBytes, bytes - bytes / FADING_DIVISOR));
             reserve();
         }
@@ -117,7 +164,9 @@ final class Backlog {
 
     private long roomBytes() {
         long sharedBytes = limitBytes + limitBytes / IMAGES_DIVISOR;
-        return Math.clamp(sharedBytes - reservedBytes.get(), limitBytes / LEAST_DIVISOR, limitBytes);
+        // Logs take room by the page. With less than one, a single batch could use up all that a commit had freed.
+        long leastBytes = Math.max(limitBytes / LEAST_DIVISOR, Math.min(limitBytes, Pages.LARGEST_BYTES));
+        return Math.clamp(sharedBytes - reservedBytes.get(), leastBytes, limitBytes);
     }
 
     private void reserve() {

@@ -378,7 +378,14 @@ final class ShardRunner implements Driver, Contention.Contender {
         accountedEpoch = running.epoch();
         awaitsRoomForImage = running.isCheckpointDue() && !share.claimImage(running.expectedImageBytes());
         // Whatever it sends to those that have taken theirs, its own checkpoint will have to hold.
-        paused = backlog.isFull() || (awaitsRoomForImage && backlog.isHalfFull()) || running.hasTooManyTasks();
+        boolean lacksRoom = share.lacksRoom() || (awaitsRoomForImage && backlog.isHalfFull());
+        boolean awaitsTasks = running.hasTooManyTasks();
+        paused = lacksRoom || awaitsTasks;
+        if (awaitsTasks || !running.hasAwakeObjects()) {
+            share.stopWaiting();
+        } else if (lacksRoom) {
+            share.startWaiting();
+        }
         if (!awaitsRoomForImage) {
             running.checkpointIfDue();
             account(running);
@@ -473,6 +480,9 @@ final class ShardRunner implements Driver, Contention.Contender {
     private void advance(Shard running) {
         takeMail(running);
         Work work = paused && workers.work() == Work.OBJECTS ? Work.NOTHING : workers.work();
+        if (work == Work.OBJECTS) {
+            share.stopWaiting();
+        }
         took(running, running.run(work));
         if (dismissed) {
             return;
@@ -517,6 +527,7 @@ final class ShardRunner implements Driver, Contention.Contender {
         shard = null;
         events.clear();
         share.set(0, 0, 0);
+        share.stopWaiting();
         overseer.quiet();
     }
 

@@ -17,7 +17,7 @@ public final class Pages {
     private static final int MOST_SHIFT = 18;
 
     /** No larger page is kept. */
-    static final int LARGEST_BYTES = 1 << MOST_SHIFT;
+    public static final int LARGEST_BYTES = 1 << MOST_SHIFT;
 
     private final AtomicLong spareBytes = new AtomicLong();
     private final List<Shelf> shelves =

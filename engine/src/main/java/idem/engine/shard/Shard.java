@@ -538,7 +538,7 @@ public final class Shard {
         meter.start(enteredNs);
     }
 
-    private boolean hasAwakeObjects() {
+    public boolean hasAwakeObjects() {
         return population.awake() > 0;
     }
 

@@ -118,6 +118,27 @@ final class Floods {
         }
     }
 
+    /** Sends something small in every slice, so that its credit lasts long. The sink publishes when it serves the first. */
+    public static final class Trickle implements Program {
+        @Override
+        public void wire(Wiring wiring) {
+            Sink sink = wiring.create("sink", Sink.class, new SlowSink("sum", wiring.publisher("sum")));
+            wiring.create("source", Source.class, () -> {
+                        sink.done();
+                        long[] word = {0};
+                        for (int i = 0; i < 200; i++) {
+                            for (int j = 0; j < 1000; j++) {
+                                for (int round = 0; round < 2; round++) {
+                                    word[0] = Scramble.mix(word[0] + j);
+                                }
+                            }
+                            sink.put(word);
+                        }
+                    })
+                    .start();
+        }
+    }
+
     /** Starts tasks, and reads none. */
     public static final class OfTasks implements Program {
         static final int TASKS = 8000;

@@ -66,6 +66,27 @@ class FlowControlTest {
         GatheringTest.assertFinishes(script);
     }
 
+    /** Every slice of the source fills the backlog, and only the source's own turn can empty it. */
+    @Test
+    void theShardThatFillsTheBacklogDoesNotStarveTheOthers() {
+        var settings = new HostSettings(1, 1, Script.TUNING);
+        var script = new Script(
+                Workload.sized(Floods.Trickle.class),
+                new Conditions(1, 2, settings, MS / 10, MS, MS, MS, SECOND, 0, 0));
+
+        script.runUntilSaved(1);
+
+        assertThat(script.state().committedEpoch()).isLessThan(10);
+        GatheringTest.assertFinishes(script);
+    }
+
+    /** The limit is 5 KB. A deep queue once left less of it than the page of one batch. */
+    @Test
+    void aDeepQueueLeavesRoomForMoreThanOneSliceInAnEpoch() {
+        assertThat(Simulation.run(Workload.braid(5).subject(), 330481500341023L).violations())
+                .isEmpty();
+    }
+
     private static Script deepQueue() {
         return new Script(Workload.sized(Floods.AfterADeepQueue.class, "waiting=512", "blocks=10"), 4, 12);
     }
