@@ -355,7 +355,7 @@ class Faults:
         cut = self.lab.cut(both_ways([3, 4], [0, 1, 2]))
         self.save_something(at=0)
         self.say("kill_all", self.members)
-        self.lab.kill(*self.members)
+        self.lab.reboot(*self.members)
         self.lab.heal(cut)
         for node, copy in copies.items():
             self.say("old_disk", [node])
@@ -378,7 +378,7 @@ class Faults:
                 self.lab.start(node)
         self.save_something()
         self.say("kill_all", self.members)
-        self.lab.kill(*self.members)
+        self.lab.reboot(*self.members)
         self.say("old_disk", [0])
         self.lab.replace_disk(0, copy)
         for nodes in (0, 1, 2, 3, 4), (5, 6):

@@ -74,6 +74,8 @@ class Lab:
         self.app = app or install(f"{scratch}/app")
         self.idem, self.conf = f"{self.app}/idem", f"{scratch}/conf"
         sh("gcc", "-shared", "-fPIC", "-O2", "-o", f"{scratch}/machine.so", f"{HERE}/machine.c", "-ldl")
+        sh("mount", "--make-rshared", "/")  # So a disk that is unmounted here is also gone from every node's mounts.
+        sh("mount", "-t", "tmpfs", "memory", "/dev/shm")
         sh("ip", "link", "set", "lo", "up")
         open("/proc/sys/net/ipv4/ip_forward", "w").write("1")
 
@@ -104,6 +106,7 @@ class Lab:
     def node_at(self, address): return int(address.split(".")[2])
     def data(self, node): return f"{self.disk(node)}/data"
     def disk(self, node): return f"{self.dir}/disk{node}"
+    def memory(self, node): return f"/dev/shm/machine{node}"
 
     def inside(self, node):
         """Returns the words that run a command on a node's machine."""
@@ -187,6 +190,19 @@ class Lab:
             time.sleep(0.2)
         self.mount(node)
 
+    def with_memory(self, node):
+        """Returns the words that give a command the /dev/shm of a node's machine, which outlives its processes."""
+        os.makedirs(self.memory(node), exist_ok=True)
+        return ["unshare", "--mount", "--propagation", "slave",
+                "sh", "-c", 'mount --no-mtab --bind "$0" /dev/shm && exec "$@"', self.memory(node)]
+
+    def reboot(self, *nodes):
+        """Kills nodes, and empties their machines' /dev/shm."""
+        self.kill(*nodes)
+        for node in nodes:
+            self.note("reboot", node=node, files=len(glob.glob(f"{self.memory(node)}/*/*")))
+            shutil.rmtree(self.memory(node), ignore_errors=True)
+
     # The nodes.
 
     def init(self, founders, *options):
@@ -203,8 +219,9 @@ class Lab:
         machine = ["--machine", f"host{node % self.hosts}"] if self.hosts else []
         jvm = f"{self.node_jvm} {UNLIKE_JVMS[node % len(UNLIKE_JVMS)]}" if self.unlike else self.node_jvm
         self.nodes[node] = subprocess.Popen(
-            [*self.inside(node), *limit, self.idem, "node", "--cluster", self.conf, "--address", self.address(node), "--data",
-             self.data(node), "--cores", str(self.cores), "--warm-up", str(warm_up), *machine, *["--found"] * found],
+            [*self.inside(node), *self.with_memory(node), *limit, self.idem, "node", "--cluster", self.conf,
+             "--address", self.address(node), "--data", self.data(node), "--cores", str(self.cores), "--warm-up", str(warm_up),
+             *machine, *["--found"] * found],
             stdout=open(f"{self.dir}/node{node}.log", "a"), stderr=subprocess.STDOUT, start_new_session=True,
             env={**os.environ, "IDEM_JAVA_OPTS": jvm, "LD_PRELOAD": f"{self.dir}/machine.so",
                  "MACHINE_STATE": f"{self.dir}/machine{node}"})

@@ -142,7 +142,7 @@ class Scenarios(Faults):
             [self.lab.signal(node, signal.SIGSTOP) for node in nodes]
             time.sleep(0.02)
             [self.lab.stop_disk(node) for node in nodes]
-            self.lab.kill(*nodes)
+            self.lab.reboot(*nodes)
             [self.lab.remount(node) for node in nodes]
             self.restart(rng, nodes, gap=rng.choice([0, 2]))
             self.wait(rng, 4, 16)
@@ -183,7 +183,7 @@ class Scenarios(Faults):
             self.say("dead_disk", [node])
             self.lab.stop_disk(node)
             time.sleep(rng.uniform(5, 12))
-            self.lab.kill(node)
+            self.lab.reboot(node)
             self.lab.remount(node)
             self.lab.start(node)
 
