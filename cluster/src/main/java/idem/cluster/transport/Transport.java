@@ -181,7 +181,11 @@ public final class Transport implements AutoCloseable {
         sendEveryWay(to, service, body, false);
     }
 
-    /** @param troubled whether links near either end are known to be silent, so that one detour may well meet them too */
+    /**
+     * Does the same, along more detours if need be.
+     *
+     * @param troubled whether links near either end are known to be silent, so that one detour may well meet them too
+     */
     public void sendEveryWay(Address to, Service service, byte[] body, boolean troubled) {
         if (router == null || to.equals(self.address())) {
             send(to, service, Label.NONE, body);
