@@ -102,6 +102,7 @@ describes the code as it was then. For how it is now, read [ARCHITECTURE.md](../
 - [promises-at-1aa4a72](promises-at-1aa4a72.md): a verdict for each promise, from a record of real clients and failing nodes.
 - [promises-at-91697b2](promises-at-91697b2.md): the same check after the fixes.
 - [promises-at-5b89789](promises-at-5b89789.md): a wider check, with damaged files, lost state and 56 nodes.
+- [promises-at-b16509cf](promises-at-b16509cf.md): the same check after the fixes of memory, replays and elections.
 - [newcomer-trial](newcomer-trial.md): what someone met who followed only the docs.
 
 ## Bugs
@@ -271,6 +272,7 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [second-recovery-gives-numbers-again](bug-second-recovery-gives-numbers-again.md): A second recovery skipped no numbers.
 - [second-restore-lets-a-disk-halt-the-cluster](bug-second-restore-lets-a-disk-halt-the-cluster.md): After a second restore, a returning disk halted the recovered cluster.
 - [sending-foreach-differs-from-java](bug-sending-foreach-differs-from-java.md): A `forEach` that sends could give another answer than Java.
+- [shards-settle-slowly-after-a-fault](bug-shards-settle-slowly-after-a-fault.md): A fault can cost a pipelined job more than its target.
 - [shared-range-caches-its-size](bug-shared-range-caches-its-size.md): A constant range of a TreeSet was shared, though reading it changes it.
 - [short-outage-restarts-the-whole-run](bug-short-outage-restarts-the-whole-run.md): An outage of 31 s sent a run back to its beginning.
 - [slow-link-never-gets-results](bug-slow-link-never-gets-results.md): A client on a slow link gave up on results that were arriving.

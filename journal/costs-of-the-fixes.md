@@ -28,8 +28,14 @@ These do more work than before:
 - The JVM no longer vectorizes loops unasked, since it got some of them wrong. More loops poll, and each poll reads one more field.
 - The leader asks a blob's holders before the ledger names it, which is one more round trip for each batch of results. A submission takes two more.
 - A client syncs each result that it writes. A drain reads what the leaving disk holds on the other holders, and a recovery reads every result twice.
+- The leader checks each new program again in a process of its own, which delays a submission by a second or two, and by ten or more with a large library.
+- Counted loops poll once in 262,144 turns. Where queues are deep, commits come more often, and large checkpoints take turns.
+- A voter writes a small file in memory for each call of Raft. A restored shard saves nothing until its replay has caught up.
 
 ## Availability
+- A disk whose write of a blob is over 5 s late takes its node out of the cluster until the write ends.
+- After a restore from before a recovery, there is no leader until the next recovery.
+- In a pair of voters, a copy of a silent one's folder takes its seat.
 - After a power cut, a group of four or five voters waits until there is a node at every voter's address, or for `idem cluster recover`.
 - A cluster that meets a disk which knows more than its voters stops serving until it is recovered, and that ends its running runs.
 - Voters that are all restored from before a node last joined them, or returned to them, need `idem cluster recover`.
@@ -46,12 +52,16 @@ These do more work than before:
 
 ## Formats and protocols
 - Data folders have a format number. No node starts on a folder of `1aa4a72`. No saved result is lost by that: `idem results --data` reads such folders.
+- Format 2 only adds to format 1, and a node takes such a folder over for good. Its unfinished runs fail, as under any other build, and keep their results.
+- Nodes keep a memo in `/dev/shm`, and note the era and the voters in the cluster's folder.
 - The ledger, its entries, images (`IMG2`), outcomes, indexes and most messages have changed. Nodes of the two builds could not work together before, either.
 - A connection without TLS begins with a challenge.
 - The cluster's folder holds more files, which record its known nodes and its growth. It and the data folders are for their owner only.
 
 ## What users see
 - A run in which an object has halted is `failed`. `results --out` exits with 1 for a failed or cancelled run.
-- The dashboard's address has a secret part, which changes at each start.
+- So does `results --data --out` for a run whose end the folders don't show.
+- The dashboard's address has a secret part, which changes at each start. Only its metrics are served without it.
+- A library's forbidden call halts its object, and can't be caught.
 - The check refuses a few more methods of the JDK, and a shaded library must be named in the manifest's `Idem-Libraries`.
-- Only the first 1,000 halts keep their messages. A run has at most 8,192 shards.
+- Only the first 1,000 halts keep their messages, and only 10,000 halts and waits are listed. A run has at most 8,192 shards.

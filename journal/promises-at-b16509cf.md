@@ -1,0 +1,1 @@
+# The promises at b16509cf
