@@ -24,6 +24,7 @@ final class CheckProcess {
     private static final long LEAST_HEAP_BYTES = 2L << 30;
 
     private static final int OBJECTS = 3;
+    private static final int MOST_TRIES = 3;
 
     private CheckProcess() {}
 
@@ -40,17 +41,31 @@ final class CheckProcess {
         System.exit(objection.isPresent() ? OBJECTS : 0);
     }
 
+    /** Starts a process for the check. */
+    interface Starter {
+        Process start() throws IOException;
+    }
+
     /** Says why a plan must not run, if so. It blocks. */
     static Optional<String> objectionTo(byte[] plan, byte[] originals) throws InterruptedException {
-        try {
-            return ask(start(), List.of(plan, originals));
-        } catch (IOException e) {
-            return Optional.of("the leader could not run a process for it (" + e.getMessage()
-                    + "); see that its machine has memory to spare, and submit again");
+        return objectionTo(plan, originals, CheckProcess::start);
+    }
+
+    /** A process that was killed says nothing against the plan, so another is tried. */
+    static Optional<String> objectionTo(byte[] plan, byte[] originals, Starter starter) throws InterruptedException {
+        for (int tries = 1; ; tries++) {
+            try {
+                return ask(starter.start(), List.of(plan, originals));
+            } catch (IOException e) {
+                if (tries == MOST_TRIES) {
+                    return Optional.of("the leader could not run a process for it (" + e.getMessage()
+                            + "); see that its machine has memory to spare, and submit again");
+                }
+            }
         }
     }
 
-    private static Process start() throws IOException {
+    static Process start() throws IOException {
         long heapBytes = Math.max(LEAST_HEAP_BYTES, Runtime.getRuntime().maxMemory());
         return new ProcessBuilder(
                         Path.of(System.getProperty("java.home"), "bin", "java").toString(),

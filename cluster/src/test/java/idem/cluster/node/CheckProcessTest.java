@@ -9,6 +9,7 @@ import idem.engine.plan.Submission;
 import idem.verifier.MemoryInput;
 import idem.verifier.ProgramSource;
 import idem.verifier.Verifier;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.Test;
 
 /** A leader has another JVM check a program, which must come to the very same classes. */
@@ -23,6 +24,17 @@ class CheckProcessTest {
     @Test
     void aSoundProgramPasses() throws InterruptedException {
         assertThat(CheckProcess.objectionTo(sound.plan(), sound.originals())).isEmpty();
+    }
+
+    @Test
+    void soItDoesIfTheFirstProcessIsKilled() throws InterruptedException {
+        var killed = new AtomicBoolean();
+
+        assertThat(CheckProcess.objectionTo(sound.plan(), sound.originals(), () -> {
+                    Process process = CheckProcess.start();
+                    return killed.getAndSet(true) ? process : process.destroyForcibly();
+                }))
+                .isEmpty();
     }
 
     @Test
