@@ -1,6 +1,6 @@
 # A fault can cost a pipelined job more than its target
 
-**This bug is open.** It costs only time, and breaks no promise.
+**This has not been mended.** It is a target of speed that some schedules miss, and a second reader confirmed that no promise is involved.
 
 **Found by** `StandardFaultsTest.aPipelinedJobLosesLittleToEachFault`, when fixes dealt its one schedule anew. An independent review had seen it fail for one seed in eleven.
 
@@ -12,4 +12,4 @@ some seconds apart, have evened that out. How many it takes is chance. Over twel
 **What was tried.** The search for better places began after one second instead of two, while a fault was recent. The mean of twelve seeds was then 1.70 s, so that mended nothing, and it was not kept,
 although it happened to deal the test's seed a schedule that passes.
 
-**Test.** That one, with its seed and its limit unchanged. It is marked as one that may fail at that limit, and at no other.
+**Test.** That one, which is unchanged. [A fix of another bug](bug-node-cut-from-its-judges-is-suspected.md) dealt its schedule anew once more, and it now passes, with 1.68 s. That is chance, and a later change of timing may fail it again.

@@ -2,7 +2,6 @@ package idem.testkit.cluster;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import idem.bugs.OpenBug;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
@@ -16,14 +15,13 @@ class StandardFaultsTest {
 
     /** It takes a quarter of the nodes, since each has far more to simulate. */
     @Test
-    @OpenBug(name = "shards-settle-slowly-after-a-fault", symptom = "seconds lost to a fault", sometimes = true)
     void aPipelinedJobLosesLittleToEachFault() {
         FaultReport report = StandardFaults.run(Pipeline.on(NODES / 4, PERIODS), NODES / 4, SEED);
         System.out.print(report.describe());
 
         assertThat(report.verdict().violations()).isEmpty();
         assertThat(report.costs()).hasSizeGreaterThanOrEqualTo(6);
-        assertThat(report.meanLostS()).as("seconds lost to a fault").isLessThan(2.5);
+        assertThat(report.meanLostS()).isLessThan(2.5);
     }
 
     @Test
