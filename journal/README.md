@@ -311,3 +311,4 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [vanished-folder-begins-a-history](bug-vanished-folder-begins-a-history.md): A running founder whose folder was emptied led an empty history.
 - [verify-cant-check-a-stopped-run](bug-verify-cant-check-a-stopped-run.md): `verify` failed, or never ended, on a run that was stopped.
 - [waiting-client-skips-results-after-a-restore](bug-waiting-client-skips-results-after-a-restore.md): After a restore, a waiting `submit --out` left results out.
+- [warm-up-ends-before-it-begins](bug-warm-up-ends-before-it-begins.md): On a busy machine a node's warm-up ended before its program had run.

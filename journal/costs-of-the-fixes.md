@@ -5,7 +5,7 @@ Each bug's entry gives its own cost. This is the sum.
 
 ## Speed
 
-No loss showed on the main job. `1aa4a72` and `1b136d4` were run in turn, three times each, on one otherwise idle VM of 32 cores, with
+The first fixes showed no loss on the main job. `1aa4a72` and `1b136d4` were run in turn, three times each, on one otherwise idle VM of 32 cores, with
 `bench/run WORK --nodes 8 --heap 2g --seed 1`. Every byte was right.
 
 | work | | `1aa4a72` | `1b136d4` |
@@ -19,9 +19,20 @@ No loss showed on the main job. `1aa4a72` and `1b136d4` were run in turn, three 
 
 The host took less and less time away from the VM as the runs went on, so the differences show nothing.
 
-One program did get slower, by about 14%. It has 64 objects with large maps, which share tables by futures, and is the one that showed
+The later fixes, of memory, replays and elections, did cost time. These are `5b89789` and `848b3c41`, timed in the same way. About 0.7 s of each difference is the leader's own check.
+
+| work | | `5b89789` | `848b3c41` |
+| --- | --- | --- | --- |
+| `flood` | seconds | 29.1, 28.2, 28.1 | 30.6, 29.9, 31.3 |
+| | core-seconds | 677, 669, 679 | 699, 714, 739 |
+| | most MiB on a node | 1,838 | 1,792 |
+| `medium` | seconds | 8.0, 7.4, 7.4 | 8.6, 8.6, 8.6 |
+| | core-seconds | 186, 175, 173 | 183, 189, 187 |
+| | most MiB on a node | 887 | 897 |
+
+With the first fixes, one program did get slower, by about 14%. It has 64 objects with large maps, which share tables by futures, and is the one that showed
 [a bug of moves](bug-moved-object-waits-for-a-dropped-array.md). On three nodes, 100 rounds took 37.6, 45.8 and 40.8 s before, and 46.2, 46.6 and 46.9 s at `9eab601`.
-Other programs, faults, separate machines and later commits were not timed.
+Other programs, faults and separate machines were not timed.
 
 These do more work than before:
 - A checkpoint hashes its arrays with SHA-256, also those that did not change. Results, and futures' values from other shards, are hashed once more.

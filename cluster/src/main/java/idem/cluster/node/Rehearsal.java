@@ -47,12 +47,16 @@ final class Rehearsal {
                 stage.networkOf(stage.members().getFirst(), run), blobs, this::propose, System::nanoTime);
     }
 
-    /** Runs for so long, on the calling thread and the machine's workers, and returns how many results were saved. */
-    int run(Duration length) throws InterruptedException {
+    /**
+     * Runs on the calling thread and the machine's workers, and returns how many results were saved.
+     *
+     * @param grace how much longer than {@code length} it may wait for its first result
+     */
+    int run(Duration length, Duration grace) throws InterruptedException {
         List<Hosted> hosts = new ArrayList<>();
         try {
             stage.members().forEach(member -> hosts.add(host(member)));
-            coordinate(System.nanoTime() + length.toNanos());
+            coordinate(System.nanoTime() + length.toNanos(), grace.toNanos());
         } finally {
             for (Hosted hosted : hosts) {
                 hosted.host().close();
@@ -76,13 +80,13 @@ final class Rehearsal {
         return hosted;
     }
 
-    private void coordinate(long endNs) throws InterruptedException {
+    private void coordinate(long endNs, long graceNs) throws InterruptedException {
         stage.transportOf(stage.members().getFirst()).onMessage(Service.COORDINATOR, (_, label, packet) -> {
             if (label.run() == run) {
                 events.add(() -> coordinator.receive(label.fromNode(), packet));
             }
         });
-        while (System.nanoTime() - endNs < 0) {
+        while (System.nanoTime() - endNs < (state.results().isEmpty() ? graceNs : 0)) {
             coordinator.update(state, stage.members());
             Runnable event = events.poll(TICK_MS, TimeUnit.MILLISECONDS);
             if (event != null) {

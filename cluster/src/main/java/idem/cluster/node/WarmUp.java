@@ -20,6 +20,9 @@ final class WarmUp implements AutoCloseable {
     /** Each loads the program's classes anew, so the JIT learns not to count on any one program's. */
     private static final int REHEARSALS = 4;
 
+    /** On a busy machine each may be over before its hosts have started, and so have exercised nothing. */
+    private static final Duration LAST_CHANCE = Duration.ofSeconds(40);
+
     private static final int SHARDS = 72;
     private static final Duration POLL = Duration.ofMillis(250);
 
@@ -61,7 +64,8 @@ final class WarmUp implements AutoCloseable {
             int results = 0;
             try (var stage = new Stage(config)) {
                 for (int i = 0; i < REHEARSALS; i++) {
-                    results += new Rehearsal(stage, hosts, submission, i).run(length.dividedBy(REHEARSALS));
+                    Duration grace = results == 0 && i == REHEARSALS - 1 ? LAST_CHANCE : Duration.ZERO;
+                    results += new Rehearsal(stage, hosts, submission, i).run(length.dividedBy(REHEARSALS), grace);
                 }
             }
             // A few hundred MiB of garbage have grown old, and now is the time at which a pause holds nobody up.
