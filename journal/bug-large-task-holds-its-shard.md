@@ -6,7 +6,8 @@
 
 **Cause.** It came with [flow control for tasks](bug-tasks-have-no-flow-control.md), which counted only bytes.
 
-**Fix.** Up to 16 tasks hold nobody up, however large.
+**Fix.** Up to 16 tasks hold nobody up, however large. Another tester showed that 20 small ones behind the endless task still did, so the oldest task's arguments
+are not counted either. Tasks that pile up past the limit behind an endless one do stop their shard.
 
 **Test.** `HeldBackTest.oneLargeTaskDoesNotStopItsObject`.
 

@@ -41,7 +41,7 @@ These do more work than before:
 - A client syncs each result that it writes. A drain reads what the leaving disk holds on the other holders, and a recovery reads every result twice.
 - The leader checks each new program again in a process of its own, which delays a submission by a second or two, and by ten or more with a large library.
 - Counted loops poll once in 262,144 turns. Where queues are deep, commits come more often, and large checkpoints take turns.
-- A voter writes a small file in memory for each call of Raft. A restored shard saves nothing until its replay has caught up.
+- A restored shard saves nothing until its replay has caught up.
 
 ## Availability
 - A disk whose write of a blob is over 5 s late takes its node out of the cluster until the write ends.

@@ -20,8 +20,10 @@ import java.util.concurrent.atomic.AtomicReference;
 public final class DiskMark {
     private static final Duration SYNC_GAP = Duration.ofSeconds(1);
 
+    /** A memo lapses unless it is written again. */
+    private static final Duration MEMO_GAP = Duration.ofHours(1);
+
     private final SeatDisk disk;
-    private final MemoKeeper memo;
     private final Loop loop;
     private final DistinctLog log = new DistinctLog();
     private final AtomicReference<Mark> latest;
@@ -36,17 +38,19 @@ public final class DiskMark {
     private volatile Growth growth;
     private Growth keptGrowth;
     private long retryAtNs;
+    private long memoDueNs;
 
-    DiskMark(SeatDisk disk, MemoKeeper memo, Loop loop) {
-        this.memo = memo;
+    DiskMark(SeatDisk disk, Loop loop) {
+        Growth remembered = disk.memo().growth();
         this.disk = disk;
         this.loop = loop;
         synced = disk.mark();
         syncedDraws = disk.draws();
         draws = new AtomicReference<>(syncedDraws);
         keptGrowth = disk.growth();
-        growth = keptGrowth.at().isBefore(memo.growth().at()) ? memo.growth() : keptGrowth;
+        growth = keptGrowth.at().isBefore(remembered.at()) ? remembered : keptGrowth;
         retryAtNs = loop.nanoTime();
+        memoDueNs = retryAtNs;
         latest = new AtomicReference<>(synced);
     }
 
@@ -100,9 +104,11 @@ public final class DiskMark {
     /** Takes note of who votes. It blocks if that has changed, or could not be written before. */
     void noteVoters(List<Address> first, List<Address> voters, LogPosition committed) throws IOException {
         synchronized (noting) {
+            Growth before = growth;
             growth = growth.with(first, voters, committed);
-            if (!growth.equals(memo.growth())) {
-                memo.grown(growth);
+            if (!growth.equals(before) || loop.nanoTime() - memoDueNs >= 0) {
+                memoDueNs = loop.nanoTime() + MEMO_GAP.toNanos();
+                disk.keepMemo(new Memo(growth));
             }
             if (!growth.equals(keptGrowth) && loop.nanoTime() - retryAtNs >= 0) {
                 retryAtNs = loop.nanoTime() + SYNC_GAP.toNanos();
@@ -128,7 +134,7 @@ public final class DiskMark {
         synchronized (noting) {
             if (committed.isBefore(growth.at())) {
                 growth = Growth.NONE;
-                memo.grown(growth);
+                disk.keepMemo(new Memo(growth));
             }
         }
     }

@@ -28,7 +28,6 @@ final class HeldSeat {
 
     private final Seat seat;
     private final SeatDisk disk;
-    private final MemoKeeper memo;
     private final ClusterConfig config;
     private final Loop loop;
     private final Calls calls;
@@ -50,22 +49,14 @@ final class HeldSeat {
     private long failedAtNs;
     private boolean closed;
 
-    HeldSeat(
-            Seat seat,
-            SeatDisk disk,
-            MemoKeeper memo,
-            ClusterConfig config,
-            Calls calls,
-            Loop loop,
-            Runnable onChange) {
+    HeldSeat(Seat seat, SeatDisk disk, ClusterConfig config, Calls calls, Loop loop, Runnable onChange) {
         this.seat = seat;
         this.disk = disk;
-        this.memo = memo;
         this.config = config;
         this.loop = loop;
         this.calls = calls;
         this.onChange = onChange;
-        fence = newFence(null);
+        fence = Fence.closed(loop::nanoTime);
     }
 
     String id() {
@@ -128,11 +119,11 @@ final class HeldSeat {
         if (closed) {
             throw new IOException("the node is stopping");
         }
-        fence = newFence(Fence.NONE);
+        fence = Fence.open(loop::nanoTime);
         try {
             voter = disk.create(seat, first, fence, onChange);
         } finally {
-            fence = voter == null ? newFence(null) : fence;
+            fence = voter == null ? Fence.closed(loop::nanoTime) : fence;
         }
     }
 
@@ -154,13 +145,6 @@ final class HeldSeat {
         load();
     }
 
-    /** Takes the floor that an earlier process left, if any. A seat that is elected unasked commits without raising that. */
-    synchronized void recall(Fence surveyed, List<Seat> electorate) {
-        if (voter != null) {
-            memo.floorOf(id()).ifPresent(floor -> lower(surveyed, floor, electorate));
-        }
-    }
-
     /** Says whether the seat can never vote as it is: it can't be read, or voted alone and has proved to be behind. */
     boolean isLost(Fence.Floor floor) {
         SeatReport found = dormant;
@@ -178,7 +162,7 @@ final class HeldSeat {
             promised = null;
             dormant = null;
             unreadable = false;
-            fence = newFence(null);
+            fence = Fence.closed(loop::nanoTime);
             fence.lowerTo(floor);
             load();
         }
@@ -225,10 +209,6 @@ final class HeldSeat {
     /** The folder may be a copy. If the original runs too, one vote for their common name could elect them both. */
     private boolean isAwayFrom(List<Seat> seats) {
         return seats.stream().anyMatch(other -> other.id().equals(id()) && !other.equals(seat));
-    }
-
-    private Fence newFence(Fence.@Nullable Floor floor) {
-        return new Fence(floor, loop::nanoTime, covering -> memo.promised(id(), covering));
     }
 
     private synchronized void load() {
@@ -283,7 +263,7 @@ final class HeldSeat {
         dormant = null;
         timing = null;
         if (open != null) {
-            fence = newFence(null);
+            fence = Fence.closed(loop::nanoTime);
             promised = null;
             try {
                 open.close();

@@ -61,7 +61,6 @@ public final class Seats implements AutoCloseable {
     private final Map<Address, NodeReport> foreignDisks =
             new ConcurrentSkipListMap<>(Comparator.comparing(Address::toString));
     private final List<Address> firstVoters;
-    private final MemoKeeper memo;
     private final DiskMark mark;
     private final Reopening reopening;
     private final Stalemate stalemate;
@@ -82,8 +81,7 @@ public final class Seats implements AutoCloseable {
         this.loop = loop;
         this.onChange = onChange;
         firstVoters = Seat.founding(config).stream().map(Seat::address).toList();
-        memo = new MemoKeeper(disk);
-        mark = new DiskMark(disk, memo, loop);
+        mark = new DiskMark(disk, loop);
         reopening = new Reopening(address, calls, loop);
         stalemate = new Stalemate(address, PATIENCE, loop);
         impasses = new Impasses(calls, loop, disk.io());
@@ -315,14 +313,6 @@ public final class Seats implements AutoCloseable {
         Optional<Fence.Floor> found = survey.floor();
         found.ifPresent(floor -> fences.forEach((seat, fence) -> seat.lower(fence, floor, survey.electorate())));
         boolean overdue = isLeaderlessFor(PATIENCE);
-        // If all that answer have been down, the silent ones may have been recovered without them.
-        if (found.isEmpty()
-                && overdue
-                && survey.meetsCurrentVoter()
-                && survey.showsHistory()
-                && !survey.isContradicted()) {
-            fences.forEach((seat, fence) -> seat.recall(fence, survey.electorate()));
-        }
         if (!held.isEmpty()) {
             stalemate.review(survey, overdue);
         }
@@ -366,7 +356,6 @@ public final class Seats implements AutoCloseable {
         retired.close();
         var _ = mark.sync();
         disk.delete(retired.id());
-        memo.forget(retired.id());
         held.remove(retired.id());
         if (held.isEmpty()) {
             disk.giveUpRoom();
@@ -395,7 +384,7 @@ public final class Seats implements AutoCloseable {
     }
 
     private HeldSeat heldSeat(String id) {
-        return new HeldSeat(new Seat(id, address), disk, memo, config, calls, loop, onChange);
+        return new HeldSeat(new Seat(id, address), disk, config, calls, loop, onChange);
     }
 
     private CompletableFuture<Reply> later(Callable<Reply> work) {

@@ -118,13 +118,6 @@ final class Survey {
                 .findFirst();
     }
 
-    /** Says whether a voter has answered that has run all along, and so would have been told of a recovery. */
-    boolean meetsCurrentVoter() {
-        return electorate().stream()
-                .map(reports::get)
-                .anyMatch(held -> held != null && held.report().current());
-    }
-
     boolean showsHistory() {
         return !mostAdvanced().log().equals(LogPosition.EMPTY);
     }

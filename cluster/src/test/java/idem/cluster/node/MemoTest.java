@@ -23,7 +23,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** Real nodes that restart on machines which stay up. */
 @Execution(ExecutionMode.CONCURRENT)
 class MemoTest {
-    /** Longer than a seat takes to give up on its survey, to take the floor in its memo, and to be elected. */
+    /** Longer than a seat takes to give up on its survey and to be elected. */
     private static final Duration LONG_ENOUGH_TO_GO_WRONG = Duration.ofSeconds(10);
 
     @TempDir
@@ -31,19 +31,6 @@ class MemoTest {
 
     @TempDir
     Path memory;
-
-    @ParameterizedTest
-    @ValueSource(ints = {3, 5})
-    void aMajorityOfWhichOneKeptRunningGoesOnWithoutTheRest(int voters) throws IOException {
-        try (var cluster = found(voters)) {
-            cluster.record("saved");
-            cluster.kill(cluster.addresses().subList(1, voters));
-
-            cluster.start(cluster.addresses().subList(1, voters / 2 + 1));
-
-            assertThat(cluster.recorded()).containsExactly("saved");
-        }
-    }
 
     /** Either of the two that held the run may have been the leader, whose promise is its own copy. */
     @ParameterizedTest
@@ -109,6 +96,24 @@ class MemoTest {
 
             cluster.start(down);
 
+            assertThat(cluster.answersWithin(LONG_ENOUGH_TO_GO_WRONG)).isFalse();
+        }
+    }
+
+    @Test
+    void norDoesOneOfThemBesideAnotherThatWasCutOff() throws Exception {
+        try (var cluster = found(3)) {
+            List<Address> nodes = cluster.addresses();
+            Set<Address> all = Set.copyOf(nodes);
+            cluster.kill(nodes.subList(0, 1));
+            cluster.setFaults(nodes.get(1), Faults.NONE.withCuts(all, all));
+            InProcessCluster.await(() -> !cluster.answersWithin(Duration.ZERO));
+            cluster.kill(nodes.subList(2, 3));
+            cluster.setFaults(nodes.get(1), Faults.NONE);
+
+            cluster.start(nodes.subList(0, 1));
+
+            // For all that the two can tell, the third was recovered meanwhile.
             assertThat(cluster.answersWithin(LONG_ENOUGH_TO_GO_WRONG)).isFalse();
         }
     }

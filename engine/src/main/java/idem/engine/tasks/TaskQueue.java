@@ -55,9 +55,10 @@ public final class TaskQueue extends TaskSource {
         return size;
     }
 
-    /** Estimates the memory of the unfinished tasks. */
+    /** Estimates the memory of the unfinished tasks. The oldest may never end, so its arguments are left out. */
     public long sizeBytes() {
-        return (long) TASK_BYTES * size + Integer.BYTES * argumentWords;
+        long oldestWords = background.isEmpty() ? 0 : background.first().argumentWords;
+        return (long) TASK_BYTES * size + Integer.BYTES * (argumentWords - oldestWords);
     }
 
     /** Counts the tasks that have been finished since the shard started here. */

@@ -20,7 +20,6 @@ import idem.cluster.time.Timeouts;
 import idem.cluster.transport.Transport;
 import idem.engine.wire.RecordCodec;
 import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.Comparator;
 import java.util.HashSet;
@@ -225,9 +224,6 @@ final class ModelReplica implements Replica {
             case RaftCall.Relay(int entry) -> advanceTo(world.history.entry(entry));
             case RaftCall.TakeOver(long term) -> term == term() && stand(false);
         };
-        if (granted) {
-            promise(call);
-        }
         return RaftCall.ANSWERS.encode(new RaftCall.Answer(term(), granted));
     }
 
@@ -292,9 +288,6 @@ final class ModelReplica implements Replica {
                             }
                             RaftCall.Answer answer = RaftCall.ANSWERS.decode(body);
                             enter(answer.term());
-                            if (answer.granted()) {
-                                promise(call);
-                            }
                             return answer.granted();
                         },
                         loop);
@@ -325,19 +318,6 @@ final class ModelReplica implements Replica {
         return leading != null && leadingTerm() == term
                 ? step.apply(leading)
                 : CompletableFuture.failedFuture(new IOException("term " + term + " is over"));
-    }
-
-    /** Both ends of a call that was granted are bound by it. */
-    private void promise(RaftCall call) {
-        try {
-            if (call instanceof RaftCall.Append append) {
-                fence.promise(append.term(), world.history.entry(append.entry()).position);
-            } else if (call instanceof RaftCall.Vote vote && !vote.trial()) {
-                fence.promise(vote.term(), state().log());
-            }
-        } catch (IOException e) {
-            throw new UncheckedIOException(e);
-        }
     }
 
     private boolean heeds(RaftCall.Vote vote) {

@@ -55,7 +55,7 @@ class GroupSchedulesTest {
         return simulation.verdict();
     }
 
-    /** Moves one of a pair, fells a leader as the group grows, or leaves a bare majority, of which all but one restart. */
+    /** Moves one of a pair, fells a leader as the group grows, or leaves a bare majority. */
     private static void strikeHarshlyForGood(ClusterSimulation simulation) {
         World world = simulation.world;
         simulation.holdsWithin(seconds(5), () -> false);
@@ -76,8 +76,7 @@ class GroupSchedulesTest {
             GroupFaults.inNextChange(world, world.timeline.nowNs() + seconds(10), leader -> world.kill(leader, false));
             simulation.holdsWithin(seconds(11), () -> false);
         } else {
-            voters.stream().skip(1).forEach(voter -> world.kill(voter, true));
-            voters.subList(0, voters.size() / 2 + 1).forEach(world::boot);
+            voters.stream().skip(voters.size() / 2 + 1).forEach(voter -> world.kill(voter, true));
         }
         var committed = simulation.client.ask(new Request.SkipRuns(0), Reply.Done.class);
         simulation.await("nothing was committed", PATIENCE_NS, committed::isDone);

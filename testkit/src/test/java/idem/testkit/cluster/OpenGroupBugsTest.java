@@ -11,7 +11,6 @@ import idem.cluster.protocol.Reply;
 import idem.cluster.protocol.Request;
 import idem.cluster.protocol.Seating;
 import java.util.List;
-import java.util.Map;
 import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
 import org.junit.jupiter.api.Test;
@@ -145,6 +144,7 @@ class OpenGroupBugsTest {
     }
 
     @Test
+    @OpenBug(name = "a-majority-waits-for-one-dead-voter", symptom = COMMITTED)
     void oneOfThreeVotersMayRestartJustAfterAnotherHasFallenSilent() {
         Scene scene = idle(3);
         Server restarted = scene.followers().getLast();
@@ -225,7 +225,7 @@ class OpenGroupBugsTest {
         Scene scene = idle(3);
         World world = scene.world;
         Server added = world.addServer();
-        added.memo = new Memo(Map.of(), new Growth(List.of(added.address), new LogPosition(99, 999)));
+        added.memo = new Memo(new Growth(List.of(added.address), new LogPosition(99, 999)));
         world.boot(added);
         scene.await("its seat", 30, () -> scene.voters().contains(added));
         scene.pass(2);

@@ -68,6 +68,9 @@ class HeldBackTest {
             Publisher results = wiring.publisher("quick");
             wiring.create("source", Floods.Source.class, () -> {
                         var _ = Idem.task((long[] words) -> spin(words[0], 5_000_000), new long[600_000]);
+                        for (int i = 0; i < 20; i++) {
+                            var _ = Idem.task((Integer one) -> one, i);
+                        }
                         results.publish(
                                 "quick",
                                 Idem.task((Integer one) -> one + 1, 1).get().toString());

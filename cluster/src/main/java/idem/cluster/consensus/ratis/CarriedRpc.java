@@ -109,24 +109,19 @@ final class CarriedRpc implements RaftServerRpc, ServerFactory {
                 RequestVoteRequestProto request = RequestVoteRequestProto.parseFrom(call.body());
                 require(admits(request));
                 String candidate = request.getServerRequest().getRequestorId().toStringUtf8();
-                RequestVoteReplyProto answer =
-                        call.kind() == Request.Raft.Kind.VOTE_FOR_ESTABLISHED && strangers.include(candidate)
-                                ? strangers.judge(request, logOf(request), server)
-                                : leaveToRatis(request, server);
-                fence.promise(vote.current().term(), own.get().log());
-                yield answer;
+                yield call.kind() == Request.Raft.Kind.VOTE_FOR_ESTABLISHED && strangers.include(candidate)
+                        ? strangers.judge(request, logOf(request), server)
+                        : leaveToRatis(request, server);
             }
             case APPEND -> {
                 AppendEntriesRequestProto request = AppendEntriesRequestProto.parseFrom(call.body());
                 follow(request.getLeaderTerm());
-                yield promising(request, intake.append(request, server));
+                yield intake.append(request, server);
             }
             case SNAPSHOT -> {
                 InstallSnapshotRequestProto request = InstallSnapshotRequestProto.parseFrom(call.body());
                 follow(request.getLeaderTerm());
-                InstallSnapshotReplyProto answer = intake.install(request, server);
-                fence.promise(request.getLeaderTerm(), own.get().log());
-                yield answer;
+                yield intake.install(request, server);
             }
             case ELECTION -> server.startLeaderElection(StartLeaderElectionRequestProto.parseFrom(call.body()));
             case RELAYED_LOG -> {
@@ -157,7 +152,6 @@ final class CarriedRpc implements RaftServerRpc, ServerFactory {
     public RequestVoteReplyProto requestVote(RequestVoteRequestProto request) throws IOException {
         require(admits(request) && fence.mayCampaign());
         recordVoteFor(request);
-        fence.promise(vote.current().term(), own.get().log());
         Request.Raft.Kind kind = own.get().seating().established().contains(seat)
                 ? Request.Raft.Kind.VOTE_FOR_ESTABLISHED
                 : Request.Raft.Kind.VOTE;
@@ -167,9 +161,7 @@ final class CarriedRpc implements RaftServerRpc, ServerFactory {
     @Override
     public AppendEntriesReplyProto appendEntries(AppendEntriesRequestProto request) throws IOException {
         lead(request.getLeaderTerm());
-        return promising(
-                request,
-                AppendEntriesReplyProto.parseFrom(call(request.getServerRequest(), Request.Raft.Kind.APPEND, request)));
+        return AppendEntriesReplyProto.parseFrom(call(request.getServerRequest(), Request.Raft.Kind.APPEND, request));
     }
 
     @Override
@@ -275,15 +267,6 @@ final class CarriedRpc implements RaftServerRpc, ServerFactory {
         require(fence.admitsLeader(leaderTerm));
         strangers.heardFromLeader();
         vote.record(leaderTerm, VoteFile.NOBODY);
-    }
-
-    /** A leader counts its own copy of an entry only with a follower's, so both promise it when that has been confirmed. */
-    private AppendEntriesReplyProto promising(AppendEntriesRequestProto request, AppendEntriesReplyProto reply)
-            throws IOException {
-        if (reply.getResult() == AppendEntriesReplyProto.AppendResult.SUCCESS) {
-            fence.promise(request.getLeaderTerm(), endOf(request));
-        }
-        return reply;
     }
 
     private static LogPosition endOf(AppendEntriesRequestProto request) {
