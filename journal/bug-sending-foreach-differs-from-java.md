@@ -12,4 +12,4 @@ A stream becomes a loop only if it begins with a range, an array or a function.
 
 **Test.** `AsInPlainJavaTest.soDoesAForEachThatMaySend`.
 
-**Cost.** A collection's stream, a deque, a priority queue and a sublist are not held back, and so fall under the open `callback-ignores-credit`. `Callbacks` now sends only a few requests from each of those.
+**Cost.** A collection's stream, a deque, a priority queue, a sublist, and a tree's entries and values are not held back, and so fall under the open `callback-ignores-credit`. `OpenMemoryBugsTest` sends as many from those as before, in a case that is expected to fail.

@@ -33,16 +33,17 @@ public final class Callbacks implements Program {
 
     @Override
     public void wire(Wiring wiring) {
-        var sizes = new Sizes(wiring.input(), "count", "words", "constructor");
+        var sizes = new Sizes(wiring.input(), "count", "words", "constructor", "unheld");
         int count = sizes.get("count", 3, 5);
         long[] block = new Random(1).longs(sizes.get("words", 0, 1)).toArray();
+        int unheld = sizes.get("unheld", 0, 3);
         Sink sink = wiring.create("sink", Sink.class, new Digest(wiring.publisher("digest")));
         boolean inConstructor = sizes.get("constructor", 0, 0) == 1;
         wiring.create("source", Floods.Source.class, () -> {
                     if (inConstructor) {
                         Idem.spawn(Floods.Source.class, Pourer::new, count).start();
                     } else {
-                        pour(sink, count, block);
+                        pour(sink, count, unheld, block);
                     }
                     sink.done();
                 })
@@ -50,7 +51,7 @@ public final class Callbacks implements Program {
     }
 
     /** A test also calls this as plain Java. */
-    static void pour(Sink sink, int count, long[] block) {
+    static void pour(Sink sink, int count, int unheld, long[] block) {
         List<Integer> list = new ArrayList<>(IntStream.range(0, count).boxed().toList());
         Map<Integer, Integer> map = new HashMap<>();
         list.forEach(number -> map.put(number, -number));
@@ -78,12 +79,12 @@ public final class Callbacks implements Program {
         numbers.takeWhile(number -> number != 0).forEach(number -> sink.put(number, block));
 
         // These stay calls of the JDK's, and are not held back.
-        List<Integer> few = new ArrayList<>(list.subList(0, 3));
-        Collections.unmodifiableList(few.subList(1, 3)).forEach(put);
+        List<Integer> few = new ArrayList<>(list.subList(0, unheld));
+        Collections.unmodifiableList(few.subList(1, unheld)).forEach(put);
         new LinkedList<>(few).reversed().forEach(put);
         new ArrayDeque<>(few).forEach(put);
         few.stream().peek(put).distinct().sorted().forEachOrdered(put);
-        new Random(2).longs(3).forEach(number -> sink.put(number, block));
+        new Random(2).longs(unheld).forEach(number -> sink.put(number, block));
         Stream.of(1, 2).flatMap(number -> Stream.of(number, -number).peek(put)).forEach(put);
         try {
             list.forEach(number -> {

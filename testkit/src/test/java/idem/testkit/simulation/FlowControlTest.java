@@ -40,7 +40,7 @@ class FlowControlTest {
             @Override
             public void done() {}
         };
-        Callbacks.pour(sink, 5, new long[0]);
+        Callbacks.pour(sink, 5, 3, new long[0]);
 
         Subject subject = Workload.sized(Callbacks.class, "count=5").subject();
 

@@ -78,6 +78,14 @@ class OpenMemoryBugsTest {
 
     @Test
     @OpenBug(name = "callback-ignores-credit", symptom = FULLEST)
+    void soAreThoseFromACollectionsStreamADequeOrASublist() {
+        var script = onSmallNode(Workload.sized(Callbacks.class, "count=1000", "words=512", "unheld=1000"));
+
+        assertThat(peakBytes(script, 10 * MS)).as(FULLEST).isLessThan(1000L * Floods.BLOCK_BYTES);
+    }
+
+    @Test
+    @OpenBug(name = "callback-ignores-credit", symptom = FULLEST)
     void soAreThoseFromAConstructor() {
         var script = onSmallNode(Workload.sized(Callbacks.class, "count=8000", "constructor=1"));
 
