@@ -8,8 +8,8 @@
 
 **Fix.** It still asks again after 10 s, but takes the answer to any of its attempts.
 
-Left: `idem status` is meant to be quick, and has 10 s in all. With 3 s each way that is often too little.
+`idem status` has only 10 s in all, which with 3 s each way was often too little. So a client whose patience has run out waits one more timeout for a late answer, while the nodes still name a leader.
 
 **Test.** `LateAnswerTest`.
 
-**Cost.** None.
+**Cost.** A client takes up to 10 s longer to give up on a leader that is named and never answers.

@@ -11,6 +11,6 @@ can need as much as a library, so this is done for every program. Only nodes tha
 
 **Test.** `CheckProcessTest`, of the process. Only the tester's script shows the full heap.
 
-A tester then killed that process, and a sound submission was refused. It is now tried three times (`CheckProcessTest`). One that is stopped, and never ends, would still hold up that leader's submissions.
+A tester then killed that process, and a sound submission was refused. It is now tried three times (`CheckProcessTest`). One that was stopped held up that leader's submissions for good. Now a process that uses no CPU for 10 s is ended, and counts as one try (`CheckProcessTest`).
 
 **Cost.** Every new plan waits for a cold JVM, and the leader's machine needs memory beside the node's heap.

@@ -108,7 +108,7 @@ final class LeaderLine {
             if (reply instanceof Reply.Refused) {
                 return reply;
             }
-            if (deadline.hasPassed()) {
+            if (deadline.hasPassed() && !(reply.equals(SILENCE) && comesLate(answer))) {
                 overdue(reply instanceof Reply.NotYet notYet ? stillNot(notYet) : noLeader());
                 deadline.restart();
             }
@@ -182,6 +182,17 @@ final class LeaderLine {
                             .ifPresent(successor -> reply.complete(new Reply.Redirect(successor))));
         }
         return reply.join();
+    }
+
+    /** A leader that the nodes still name may only be far from the other voters, so it has one more timeout to answer. */
+    private boolean comesLate(CompletableFuture<Reply> answer) {
+        AwakeDeadline grace = new AwakeDeadline(timeout);
+        while (!grace.hasPassed() && search.find().join().isPresent()) {
+            if (isDoneWithin(OVERDUE, answer)) {
+                return true;
+            }
+        }
+        return answer.isDone();
     }
 
     private static boolean isDoneWithin(Duration time, CompletableFuture<Reply> reply) {

@@ -7,6 +7,7 @@ import java.io.DataInputStream;
 import java.io.DataOutputStream;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 
@@ -25,6 +26,9 @@ final class CheckProcess {
 
     private static final int OBJECTS = 3;
     private static final int MOST_TRIES = 3;
+    private static final Duration LOOK = Duration.ofSeconds(1);
+    /** Looks are counted instead of time, since a pause of the whole machine stops both processes. */
+    private static final int MOST_IDLE_LOOKS = 10;
 
     private CheckProcess() {}
 
@@ -51,7 +55,7 @@ final class CheckProcess {
         return objectionTo(plan, originals, CheckProcess::start);
     }
 
-    /** A process that was killed says nothing against the plan, so another is tried. */
+    /** A process that was killed or stopped says nothing against the plan, so another is tried. */
     static Optional<String> objectionTo(byte[] plan, byte[] originals, Starter starter) throws InterruptedException {
         for (int tries = 1; ; tries++) {
             try {
@@ -85,6 +89,7 @@ final class CheckProcess {
 
     private static Optional<String> ask(Process process, List<byte[]> blobs) throws IOException, InterruptedException {
         try {
+            Thread.startVirtualThread(() -> endIfIdle(process));
             try (var out = new DataOutputStream(process.getOutputStream())) {
                 for (byte[] blob : blobs) {
                     out.writeInt(blob.length);
@@ -99,6 +104,23 @@ final class CheckProcess {
             };
         } finally {
             process.destroyForcibly();
+        }
+    }
+
+    /** A check waits for nothing, so one that uses no CPU at all has been stopped, and would hold up every later one. */
+    private static void endIfIdle(Process process) {
+        Optional<Duration> used = Optional.empty();
+        try {
+            for (int idleLooks = 0; idleLooks < MOST_IDLE_LOOKS && !process.waitFor(LOOK); ) {
+                Optional<Duration> before = used;
+                used = process.info().totalCpuDuration();
+                idleLooks = used.isPresent() && used.equals(before) ? idleLooks + 1 : 0;
+            }
+            if (process.isAlive()) {
+                process.destroyForcibly();
+            }
+        } catch (InterruptedException e) {
+            Thread.currentThread().interrupt();
         }
     }
 }

@@ -14,6 +14,7 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 
@@ -37,6 +38,31 @@ class LateAnswerTest {
                 return new CompletableFuture<>();
             });
             var line = new LeaderLine(config, new Calls(client), client.loop(), Duration.ofSeconds(30));
+
+            assertThat(line.ask(new Request.SkipRuns(0), Reply.Done.class)).isNotNull();
+        }
+    }
+
+    /** This leader answers only when it is sought again, a second after the client's patience has run out. */
+    @Test
+    void aLeaderThatIsStillNamedMayAnswerAfterThePatienceHasRunOut() throws IOException {
+        Address address = FreePorts.onLoopback(1).getFirst();
+        ClusterConfig config = ClusterConfig.onLoopback(List.of(address));
+        var answer = new CompletableFuture<Reply>();
+        Duration patience = Duration.ofSeconds(5);
+        var due = new CompletableFuture<Boolean>();
+        try (Transport leader = Transport.listen(config, address, 1, false);
+                Transport client = Transport.client(config)) {
+            new Calls(leader).serve(request -> {
+                if (!(request instanceof Request.WhoLeads)) {
+                    var _ = due.completeOnTimeout(true, patience.toSeconds() + 1, TimeUnit.SECONDS);
+                    return answer;
+                } else if (due.isDone()) {
+                    answer.complete(new Reply.Done());
+                }
+                return CompletableFuture.completedFuture(new Reply.Redirect(new Leader(1, address)));
+            });
+            var line = new LeaderLine(config, new Calls(client), client.loop(), patience);
 
             assertThat(line.ask(new Request.SkipRuns(0), Reply.Done.class)).isNotNull();
         }

@@ -9,8 +9,11 @@ import idem.engine.plan.Submission;
 import idem.verifier.MemoryInput;
 import idem.verifier.ProgramSource;
 import idem.verifier.Verifier;
+import java.io.IOException;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 
 /** A leader has another JVM check a program, which must come to the very same classes. */
 class CheckProcessTest {
@@ -35,6 +38,27 @@ class CheckProcessTest {
                     return killed.getAndSet(true) ? process : process.destroyForcibly();
                 }))
                 .isEmpty();
+    }
+
+    @Test
+    @Timeout(value = 2, unit = TimeUnit.MINUTES, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+    void orIfItIsStoppedForGood() throws IOException, InterruptedException {
+        Process stopped = CheckProcess.start();
+        try {
+            assertThat(new ProcessBuilder("sh", "-c", "kill -STOP " + stopped.pid())
+                            .start()
+                            .waitFor())
+                    .isZero();
+            var used = new AtomicBoolean();
+
+            assertThat(CheckProcess.objectionTo(
+                            sound.plan(),
+                            sound.originals(),
+                            () -> used.getAndSet(true) ? CheckProcess.start() : stopped))
+                    .isEmpty();
+        } finally {
+            stopped.destroyForcibly();
+        }
     }
 
     @Test
