@@ -108,7 +108,7 @@ final class LeaderLine {
             if (reply instanceof Reply.Refused) {
                 return reply;
             }
-            if (deadline.hasPassed() && !(reply.equals(SILENCE) && comesLate(answer))) {
+            if (deadline.hasPassed() && !(reply.equals(SILENCE) && comesLate(request, answer))) {
                 overdue(reply instanceof Reply.NotYet notYet ? stillNot(notYet) : noLeader());
                 deadline.restart();
             }
@@ -184,9 +184,14 @@ final class LeaderLine {
         return reply.join();
     }
 
-    /** A leader that the nodes still name may only be far from the other voters, so it has one more timeout to answer. */
-    private boolean comesLate(CompletableFuture<Reply> answer) {
-        AwakeDeadline grace = new AwakeDeadline(timeout);
+    /**
+     * A leader that the nodes still name may only be far from the other voters. So it has one more timeout to answer,
+     * and longer if its answers have been coming late.
+     */
+    private boolean comesLate(Request request, CompletableFuture<Reply> answer) {
+        Leader target = leader;
+        AwakeDeadline grace =
+                new AwakeDeadline(target == null ? timeout : timeout.plus(calls.allowance(target.address(), request)));
         while (!grace.hasPassed() && search.find().join().isPresent()) {
             if (isDoneWithin(OVERDUE, answer)) {
                 return true;

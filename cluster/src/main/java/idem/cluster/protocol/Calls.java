@@ -49,6 +49,11 @@ public final class Calls {
         return transport.roundTrips().allowance(node);
     }
 
+    /** Returns the time that is added to the timeout of such a request. */
+    public Duration allowance(Address node, Request request) {
+        return transport.roundTrips().allowance(node, request.getClass());
+    }
+
     public Era era() {
         return transport.era();
     }

@@ -76,7 +76,7 @@ public final class RoundTrips {
     }
 
     /** Returns the time to add to the timeout of one kind of call. */
-    Duration allowance(Address peer, Object kind) {
+    public Duration allowance(Address peer, Object kind) {
         return Duration.ofNanos(Math.max(allowanceNs(new Key(peer, kind)), allowanceNs(new Key(peer, NETWORK))));
     }
 

@@ -1,6 +1,7 @@
 package idem.cluster.client;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import idem.cluster.protocol.Calls;
 import idem.cluster.protocol.Leader;
@@ -16,6 +17,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 class LateAnswerTest {
@@ -65,6 +67,26 @@ class LateAnswerTest {
             var line = new LeaderLine(config, new Calls(client), client.loop(), patience);
 
             assertThat(line.ask(new Request.SkipRuns(0), Reply.Done.class)).isNotNull();
+        }
+    }
+
+    /** That is how a cluster's start is awaited. Each answer takes longer than the patience and two timeouts. */
+    @Test
+    void anImpatientClientThatKeepsAskingLearnsHowLongAnswersTake() throws IOException {
+        Address address = FreePorts.onLoopback(1).getFirst();
+        ClusterConfig config = ClusterConfig.onLoopback(List.of(address));
+        try (Transport leader = Transport.listen(config, address, 1, false);
+                Transport client = Transport.client(config)) {
+            new Calls(leader)
+                    .serve(request -> !(request instanceof Request.SkipRuns)
+                            ? CompletableFuture.completedFuture(new Reply.Redirect(new Leader(1, address)))
+                            : new CompletableFuture<Reply>().completeOnTimeout(new Reply.Done(), 6, TimeUnit.SECONDS));
+            var line = new LeaderLine(config, new Calls(client), client.loop(), Duration.ofSeconds(1));
+
+            assertThat(IntStream.range(0, 10)
+                            .anyMatch(_ -> catchThrowable(() -> line.ask(new Request.SkipRuns(0), Reply.Done.class))
+                                    == null))
+                    .isTrue();
         }
     }
 }
