@@ -228,12 +228,15 @@ public final class FutureTable {
         List<Cell> links = held.nameableLinks();
         links.stream().filter(link -> !isHomeOf(link)).forEach(link -> saveEntry(link, held, flags));
         List<Cell> fresh = new ArrayList<>();
+        List<Cell> forOthers = new ArrayList<>();
         cells.forEach((name, cell) -> {
             if (cell.isPrivate()) {
                 return;
             }
             if (deferred != null && mayDefer(cell)) {
                 fresh.add(cell);
+            } else if (isKeptForOthers(cell)) {
+                forOthers.add(cell);
             } else if (isHome.test(name.caller())) {
                 saveEntry(cell, held, flags);
             } else if (isWanted(name)) {
@@ -241,6 +244,10 @@ public final class FutureTable {
             }
         });
         borrowed.holdBlanks(held);
+        held.addAllReferents();
+        // Its own that only those lead to are not pinned, or each commit would forget just the head of a dead chain.
+        Set<FutureName> inUse = new LinkedHashSet<>(held.largeInUse());
+        forOthers.forEach(cell -> saveEntry(cell, held, flags));
         held.addAllReferents();
         for (Cell cell : fresh) {
             if (deferred == null || held.largeInUse().contains(cell.name())) {
@@ -260,7 +267,7 @@ public final class FutureTable {
         held.attached().forEach(words -> out.writeInts(words, 0, words.length));
         out.writeInts(flags.array(), 0, flags.size());
         sightings.write(out, deferred == null);
-        Set<FutureName> inUse = new LinkedHashSet<>(held.largeInUse());
+        held.largeInUse().stream().filter(name -> !isHome.test(name.caller())).forEach(inUse::add);
         links.forEach(link -> inUse.add(link.name()));
         releaseAllBut(inUse);
         return inUse;
@@ -317,16 +324,17 @@ public final class FutureTable {
     List<FutureName> keptForOthers() {
         List<FutureName> names = new ArrayList<>();
         cells.forEach((name, cell) -> {
-            if (isHomeOf(cell) && cell.isSettled() && cell.unanswered == 0) {
+            if (isKeptForOthers(cell)) {
                 names.add(name);
             }
         });
         return names;
     }
 
-    /** Forgets some futures, except those that are pinned, and the links that a reader of those may be sent next. */
+    /** Forgets some futures, except those that are pinned, and the links and large values that a reader of those may ask for next. */
     void forget(List<FutureName> names, Set<FutureName> pinned) {
         Set<Cell> behindPinned = Collections.newSetFromMap(new IdentityHashMap<>());
+        Set<FutureName> kept = new HashSet<>(pinned);
         Deque<Cell> unvisited = new ArrayDeque<>();
         Stream.concat(pinned.stream(), spared.stream())
                 .map(cells::get)
@@ -334,12 +342,16 @@ public final class FutureTable {
                 .forEach(unvisited::add);
         while (!unvisited.isEmpty()) {
             Cell end = unvisited.remove().end();
+            if (end.large && kept.add(end.name())) {
+                // Two cells may have one name, and a reader is sent the table's.
+                unvisited.add(cells.getOrDefault(end.name(), end));
+            }
             if (end.nested.length > 0 && behindPinned.add(end)) {
                 Collections.addAll(unvisited, end.nested);
             }
         }
         for (FutureName name : names) {
-            Cell cell = pinned.contains(name) ? null : cells.get(name);
+            Cell cell = kept.contains(name) ? null : cells.get(name);
             if (cell != null && cell.unanswered == 0 && !(cell.isLink() && behindPinned.contains(cell))) {
                 cells.remove(name);
             }
@@ -399,6 +411,10 @@ public final class FutureTable {
                 && cell.nested.length == 0
                 && cell.escaped
                 && cell.unanswered == 0;
+    }
+
+    private boolean isKeptForOthers(Cell cell) {
+        return isHomeOf(cell) && cell.isSettled() && cell.unanswered == 0;
     }
 
     /** A home that replays may pass on a reply before it has made the call again, and then doesn't know what was called. */

@@ -14,6 +14,7 @@ import idem.engine.wire.WordCursor;
 import idem.verifier.heap.StaticObjects;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeMap;
@@ -184,13 +185,56 @@ class FutureTableTest {
         }
     }
 
-    /** Returns the last of some futures that have been passed on, each of whose values mentions the one before. */
+    @Test
+    void aHistoryOfLargeValuesThatNobodyHoldsIsForgottenAtOneCommit() {
+        FutureTable home = table(true);
+        var _ = history(home, 1000);
+
+        home.forget(home.keptForOthers(), pinsOf(home));
+
+        assertThat(home.keptForOthers()).isEmpty();
+    }
+
+    @Test
+    void theLargeValuesBehindOneThatAnotherShardHasPinnedAreKept() {
+        FutureTable home = table(true);
+        var _ = history(home, 1000);
+        Set<FutureName> pinned = new HashSet<>(pinsOf(home));
+        pinned.add(new FutureName(7, 4));
+
+        home.forget(home.keptForOthers(), pinned);
+
+        assertThat(home.keptForOthers()).extracting(FutureName::number).containsExactlyInAnyOrder(0L, 1L, 2L, 3L, 4L);
+    }
+
+    /** A replay's reply can come before its call, and the caller then gets all that it leads to. */
+    @Test
+    void soAreThoseBehindAReplyThatAwaitsItsCall() {
+        FutureTable home = table(true);
+        home.reply(new FutureName(7, 10), new int[1000], new Cell[] {history(home, 1000)});
+
+        home.forget(home.keptForOthers(), pinsOf(home));
+
+        assertThat(home.keptForOthers()).hasSize(10);
+    }
+
+    /** Takes a checkpoint of a shard whose objects hold no future. */
+    private static Set<FutureName> pinsOf(FutureTable table) {
+        var statics = StaticObjects.of(new TreeMap<>(), FutureTableTest.class.getClassLoader());
+        return table.save(new ImageWriter(statics), CellWriter.forCheckpointOf(table), new DeferredValues());
+    }
+
     private static Cell history(FutureTable home) {
+        return history(home, 100);
+    }
+
+    /** Returns the last of some futures that have been passed on, each of whose values mentions the one before. */
+    private static Cell history(FutureTable home, int words) {
         Cell[] previous = Cell.NONE;
         for (int number = 0; number < 10; number++) {
             Cell cell = home.call(new FutureName(7, number), "book", "post");
             home.escape(cell);
-            home.reply(cell.name(), new int[100], previous);
+            home.reply(cell.name(), new int[words], previous);
             previous = new Cell[] {cell};
         }
         return previous[0];

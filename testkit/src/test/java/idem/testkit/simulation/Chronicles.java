@@ -5,12 +5,13 @@ import idem.api.Program;
 import idem.api.Publisher;
 import idem.api.Wiring;
 import idem.examples.common.Scramble;
+import idem.examples.common.Sizes;
 import java.util.ArrayList;
 import java.util.List;
 
 /**
  * A ring of scribes extend one history, each with futures of its own. They keep some old entries for many laps, read far back from
- * those, and pass on what they find. Some entries are forwarded, some join two histories, and a few are large.
+ * those, and pass on what they find. Some entries are forwarded, some join two histories, and a few are large, or most if a size says so.
  */
 public final class Chronicles implements Program {
     private static final int SCRIBES = 4;
@@ -28,24 +29,25 @@ public final class Chronicles implements Program {
 
     @Override
     public void wire(Wiring wiring) {
+        int padding = new Sizes(wiring.input(), "padding").get("padding", 0, 0);
         Scribe[] scribes = new Scribe[SCRIBES];
         for (int id = 0; id < SCRIBES; id++) {
             scribes[id] = wiring.declare("scribe-" + id, Scribe.class);
         }
         for (int id = 0; id < SCRIBES; id++) {
-            Desk copyist = wiring.create("copyist-" + id, Desk.class, Chronicles::entry);
+            Desk copyist = wiring.create("copyist-" + id, Desk.class, (seed, sources) -> entry(seed, padding, sources));
             Desk desk = wiring.create(
                     "desk-" + id,
                     Desk.class,
-                    (seed, sources) -> seed % 5 == 0 ? copyist.write(seed, sources) : entry(seed, sources));
+                    (seed, sources) -> seed % 5 == 0 ? copyist.write(seed, sources) : entry(seed, padding, sources));
             Publisher results = wiring.publisher("turn-" + id + "-*");
             wiring.define(scribes[id], new Keeper(id, desk, scribes[(id + 1) % SCRIBES], results, new ArrayList<>()));
         }
         scribes[0].carryOn(0, 1, Future.of(new Entry(new long[1], List.of())), null);
     }
 
-    private static Future<Entry> entry(long seed, List<Future<Entry>> sources) {
-        long[] text = new long[seed % 41 == 0 ? 200 : 1 + (int) (seed % 110)];
+    private static Future<Entry> entry(long seed, int padding, List<Future<Entry>> sources) {
+        long[] text = new long[padding + (seed % 41 == 0 ? 200 : 1 + (int) (seed % 110))];
         text[0] = seed;
         return Future.of(new Entry(text, sources));
     }

@@ -8,6 +8,7 @@ import idem.api.Program;
 import idem.api.Publisher;
 import idem.api.Wiring;
 import idem.examples.common.Sizes;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 
 /** Chains of futures must not cost the square of their length. */
@@ -49,6 +50,22 @@ class FutureChainsTest {
         assertThat(campaign.failures())
                 .withFailMessage(() -> campaign.describeFailure(seed -> "-Didem.schedules=1 -Didem.skip=" + seed))
                 .isEmpty();
+    }
+
+    @Test
+    void soDoHistoriesAndStreamsOfLargeValues() {
+        for (Workload workload : List.of(
+                Workload.sized(Chronicles.class, "padding=100"), Workload.sized(Tails.class, "items=80", "width=200"))) {
+            Campaign campaign = Campaign.run(
+                    workload.subject(),
+                    Integer.getInteger("idem.skip", 0),
+                    Integer.getInteger("idem.schedules", 60),
+                    Math.min(6, Runtime.getRuntime().availableProcessors()));
+
+            assertThat(campaign.failures())
+                    .withFailMessage(() -> campaign.describeFailure(seed -> "-Didem.schedules=1 -Didem.skip=" + seed))
+                    .isEmpty();
+        }
     }
 
     private static long bytesSentForTails(int items) {
