@@ -47,6 +47,7 @@ These do more work than before:
 - A disk whose write of a blob is over 5 s late takes its node out of the cluster until the write ends.
 - After a restore from before a recovery, there is no leader until the next recovery.
 - In a pair of voters, a copy of a silent one's folder takes its seat.
+- A recovery that makes a new group first waits for 16 s, where it waited for 8. A voter rewrites a small file in memory for each call that it confirms.
 - After a power cut, a group of four or five voters waits until there is a node at every voter's address, or for `idem cluster recover`.
 - A cluster that meets a disk which knows more than its voters stops serving until it is recovered, and that ends its running runs.
 - Voters that are all restored from before a node last joined them, or returned to them, need `idem cluster recover`.

@@ -1,21 +1,33 @@
 package idem.cluster.consensus;
 
 import idem.cluster.protocol.LogPosition;
+import java.io.IOException;
 import java.time.Duration;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Decides what a seat may say to its peers. A seat that was made in this process may say anything. One that was found
- * on disk may have forgotten votes and entries, so it is silent until a survey gives it a floor: a term and a log
+ * on disk may have forgotten votes and entries, so it is silent until a survey or a {@link Lease} gives it a floor: a term and a log
  * position that are at least as high as anything it could have promised.
  */
 public final class Fence {
     /**
+     * Covers all that a seat has promised.
+     *
      * @param term the seat takes no part in this term or an earlier one, since it may have voted in them already
      * @param log the seat helps to elect nobody whose log ends before this, itself included
      */
-    record Floor(long term, LogPosition log) {}
+    public record Floor(long term, LogPosition log) {
+        Floor max(Floor other) {
+            return new Floor(Math.max(term, other.term), LogPosition.max(log, other.log));
+        }
+    }
+
+    /** Keeps a floor for the seat's next process. */
+    interface Keeper {
+        void keep(Floor floor) throws IOException;
+    }
 
     static final Floor NONE = new Floor(-1, LogPosition.EMPTY);
 
@@ -24,20 +36,22 @@ public final class Fence {
 
     private volatile @Nullable Floor floor;
     private final LongSupplier nanoClock;
+    private final Keeper keeper;
     private volatile long openedAtNs;
 
-    private Fence(@Nullable Floor floor, LongSupplier nanoClock) {
+    Fence(@Nullable Floor floor, LongSupplier nanoClock, Keeper keeper) {
+        this.keeper = keeper;
         this.floor = floor;
         this.nanoClock = nanoClock;
         openedAtNs = nanoClock.getAsLong();
     }
 
     public static Fence open(LongSupplier nanoClock) {
-        return new Fence(NONE, nanoClock);
+        return new Fence(NONE, nanoClock, _ -> {});
     }
 
     public static Fence closed(LongSupplier nanoClock) {
-        return new Fence(null, nanoClock);
+        return new Fence(null, nanoClock, _ -> {});
     }
 
     /** Every survey's floor is safe by itself, so the lowest is kept: a higher one may name a log that has since died. */
@@ -56,6 +70,14 @@ public final class Fence {
         Floor old = earlier.floor;
         if (old != null) {
             lowerTo(old);
+        }
+    }
+
+    /** Must be called before the seat's vote in a term, or its copy of a log, can be counted by anyone, itself included. */
+    public void promise(long term, LogPosition log) throws IOException {
+        Floor now = floor;
+        if (now != null) {
+            keeper.keep(now.max(new Floor(term, log)));
         }
     }
 

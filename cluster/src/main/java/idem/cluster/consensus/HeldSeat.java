@@ -28,6 +28,7 @@ final class HeldSeat {
 
     private final Seat seat;
     private final SeatDisk disk;
+    private final LeaseKeeper lease;
     private final ClusterConfig config;
     private final Loop loop;
     private final Calls calls;
@@ -49,14 +50,22 @@ final class HeldSeat {
     private long failedAtNs;
     private boolean closed;
 
-    HeldSeat(Seat seat, SeatDisk disk, ClusterConfig config, Calls calls, Loop loop, Runnable onChange) {
+    HeldSeat(
+            Seat seat,
+            SeatDisk disk,
+            LeaseKeeper lease,
+            ClusterConfig config,
+            Calls calls,
+            Loop loop,
+            Runnable onChange) {
         this.seat = seat;
         this.disk = disk;
+        this.lease = lease;
         this.config = config;
         this.loop = loop;
         this.calls = calls;
         this.onChange = onChange;
-        fence = Fence.closed(loop::nanoTime);
+        fence = newFence(null);
     }
 
     String id() {
@@ -119,11 +128,11 @@ final class HeldSeat {
         if (closed) {
             throw new IOException("the node is stopping");
         }
-        fence = Fence.open(loop::nanoTime);
+        fence = newFence(Fence.NONE);
         try {
             voter = disk.create(seat, first, fence, onChange);
         } finally {
-            fence = voter == null ? Fence.closed(loop::nanoTime) : fence;
+            fence = voter == null ? newFence(null) : fence;
         }
     }
 
@@ -145,6 +154,13 @@ final class HeldSeat {
         load();
     }
 
+    /** Takes the floor that an earlier process left, if any. A seat that is elected unasked commits without raising that. */
+    synchronized void recall(Fence surveyed, List<Seat> electorate) {
+        if (voter != null) {
+            lease.floorOf(id()).ifPresent(floor -> lower(surveyed, floor, electorate));
+        }
+    }
+
     /** Says whether the seat can never vote as it is: it can't be read, or voted alone and has proved to be behind. */
     boolean isLost(Fence.Floor floor) {
         SeatReport found = dormant;
@@ -162,7 +178,7 @@ final class HeldSeat {
             promised = null;
             dormant = null;
             unreadable = false;
-            fence = Fence.closed(loop::nanoTime);
+            fence = newFence(null);
             fence.lowerTo(floor);
             load();
         }
@@ -209,6 +225,10 @@ final class HeldSeat {
     /** The folder may be a copy. If the original runs too, one vote for their common name could elect them both. */
     private boolean isAwayFrom(List<Seat> seats) {
         return seats.stream().anyMatch(other -> other.id().equals(id()) && !other.equals(seat));
+    }
+
+    private Fence newFence(Fence.@Nullable Floor floor) {
+        return new Fence(floor, loop::nanoTime, covering -> lease.promised(id(), covering));
     }
 
     private synchronized void load() {
@@ -263,7 +283,7 @@ final class HeldSeat {
         dormant = null;
         timing = null;
         if (open != null) {
-            fence = Fence.closed(loop::nanoTime);
+            fence = newFence(null);
             promised = null;
             try {
                 open.close();

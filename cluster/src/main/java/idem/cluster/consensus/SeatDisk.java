@@ -74,6 +74,15 @@ public interface SeatDisk extends AutoCloseable {
     /** Replaces the memo, or else deletes it. It does not wait for any disk. */
     void keepMemo(Memo memo) throws IOException;
 
+    /** Returns the lease that was last kept on this machine, however long ago. */
+    Lease lease();
+
+    /** Replaces the lease, or else deletes it. It does not wait for any disk. */
+    void keepLease(Lease lease) throws IOException;
+
+    /** Reads a clock that all of the machine's processes share, and that nobody sets. */
+    long uptimeNs();
+
     /** Is called regularly while the node has a seat, to keep room for its log. */
     void keepRoom();
 

@@ -61,6 +61,7 @@ public final class Seats implements AutoCloseable {
     private final Map<Address, NodeReport> foreignDisks =
             new ConcurrentSkipListMap<>(Comparator.comparing(Address::toString));
     private final List<Address> firstVoters;
+    private final LeaseKeeper lease;
     private final DiskMark mark;
     private final Reopening reopening;
     private final Stalemate stalemate;
@@ -81,6 +82,7 @@ public final class Seats implements AutoCloseable {
         this.loop = loop;
         this.onChange = onChange;
         firstVoters = Seat.founding(config).stream().map(Seat::address).toList();
+        lease = new LeaseKeeper(disk);
         mark = new DiskMark(disk, loop);
         reopening = new Reopening(address, calls, loop);
         stalemate = new Stalemate(address, PATIENCE, loop);
@@ -313,6 +315,9 @@ public final class Seats implements AutoCloseable {
         Optional<Fence.Floor> found = survey.floor();
         found.ifPresent(floor -> fences.forEach((seat, fence) -> seat.lower(fence, floor, survey.electorate())));
         boolean overdue = isLeaderlessFor(PATIENCE);
+        if (found.isEmpty() && overdue && survey.showsHistory() && !survey.isContradicted()) {
+            fences.forEach((seat, fence) -> seat.recall(fence, survey.electorate()));
+        }
         if (!held.isEmpty()) {
             stalemate.review(survey, overdue);
         }
@@ -356,6 +361,7 @@ public final class Seats implements AutoCloseable {
         retired.close();
         var _ = mark.sync();
         disk.delete(retired.id());
+        lease.forget(retired.id());
         held.remove(retired.id());
         if (held.isEmpty()) {
             disk.giveUpRoom();
@@ -384,7 +390,7 @@ public final class Seats implements AutoCloseable {
     }
 
     private HeldSeat heldSeat(String id) {
-        return new HeldSeat(new Seat(id, address), disk, config, calls, loop, onChange);
+        return new HeldSeat(new Seat(id, address), disk, lease, config, calls, loop, onChange);
     }
 
     private CompletableFuture<Reply> later(Callable<Reply> work) {

@@ -34,6 +34,7 @@ import org.jspecify.annotations.Nullable;
  * Rebuilds the control group from the disks of the nodes that answer.
  *
  * <ol>
+ *   <li>The {@link Absentees} are called until it is too late for them to go on by themselves.
  *   <li>Every node enters a new {@link Era}, which ends its part in the old group.
  *   <li>One of them founds a group of one. The others join it, and are given seats as any spare node is.
  *   <li>The disks are read, and their runs are added to the ledger. Until then the group serves no client.
@@ -55,6 +56,7 @@ public final class Recovery implements AutoCloseable {
     private final Transport transport;
     private final Calls calls;
     private final Survivors survivors;
+    private final Absentees absentees;
     /** The latest that a node or the cluster's folder knows of. */
     private final Era latestEra;
 
@@ -78,6 +80,7 @@ public final class Recovery implements AutoCloseable {
             throw new IOException("no node answers; start `idem node` on each disk that survives, without --found,"
                     + " and name any that is not among the cluster's first");
         }
+        this.absentees = new Absentees(survivors.silent(), calls, transport.loop());
         this.latestEra = noted.isAfter(survivors.latestEra()) ? noted : survivors.latestEra();
         this.workingLeader = poll(
                         ELECTION_PATIENCE,
@@ -94,7 +97,11 @@ public final class Recovery implements AutoCloseable {
             List<Address> nodes =
                     Stream.concat(config.founders().stream(), others.stream()).toList();
             var first = new Recovery(transport, nodes, config.era());
-            return first.missedAny() ? new Recovery(transport, nodes, config.era()) : first;
+            if (!first.missedAny()) {
+                return first;
+            }
+            first.absentees.stop();
+            return new Recovery(transport, nodes, config.era());
         } catch (IOException | InterruptedException | RuntimeException e) {
             transport.close();
             throw e;
@@ -143,7 +150,10 @@ public final class Recovery implements AutoCloseable {
 
     private Report attempt(long lastKnownRun) throws IOException, InterruptedException {
         Era era = needsNewGroup() ? latestEra.next() : latestEra;
-        List<Address> nodes = survivors.nodes();
+        List<Address> nodes = new ArrayList<>(survivors.nodes());
+        if (needsNewGroup()) {
+            nodes.addAll(absentees.awaitLapse());
+        }
         awaitEach(
                 nodes, List.of(new Request.EnterEra(era)), where -> where.era().equals(era), "enter the new era");
         Leader leader = workingLeader != null ? workingLeader : found(nodes, era);

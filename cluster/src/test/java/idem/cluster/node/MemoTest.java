@@ -2,9 +2,12 @@ package idem.cluster.node;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import idem.cluster.consensus.Lease;
+import idem.cluster.consensus.ratis.MemoFile;
 import idem.cluster.recovery.Recovery;
 import idem.cluster.transport.Address;
 import idem.cluster.transport.ClusterConfig;
+import idem.cluster.transport.Era;
 import idem.cluster.transport.Faults;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -18,6 +21,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Real nodes that restart on machines which stay up. */
@@ -26,11 +30,27 @@ class MemoTest {
     /** Longer than a seat takes to give up on its survey and to be elected. */
     private static final Duration LONG_ENOUGH_TO_GO_WRONG = Duration.ofSeconds(10);
 
+    /** Longer than a recovery takes to notice that a node has stopped answering. */
+    private static final Duration SEEN_TO_BE_GONE = Duration.ofSeconds(3);
+
     @TempDir
     Path root;
 
     @TempDir
     Path memory;
+
+    @ParameterizedTest
+    @CsvSource({"3, 0", "3, 1", "5, 0", "5, 1"})
+    void aMajorityThatRestartsQuicklyGoesOnWithoutTheRest(int voters, int keptRunning) throws IOException {
+        try (var cluster = found(voters)) {
+            cluster.record("saved");
+            cluster.kill(cluster.addresses().subList(keptRunning, voters));
+
+            startAtOnce(cluster, cluster.addresses().subList(keptRunning, voters / 2 + 1));
+
+            assertThat(cluster.recorded()).containsExactly("saved");
+        }
+    }
 
     /** Either of the two that held the run may have been the leader, whose promise is its own copy. */
     @ParameterizedTest
@@ -52,7 +72,7 @@ class MemoTest {
             cluster.restore(old, backup);
             cluster.setFaults(behind, Faults.NONE);
 
-            cluster.start(List.of(old));
+            startAtOnce(cluster, List.of(old));
             assertThat(cluster.answersWithin(LONG_ENOUGH_TO_GO_WRONG)).isFalse();
             cluster.start(List.of(sound));
             assertThat(cluster.recorded()).containsExactly("saved");
@@ -103,18 +123,54 @@ class MemoTest {
     @Test
     void norDoesOneOfThemBesideAnotherThatWasCutOff() throws Exception {
         try (var cluster = found(3)) {
+            cluster.record("saved");
             List<Address> nodes = cluster.addresses();
             Set<Address> all = Set.copyOf(nodes);
             cluster.kill(nodes.subList(0, 1));
             cluster.setFaults(nodes.get(1), Faults.NONE.withCuts(all, all));
             InProcessCluster.await(() -> !cluster.answersWithin(Duration.ZERO));
+            // No recovery is quicker. For all that the two can tell, the third goes through one meanwhile.
+            Thread.sleep(Lease.LENGTH);
             cluster.kill(nodes.subList(2, 3));
             cluster.setFaults(nodes.get(1), Faults.NONE);
 
             cluster.start(nodes.subList(0, 1));
 
-            // For all that the two can tell, the third was recovered meanwhile.
             assertThat(cluster.answersWithin(LONG_ENOUGH_TO_GO_WRONG)).isFalse();
+            cluster.start(nodes.subList(2, 3));
+            cluster.awaitSettled(3);
+            assertThat(cluster.recorded()).containsExactly("saved");
+        }
+    }
+
+    @Test
+    void aRecoveryOutlastsTheLeasesOfVotersThatCameAndWentMeanwhile() throws Exception {
+        try (var cluster = found(5)) {
+            List<Address> nodes = cluster.addresses();
+            List<Address> flickering = nodes.subList(0, 3);
+            cluster.kill(nodes.subList(0, 4));
+            InProcessCluster.await(() -> !cluster.answersWithin(Duration.ZERO));
+            try (Recovery recovery = Recovery.survey(cluster.config, List.of())) {
+                startAtOnce(cluster, flickering);
+                InProcessCluster.await(() -> cluster.answersWithin(Duration.ZERO));
+                cluster.kill(flickering);
+                Thread.sleep(SEEN_TO_BE_GONE);
+                var _ = recovery.carryOut(0);
+            }
+            cluster.kill(nodes.subList(4, 5));
+
+            cluster.start(flickering);
+
+            assertThat(cluster.answersWithin(LONG_ENOUGH_TO_GO_WRONG)).isFalse();
+        }
+    }
+
+    /** Starts nodes as if they had only just stopped, however slow this machine is. */
+    private void startAtOnce(InProcessCluster cluster, List<Address> nodes) throws IOException {
+        for (Address node : nodes) {
+            var file = new MemoFile(memory, cluster.config, node, Era.FIRST);
+            file.write(new Lease(file.readLease().floors(), System.nanoTime()));
+            cluster.start(List.of(node));
         }
     }
 

@@ -20,6 +20,7 @@ import idem.cluster.time.Timeouts;
 import idem.cluster.transport.Transport;
 import idem.engine.wire.RecordCodec;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.Comparator;
 import java.util.HashSet;
@@ -224,6 +225,9 @@ final class ModelReplica implements Replica {
             case RaftCall.Relay(int entry) -> advanceTo(world.history.entry(entry));
             case RaftCall.TakeOver(long term) -> term == term() && stand(false);
         };
+        if (granted) {
+            promise(call);
+        }
         return RaftCall.ANSWERS.encode(new RaftCall.Answer(term(), granted));
     }
 
@@ -288,6 +292,9 @@ final class ModelReplica implements Replica {
                             }
                             RaftCall.Answer answer = RaftCall.ANSWERS.decode(body);
                             enter(answer.term());
+                            if (answer.granted()) {
+                                promise(call);
+                            }
                             return answer.granted();
                         },
                         loop);
@@ -318,6 +325,19 @@ final class ModelReplica implements Replica {
         return leading != null && leadingTerm() == term
                 ? step.apply(leading)
                 : CompletableFuture.failedFuture(new IOException("term " + term + " is over"));
+    }
+
+    /** Both ends of a call that was granted are bound by it. */
+    private void promise(RaftCall call) {
+        try {
+            if (call instanceof RaftCall.Append append) {
+                fence.promise(append.term(), world.history.entry(append.entry()).position);
+            } else if (call instanceof RaftCall.Vote) {
+                fence.promise(term(), state().log());
+            }
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
     }
 
     private boolean heeds(RaftCall.Vote vote) {
@@ -409,6 +429,7 @@ final class ModelReplica implements Replica {
         }
         var vote = new RaftCall.Vote(
                 term, seat.id(), state().log(), trial, seating().established().contains(seat));
+        promise(vote);
         Set<Seat> backers = new HashSet<>();
         CompletableFuture<Void> won = new CompletableFuture<>();
         for (Seat voter : seating().all()) {

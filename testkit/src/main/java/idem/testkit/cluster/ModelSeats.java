@@ -2,6 +2,7 @@ package idem.testkit.cluster;
 
 import idem.cluster.consensus.Fence;
 import idem.cluster.consensus.Growth;
+import idem.cluster.consensus.Lease;
 import idem.cluster.consensus.Memo;
 import idem.cluster.consensus.Replica;
 import idem.cluster.consensus.SeatDisk;
@@ -126,6 +127,21 @@ final class ModelSeats implements SeatDisk {
     @Override
     public void keepMemo(Memo memo) {
         server.memo = memo;
+    }
+
+    @Override
+    public Lease lease() {
+        return server.lease;
+    }
+
+    @Override
+    public void keepLease(Lease lease) {
+        server.lease = lease;
+    }
+
+    @Override
+    public long uptimeNs() {
+        return world.timeline.nowNs();
     }
 
     @Override

@@ -1,6 +1,7 @@
 package idem.testkit.cluster;
 
 import idem.cluster.consensus.Growth;
+import idem.cluster.consensus.Lease;
 import idem.cluster.consensus.Memo;
 import idem.cluster.transport.Address;
 import java.util.HashMap;
@@ -23,6 +24,8 @@ final class Server {
 
     /** Outlives the disk and the process, but not a loss of power. */
     Memo memo = Memo.NONE;
+
+    Lease lease = Lease.NONE;
 
     /** How many times as long as a usual machine this one takes. */
     double slowness;

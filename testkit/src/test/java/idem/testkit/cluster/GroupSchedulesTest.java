@@ -12,6 +12,8 @@ import idem.testkit.simulation.Dice;
 import idem.testkit.simulation.Subject;
 import idem.testkit.simulation.Verdict;
 import java.util.List;
+import java.util.function.Consumer;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -27,9 +29,18 @@ class GroupSchedulesTest {
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
     void thereIsOneHistoryAndInTheEndALeader(boolean harsh) {
+        search(harsh, harsh ? GroupSchedulesTest::strikeHarshlyForGood : GroupSchedulesTest::strikeForGood);
+    }
+
+    @Test
+    void inTheEndABareMajorityMayRestart() {
+        search(true, GroupSchedulesTest::restartABareMajority);
+    }
+
+    private static void search(boolean harsh, Consumer<ClusterSimulation> ending) {
         Subject subject = Periods.on(2, 2);
         Campaign campaign = Campaign.run(
-                seed -> ClusterSimulation.onOwnThread(() -> play(subject, seed, harsh)),
+                seed -> ClusterSimulation.onOwnThread(() -> play(subject, seed, harsh, ending)),
                 Integer.getInteger("idem.skip", 0),
                 SCHEDULES,
                 THREADS);
@@ -39,20 +50,29 @@ class GroupSchedulesTest {
         }
     }
 
-    private static Verdict play(Subject subject, long seed, boolean harsh) {
+    private static Verdict play(Subject subject, long seed, boolean harsh, Consumer<ClusterSimulation> ending) {
         var dice = new Dice(seed);
         var simulation = new ClusterSimulation(
                 subject, Conditions.draw(dice).on(dice.between(1, 5)), ClusterConfig.USUAL_DIRECT_UP_TO, seed);
         var faults = new GroupFaults(simulation.world, simulation.client, harsh);
         if (simulation.await("the faults did not end", 2 * PATIENCE_NS, faults::areOver)
                 && simulation.await("the cluster did not settle", PATIENCE_NS, simulation::isSettled)) {
-            if (harsh) {
-                strikeHarshlyForGood(simulation);
-            } else {
-                strikeForGood(simulation);
-            }
+            ending.accept(simulation);
         }
         return simulation.verdict();
+    }
+
+    private static void restartABareMajority(ClusterSimulation simulation) {
+        World world = simulation.world;
+        simulation.holdsWithin(seconds(5), () -> false);
+        List<Server> voters = world.dice.shuffled(world.history.seats().stream()
+                .map(seat -> world.serverAt(seat.address()))
+                .toList());
+        int majority = voters.size() / 2 + 1;
+        voters.stream().skip(world.dice.between(0, majority - 1)).forEach(voter -> world.kill(voter, true));
+        voters.subList(0, majority).forEach(world::boot);
+        var committed = simulation.client.ask(new Request.SkipRuns(0), Reply.Done.class);
+        simulation.await("nothing was committed", PATIENCE_NS, committed::isDone);
     }
 
     /** Moves one of a pair, fells a leader as the group grows, or leaves a bare majority. */

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import idem.bugs.OpenBug;
 import idem.cluster.consensus.Growth;
+import idem.cluster.consensus.Lease;
 import idem.cluster.consensus.Memo;
 import idem.cluster.protocol.LogPosition;
 import idem.cluster.protocol.Reply;
@@ -133,6 +134,46 @@ class OpenGroupBugsTest {
     /** The four can't tell that the fifth has not been recovered without them. */
     @Test
     @OpenBug(name = "a-majority-waits-for-one-dead-voter", symptom = COMMITTED)
+    void fourOfFiveVotersGoOnAfterAMinutesStop() {
+        Scene scene = idle(5);
+        List<Server> returning = scene.followers();
+
+        scene.voters().forEach(voter -> scene.world.kill(voter, true));
+        scene.pass(60);
+        returning.forEach(scene.world::boot);
+
+        assertCommits(scene);
+    }
+
+    @Test
+    void threeOfFiveVotersGoOnIfOneKeptRunningAndTwoRestarted() {
+        Scene scene = idle(5);
+        List<Server> followers = scene.followers();
+
+        followers.forEach(voter -> scene.world.kill(voter, true));
+        followers.subList(0, 2).forEach(scene.world::boot);
+
+        assertCommits(scene);
+    }
+
+    /** By then the third may have been recovered without them. */
+    @Test
+    void aVoterThatStayedDownForItsLeaseWaitsForTheSilentOne() {
+        Scene scene = idle(3);
+        List<Server> followers = scene.followers();
+        followers.forEach(voter -> scene.world.kill(voter, true));
+        scene.pass(Lease.LENGTH.toSeconds());
+
+        scene.world.boot(followers.getFirst());
+        var committed = scene.simulation.client.ask(new Request.SkipRuns(0), Reply.Done.class);
+        scene.pass(30);
+        assertThat(committed).isNotDone();
+
+        scene.world.boot(followers.getLast());
+        assertCommits(scene);
+    }
+
+    @Test
     void fourOfFiveVotersGoOnIfTheirMachinesStayedUp() {
         Scene scene = idle(5);
         List<Server> returning = scene.followers();
@@ -144,7 +185,6 @@ class OpenGroupBugsTest {
     }
 
     @Test
-    @OpenBug(name = "a-majority-waits-for-one-dead-voter", symptom = COMMITTED)
     void oneOfThreeVotersMayRestartJustAfterAnotherHasFallenSilent() {
         Scene scene = idle(3);
         Server restarted = scene.followers().getLast();

@@ -109,19 +109,24 @@ final class CarriedRpc implements RaftServerRpc, ServerFactory {
                 RequestVoteRequestProto request = RequestVoteRequestProto.parseFrom(call.body());
                 require(admits(request));
                 String candidate = request.getServerRequest().getRequestorId().toStringUtf8();
-                yield call.kind() == Request.Raft.Kind.VOTE_FOR_ESTABLISHED && strangers.include(candidate)
-                        ? strangers.judge(request, logOf(request), server)
-                        : leaveToRatis(request, server);
+                RequestVoteReplyProto answer =
+                        call.kind() == Request.Raft.Kind.VOTE_FOR_ESTABLISHED && strangers.include(candidate)
+                                ? strangers.judge(request, logOf(request), server)
+                                : leaveToRatis(request, server);
+                fence.promise(vote.current().term(), own.get().log());
+                yield answer;
             }
             case APPEND -> {
                 AppendEntriesRequestProto request = AppendEntriesRequestProto.parseFrom(call.body());
                 follow(request.getLeaderTerm());
-                yield intake.append(request, server);
+                yield promising(request, intake.append(request, server));
             }
             case SNAPSHOT -> {
                 InstallSnapshotRequestProto request = InstallSnapshotRequestProto.parseFrom(call.body());
                 follow(request.getLeaderTerm());
-                yield intake.install(request, server);
+                InstallSnapshotReplyProto answer = intake.install(request, server);
+                fence.promise(request.getLeaderTerm(), own.get().log());
+                yield answer;
             }
             case ELECTION -> server.startLeaderElection(StartLeaderElectionRequestProto.parseFrom(call.body()));
             case RELAYED_LOG -> {
@@ -152,6 +157,7 @@ final class CarriedRpc implements RaftServerRpc, ServerFactory {
     public RequestVoteReplyProto requestVote(RequestVoteRequestProto request) throws IOException {
         require(admits(request) && fence.mayCampaign());
         recordVoteFor(request);
+        fence.promise(vote.current().term(), own.get().log());
         Request.Raft.Kind kind = own.get().seating().established().contains(seat)
                 ? Request.Raft.Kind.VOTE_FOR_ESTABLISHED
                 : Request.Raft.Kind.VOTE;
@@ -161,7 +167,9 @@ final class CarriedRpc implements RaftServerRpc, ServerFactory {
     @Override
     public AppendEntriesReplyProto appendEntries(AppendEntriesRequestProto request) throws IOException {
         lead(request.getLeaderTerm());
-        return AppendEntriesReplyProto.parseFrom(call(request.getServerRequest(), Request.Raft.Kind.APPEND, request));
+        return promising(
+                request,
+                AppendEntriesReplyProto.parseFrom(call(request.getServerRequest(), Request.Raft.Kind.APPEND, request)));
     }
 
     @Override
@@ -267,6 +275,15 @@ final class CarriedRpc implements RaftServerRpc, ServerFactory {
         require(fence.admitsLeader(leaderTerm));
         strangers.heardFromLeader();
         vote.record(leaderTerm, VoteFile.NOBODY);
+    }
+
+    /** A leader counts its own copy of an entry only with a follower's, so both promise it when that has been confirmed. */
+    private AppendEntriesReplyProto promising(AppendEntriesRequestProto request, AppendEntriesReplyProto reply)
+            throws IOException {
+        if (reply.getResult() == AppendEntriesReplyProto.AppendResult.SUCCESS) {
+            fence.promise(request.getLeaderTerm(), endOf(request));
+        }
+        return reply;
     }
 
     private static LogPosition endOf(AppendEntriesRequestProto request) {

@@ -1,12 +1,19 @@
 package idem.cluster.consensus.ratis;
 
+import idem.cluster.consensus.Fence;
+import idem.cluster.consensus.Lease;
 import idem.cluster.consensus.Memo;
+import idem.cluster.protocol.LogPosition;
 import idem.cluster.transport.Address;
 import idem.cluster.transport.ClusterConfig;
 import idem.cluster.transport.DistinctLog;
 import idem.cluster.transport.Era;
 import idem.cluster.transport.Secrets;
 import idem.engine.wire.RecordCodec;
+import java.io.ByteArrayInputStream;
+import java.io.ByteArrayOutputStream;
+import java.io.DataInputStream;
+import java.io.DataOutputStream;
 import java.io.File;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
@@ -15,12 +22,18 @@ import java.nio.file.LinkOption;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.time.Duration;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Keeps a node's {@link Memo} in a file system that lives in memory, in the format of a {@link SealedFile}. A memo that
- * can't be brought up to date is deleted, since having none costs only time.
+ * Keeps a node's {@link Memo}, and beside it its {@link Lease}, in a file system that lives in memory, each in the format of a
+ * {@link SealedFile}. One that can't be brought up to date is deleted, since having none costs only time. A lease is:
+ *
+ * <pre>
+ * | renewedNs: 8 | for each seat: | id: UTF | term: 8 | log's term: 8 | log's index: 8 |
+ * </pre>
  */
 public final class MemoFile {
     private static final Path SHARED_MEMORY = Path.of("/dev/shm");
@@ -62,6 +75,7 @@ public final class MemoFile {
     /** Is for a node that begins or joins another history. */
     public void delete() throws IOException {
         if (file != null) {
+            Files.deleteIfExists(leaseBeside(file));
             Files.deleteIfExists(file);
         }
     }
@@ -80,15 +94,54 @@ public final class MemoFile {
 
     void write(Memo memo) throws IOException {
         if (file != null) {
-            Path draft = file.resolveSibling(file.getFileName() + ".draft");
-            try {
-                Files.write(draft, SealedFile.seal(MEMOS.encode(memo)));
-                Files.move(draft, file, StandardCopyOption.ATOMIC_MOVE);
-            } catch (IOException e) {
-                log.report("could not write " + file + ", so after a restart this node may wait for all voters: " + e);
-                delete();
-            }
+            replace(file, MEMOS.encode(memo), "old disks are a greater risk");
         }
+    }
+
+    public Lease readLease() {
+        if (file == null) {
+            return Lease.NONE;
+        }
+        try (var in = new DataInputStream(new ByteArrayInputStream(SealedFile.read(leaseBeside(file))))) {
+            long renewedNs = in.readLong();
+            Map<String, Fence.Floor> floors = new TreeMap<>();
+            while (in.available() > 0) {
+                floors.put(in.readUTF(), new Fence.Floor(in.readLong(), new LogPosition(in.readLong(), in.readLong())));
+            }
+            return new Lease(floors, renewedNs);
+        } catch (IOException missingOrDamaged) {
+            return Lease.NONE;
+        }
+    }
+
+    public void write(Lease lease) throws IOException {
+        if (file != null) {
+            var bytes = new ByteArrayOutputStream();
+            var out = new DataOutputStream(bytes);
+            out.writeLong(lease.renewedNs());
+            for (Map.Entry<String, Fence.Floor> seat : lease.floors().entrySet()) {
+                out.writeUTF(seat.getKey());
+                out.writeLong(seat.getValue().term());
+                out.writeLong(seat.getValue().log().term());
+                out.writeLong(seat.getValue().log().index());
+            }
+            replace(leaseBeside(file), bytes.toByteArray(), "after a restart this node may wait for all voters");
+        }
+    }
+
+    private void replace(Path target, byte[] body, String otherwise) throws IOException {
+        Path draft = target.resolveSibling(target.getFileName() + ".draft");
+        try {
+            Files.write(draft, SealedFile.seal(body));
+            Files.move(draft, target, StandardCopyOption.ATOMIC_MOVE);
+        } catch (IOException e) {
+            log.report("could not write " + target + ", so " + otherwise + ": " + e);
+            Files.deleteIfExists(target);
+        }
+    }
+
+    private static Path leaseBeside(Path memo) {
+        return memo.resolveSibling(memo.getFileName() + ".lease");
     }
 
     private static void deleteLapsed(Path folder) {

@@ -2,6 +2,7 @@ package idem.cluster.consensus.ratis;
 
 import idem.cluster.consensus.Fence;
 import idem.cluster.consensus.Growth;
+import idem.cluster.consensus.Lease;
 import idem.cluster.consensus.Memo;
 import idem.cluster.consensus.Replica;
 import idem.cluster.consensus.SeatDisk;
@@ -240,6 +241,25 @@ public final class SeatFolders implements SeatDisk {
             requireOpen();
             memo.write(next);
         }
+    }
+
+    @Override
+    public Lease lease() {
+        return memo.readLease();
+    }
+
+    @Override
+    public void keepLease(Lease next) throws IOException {
+        synchronized (memo) {
+            requireOpen();
+            memo.write(next);
+        }
+    }
+
+    /** Leases are kept only on Linux, where this is the time since the boot. */
+    @Override
+    public long uptimeNs() {
+        return System.nanoTime();
     }
 
     @Override
