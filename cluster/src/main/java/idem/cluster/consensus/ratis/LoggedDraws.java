@@ -7,6 +7,7 @@ import java.util.Set;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 import org.apache.ratis.server.protocol.TermIndex;
 import org.apache.ratis.server.raftlog.RaftLog;
+import org.apache.ratis.statemachine.SnapshotInfo;
 import org.jspecify.annotations.Nullable;
 
 /** Finds the leaders in a seat's log. A seat that has just been opened has applied only its snapshot, so the rest is read. */
@@ -18,7 +19,7 @@ final class LoggedDraws {
 
     private volatile Reading latest = new Reading(null, Set.of());
 
-    /** Returns none if the log can't be read, or changes meanwhile. */
+    /** Returns none if the log can't be read, changes meanwhile, or has given way to a snapshot that is not loaded yet. */
     Set<Long> of(RaftLog log, LedgerMachine machine) {
         try {
             TermIndex last = log.getLastEntryTermIndex();
@@ -27,10 +28,13 @@ final class LoggedDraws {
                 return known.draws();
             }
             TermIndex applied = machine.getLastAppliedTermIndex();
+            long next = applied == null ? 0 : applied.getIndex() + 1;
+            SnapshotInfo snapshot = machine.getLatestSnapshot();
+            if (snapshot != null && snapshot.getIndex() >= next) {
+                return Set.of();
+            }
             Set<Long> draws = new HashSet<>(machine.ledger().roster().lineage().draws());
-            for (long index = applied == null ? 0 : applied.getIndex() + 1;
-                    last != null && index <= last.getIndex();
-                    index++) {
+            for (long index = next; last != null && index <= last.getIndex(); index++) {
                 LogEntryProto logged = log.get(index);
                 if (logged == null) {
                     return Set.of();
