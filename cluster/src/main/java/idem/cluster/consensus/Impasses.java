@@ -55,8 +55,7 @@ final class Impasses {
             survey.behind(voter.seat()).forEach((seat, log) -> steps.add(relay(voter, seat, log, whole)));
             if (survey.isMostAdvanced(voter.seat()) && survey.electorate().contains(voter.seat())) {
                 survey.movedFellow()
-                        .ifPresent(moved ->
-                                survey.floor().ifPresent(floor -> steps.add(pair(voter, moved.address(), floor))));
+                        .ifPresent(moved -> survey.floor().ifPresent(floor -> steps.add(pair(voter, moved, floor))));
             }
         }
         return CompletableFuture.allOf(steps.toArray(CompletableFuture<?>[]::new));
@@ -71,14 +70,15 @@ final class Impasses {
                 io);
     }
 
-    private CompletableFuture<?> pair(Replica voter, Address node, Fence.Floor floor) {
+    private CompletableFuture<?> pair(Replica voter, Seat moved, Fence.Floor floor) {
+        Address node = moved.address();
         long term = floor.term() + 1;
         Offer last = offer;
         Seat fresh = last != null
                         && last.seat().address().equals(node)
                         && last.after().equals(floor.log())
                 ? last.seat()
-                : Seat.create(term, node, loop.random());
+                : moved.successor(term, loop.random());
         offer = new Offer(fresh, floor.log());
         return calls.send(node, new Request.TakeSeat(fresh), Timeouts.SLOW_ANSWER)
                 .thenCompose(taken -> Tasks.call(

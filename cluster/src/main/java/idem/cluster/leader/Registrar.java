@@ -108,6 +108,10 @@ final class Registrar {
         boolean ahead = join.index().mayExceed(term.ledger());
         // Every disk is ahead of a ledger that is still being filled, and is in doubt afterwards anyway.
         boolean filling = calls.era().isAfter(term.ledger().era());
+        if (twin.isPresent() && seats.isNeededAt(join.who().address())) {
+            return CompletableFuture.completedFuture(new Reply.NotYet("its data folder is also at "
+                    + twin.get().address() + ", and the control group can't do without its seat yet"));
+        }
         if (twin.isPresent()) {
             return copiedOrMoved(twin.get(), ahead || filling);
         }

@@ -90,6 +90,14 @@ final class SeatKeeper {
         return seats.stream().map(Seat::address).distinct().toList();
     }
 
+    /** Says whether a node has a seat in a pair, which bears no loss, and neither does a change from or to one. */
+    boolean isNeededAt(Address node) {
+        Seating seating = term.voter().seating();
+        return Stream.of(seating.seats(), seating.outgoing())
+                .anyMatch(list -> list.size() == 2
+                        && list.stream().anyMatch(seat -> seat.address().equals(node)));
+    }
+
     Reply hear(Request.Seated report) {
         heard(report.node(), report.serving());
         refusing.remove(report.node());
@@ -352,7 +360,14 @@ final class SeatKeeper {
     private CompletableFuture<?> offer(Seat seat) {
         CompletableFuture<?> noted =
                 seats.size() == 1 ? keepPartner(seat.address()) : CompletableFuture.completedFuture(null);
-        return noted.thenCompose(_ -> calls.send(seat.address(), new Request.TakeSeat(seat), Timeouts.SLOW_ANSWER));
+        CompletableFuture<?> taken =
+                noted.thenCompose(_ -> calls.send(seat.address(), new Request.TakeSeat(seat), Timeouts.SLOW_ANSWER));
+        // A pair that has lost one meanwhile could not end the change, and in a change no moved folder answers for a
+        // seat.
+        return seats.size() == 2
+                ? taken.thenComposeAsync(
+                        _ -> Quorum.confirmsLeader(term.voter(), term.leader().term(), calls), term.loop())
+                : taken;
     }
 
     private void forgetPartner() {

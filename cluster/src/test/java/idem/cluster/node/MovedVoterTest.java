@@ -2,6 +2,7 @@ package idem.cluster.node;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import idem.cluster.local.Folders;
 import idem.cluster.transport.Address;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -12,6 +13,7 @@ import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 @Execution(ExecutionMode.CONCURRENT)
 class MovedVoterTest {
@@ -34,6 +36,27 @@ class MovedVoterTest {
 
             assertThat(cluster.recorded()).containsExactly("saved");
             assertThat(cluster.awaitSettled(2).voters()).containsExactlyInAnyOrder(taken, pair.getLast());
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void theOriginalTakesItsPlaceBackFromACopy(boolean otherRestarts) throws IOException {
+        try (var cluster = new InProcessCluster(root, 2)) {
+            List<Address> pair = cluster.addresses();
+            List<Address> original = pair.subList(1, 2);
+            cluster.kill(original);
+            Address copy = cluster.newAddress();
+            Folders.copy(cluster.data(pair.getLast()), cluster.data(copy));
+            cluster.start(List.of(copy));
+            cluster.awaitStatus(status -> status.settled() && status.voters().contains(copy));
+            cluster.record("saved");
+            cluster.kill(otherRestarts ? List.of(copy, pair.getFirst()) : List.of(copy));
+
+            cluster.start(otherRestarts ? pair : original);
+
+            assertThat(cluster.recorded()).containsExactly("saved");
+            assertThat(cluster.awaitSettled(2).voters()).containsExactlyInAnyOrderElementsOf(pair);
         }
     }
 }

@@ -12,6 +12,7 @@ import idem.cluster.protocol.Reply;
 import idem.cluster.protocol.Request;
 import idem.cluster.protocol.Seating;
 import java.util.List;
+import java.util.Set;
 import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
 import org.junit.jupiter.api.Test;
@@ -230,7 +231,6 @@ class OpenGroupBugsTest {
     }
 
     @Test
-    @OpenBug(name = "copy-keeps-the-seat-of-a-pair", symptom = COMMITTED)
     void oneOfTwoVotersMayTakeItsPlaceBackFromACopy() {
         Scene scene = idle(2);
         World world = scene.world;
@@ -243,6 +243,56 @@ class OpenGroupBugsTest {
 
         world.kill(copy, false);
         world.boot(original);
+
+        assertCommits(scene);
+    }
+
+    @Test
+    void itMayDoSoThoughTheOtherHasRestartedAndTheCopyHadNotJoined() {
+        Scene scene = idle(2);
+        World world = scene.world;
+        Server staying = world.servers.getFirst();
+        Server original = world.servers.getLast();
+        Server copy = seatACopyOf(original, scene);
+
+        scene.cutPower();
+        world.others(List.of(copy)).forEach(world::boot);
+
+        assertCommits(scene);
+        scene.await("its seat", 60, () -> Set.copyOf(scene.voters()).equals(Set.of(staying, original)));
+    }
+
+    @Test
+    void aCopyIsNotTurnedAwayWhileThePairNeedsItsSeat() {
+        Scene scene = idle(2);
+        World world = scene.world;
+        Server original = world.servers.getLast();
+        Server copy = seatACopyOf(original, scene);
+
+        world.boot(original);
+        stepUntil(world, () -> !world.violations.isEmpty());
+
+        assertThat(world.violations).singleElement().asString().contains(copy.address + " was turned away");
+        assertThat(scene.voters()).doesNotContain(copy);
+        world.violations.clear();
+        world.kill(copy, true);
+        assertCommits(scene);
+    }
+
+    /** The two that are left are a majority of the three, but the pair may have committed, and it bears no loss. */
+    @Test
+    @OpenBug(name = "dropped-voter-cannot-stand-in", symptom = COMMITTED)
+    void aVoterThatIsBeingDroppedStandsInForOneThatDies() {
+        Scene scene = idle(3);
+        World world = scene.world;
+        Server leader = world.leader();
+        Server dropped = scene.followers().getFirst();
+        Server dying = scene.followers().getLast();
+        world.kill(dropped, true);
+        stepUntil(world, () -> hasLogged(leader, seating -> seating.all().size() == 2));
+
+        world.kill(dying, false);
+        world.boot(dropped);
 
         assertCommits(scene);
     }
@@ -274,6 +324,22 @@ class OpenGroupBugsTest {
         world.servers.forEach(world::boot);
 
         assertCommits(scene);
+    }
+
+    /** Stops one of a pair, and returns as soon as the other has logged a seat for a copy of its folder. */
+    private static Server seatACopyOf(Server original, Scene scene) {
+        World world = scene.world;
+        world.kill(original, false);
+        Server copy = world.addServer();
+        copy.disk = original.disk.copy();
+        world.boot(copy);
+        stepUntil(
+                world,
+                () -> hasLogged(
+                        world.servers.getFirst(),
+                        seating -> seating.seats().stream()
+                                .anyMatch(seat -> seat.address().equals(copy.address))));
+        return copy;
     }
 
     private static boolean hasLogged(Server server, Predicate<Seating> seating) {
