@@ -47,7 +47,7 @@ final class Mandate {
         return backed.thenAccept(renewed -> {
             if (renewed) {
                 renewedNs = loop.nanoTime();
-            } else if (isOlderThan(LAPSES_AFTER)) {
+            } else if (isOlderThan(LAPSES_AFTER.plus(voter.allowance()))) {
                 resign(voter, neglected);
             }
         });

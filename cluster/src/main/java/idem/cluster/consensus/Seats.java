@@ -232,7 +232,9 @@ public final class Seats implements AutoCloseable {
             });
             return;
         }
+        long dueNs = loop.nanoTime() + ROUND.toNanos();
         var _ = loop.pause(ROUND)
+                .thenRun(() -> calls.woke(Duration.ofNanos(loop.nanoTime() - dueNs)))
                 .thenComposeAsync(_ -> review(seat, mandate), disk.io())
                 .thenRunAsync(() -> reopenIfNeeded(seat, founding), disk.io())
                 .whenComplete((_, failure) -> {

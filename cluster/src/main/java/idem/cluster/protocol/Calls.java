@@ -49,6 +49,11 @@ public final class Calls {
         return transport.roundTrips().allowance(node);
     }
 
+    /** See {@link idem.cluster.transport.RoundTrips#woke}. */
+    public void woke(Duration late) {
+        transport.roundTrips().woke(late);
+    }
+
     public Era era() {
         return transport.era();
     }

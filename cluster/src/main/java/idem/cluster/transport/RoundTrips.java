@@ -40,6 +40,7 @@ public final class RoundTrips {
     }
 
     private final Map<Key, Delay> delays = new ConcurrentHashMap<>();
+    private final Stalls stalls = new Stalls();
     private final @Nullable Address self;
     private final LongSupplier nanoClock;
 
@@ -52,13 +53,17 @@ public final class RoundTrips {
         this.nanoClock = nanoClock;
     }
 
-    /** Returns the time to add to any wait that depends on the control group's calls, whomever they go to. */
+    /** Returns the time to add to any wait that depends on the control group's calls, whomever they go to. This process's own {@link Stalls} count too. */
     public Duration allowance() {
         return Duration.ofNanos(delays.keySet().stream()
                 .filter(key -> key.kind().equals(NETWORK))
                 .mapToLong(this::allowanceNs)
-                .max()
-                .orElse(0));
+                .reduce(TRIPS_ALLOWED * stalls.usualNs(), Math::max));
+    }
+
+    /** Takes note that a timer of this process has fired so late. */
+    public void woke(Duration late) {
+        stalls.observe(late.toNanos(), nanoClock.getAsLong());
     }
 
     /**

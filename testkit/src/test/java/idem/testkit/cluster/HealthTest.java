@@ -354,12 +354,30 @@ class HealthTest {
         scene.finish();
         long term = scene.term();
 
-        for (int spell = 0; spell < 20; spell++) {
+        starve(scene, 20);
+
+        assertThat(scene.term() - term).as("elections").isZero();
+    }
+
+    @Test
+    void starvedVotersSoonStopHoldingElections() {
+        var scene = new Scene(Periods.on(2, 2), 5, SEED);
+        scene.finish();
+        starve(scene, 20);
+        long term = scene.term();
+        long started = scene.world.coverage.of("servers started");
+
+        starve(scene, 40);
+
+        assertThat(scene.term() - term).as("elections").isZero();
+        assertThat(scene.world.coverage.of("servers started") - started).isZero();
+    }
+
+    private static void starve(Scene scene, int spells) {
+        for (int spell = 0; spell < spells; spell++) {
             scene.world.servers.forEach(server -> scene.world.pause(server, scene.world.dice.upTo(seconds(3))));
             scene.pass(3.5);
         }
-
-        assertThat(scene.term() - term).as("elections").isZero();
     }
 
     private static long pairsThrough(Scene scene, Server corner) {

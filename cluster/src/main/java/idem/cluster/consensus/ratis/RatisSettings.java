@@ -55,7 +55,8 @@ public final class RatisSettings {
         RaftServerConfigKeys.Rpc.setFirstElectionTimeoutMin(properties, millis(100 + allowanceMs / 2));
         RaftServerConfigKeys.Rpc.setFirstElectionTimeoutMax(properties, millis(400 + allowanceMs));
         RaftServerConfigKeys.Rpc.setSleepTime(properties, millis(100));
-        RaftServerConfigKeys.LeaderElection.setLeaderStepDownWaitTime(properties, millis(2000 + extraMs));
+        RaftServerConfigKeys.LeaderElection.setLeaderStepDownWaitTime(
+                properties, millis(2000 + extraMs + allowanceMs / 2));
         RaftServerConfigKeys.LeaderElection.setMemberMajorityAdd(properties, true);
         RaftServerConfigKeys.setStagingTimeout(properties, millis(3000 + 10L * extraMs + 2 * allowanceMs));
         // By default a server shuts itself down after a pause of a minute.

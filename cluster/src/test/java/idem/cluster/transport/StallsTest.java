@@ -1,0 +1,31 @@
+package idem.cluster.transport;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.time.Duration;
+import org.junit.jupiter.api.Test;
+
+class StallsTest {
+    private final Stalls stalls = new Stalls();
+
+    @Test
+    void onlyAThirdStallTellsOfStarvationAndOnlyForAMinute() {
+        observe(3, 10);
+        observe(3, 10);
+        observe(2, 20);
+        observe(9, 30);
+        assertThat(stalls.usualNs()).isZero();
+
+        observe(1, 40);
+        assertThat(Duration.ofNanos(stalls.usualNs())).hasSeconds(2);
+
+        observe(0, 71);
+        assertThat(stalls.usualNs()).isZero();
+    }
+
+    private void observe(int lateSeconds, int second) {
+        stalls.observe(
+                Duration.ofSeconds(lateSeconds).toNanos(),
+                Duration.ofSeconds(second).toNanos());
+    }
+}
