@@ -19,7 +19,7 @@
 
 A log that holds only pins and other upkeep no longer counts at all. Every checkpoint sends those, so under a tiny limit they stopped a node for good.
 
-Left as it was: a restore fetches all of a node's new shards at once, and one shard's image is built whole.
+Left as it was: a restore fetches all of a node's new shards at once unless nodes are away, and one shard's image is built whole.
 
 **Test.** `OpenMemoryBugsTest.aStateOfAFifthOfTheHeapCanBeTransposed`, and `FlowControlTest.pinsAloneDoNotStopANode`. The first assumed 8 MiB of state on each
 node. But shards are dealt by cores, and its fullest node has 12 MiB, which was 30% of the heap. Its heap is now five times that state. In the old 40 MiB the peak was 35 MB, against a limit of 31.

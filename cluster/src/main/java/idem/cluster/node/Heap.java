@@ -122,7 +122,7 @@ final class Heap {
     }
 
     /** Collects everything, and returns what is left. */
-    long liveBytes() {
+    synchronized long liveBytes() {
         long startNs = nanoClock.getAsLong();
         System.gc();
         long liveBytes = usedBytes();

@@ -1,17 +1,20 @@
 package idem.cluster.node;
 
+import idem.engine.ports.Room;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -22,7 +25,7 @@ import org.slf4j.LoggerFactory;
  * <p>An allocation fails in whichever thread makes the last one. So once the heap is tight, runs take turns on the cores,
  * and a sudden appetite hurts only its owner. A steady one ends in a nearly full heap, and the JVM does not say whose
  * objects those are: the run that allocates most may keep nothing. Then each run has measured turns, and the one
- * under which the heap grows most fails.
+ * under which the heap grows most fails. But first, runs give up what they {@linkplain Room shelter}, the largest first.
  */
 final class MemoryGuard implements AutoCloseable {
     private static final long POLL_MS = 10;
@@ -51,8 +54,11 @@ final class MemoryGuard implements AutoCloseable {
     private volatile @Nullable Heap watched;
     private int turns;
 
-    /** @param passingBytes what the run holds only until an epoch commits */
-    record Ward(LongSupplier passingBytes, Consumer<String> fail) {}
+    /**
+     * @param passingBytes what the run holds only until an epoch commits
+     * @param shelteredBytes empty while it has no work here
+     */
+    record Ward(LongSupplier passingBytes, Supplier<OptionalLong> shelteredBytes, Consumer<String> fail) {}
 
     MemoryGuard(LongSupplier nanoClock) {
         this.nanoClock = nanoClock;
@@ -69,6 +75,23 @@ final class MemoryGuard implements AutoCloseable {
         if (thread == null) {
             thread = Thread.ofPlatform().name("memory-guard").daemon().start(this::run);
         }
+    }
+
+    Room roomOf(RunWorkers run) {
+        return new Room() {
+            @Override
+            public boolean isFull() {
+                Heap heap = watched;
+                return heap != null && heap.seemsFull() && heap.isFull(lastingBytes(heap));
+            }
+
+            @Override
+            public List<Long> neighbours() {
+                Map<RunWorkers, Long> others = shelteredBytes();
+                others.remove(run);
+                return List.copyOf(others.values());
+            }
+        };
     }
 
     long comingPauseMs() {
@@ -117,7 +140,7 @@ final class MemoryGuard implements AutoCloseable {
         if (heap.seemsFull()) {
             Optional<RunWorkers> culprit = culprit(all, heap);
             if (culprit.isPresent()) {
-                fail(culprit.get(), heap);
+                fail(largestShelterer().orElse(culprit.get()), heap);
                 // It lets go of its memory in tasks of its own, and no other run must be blamed meanwhile.
                 waitWhile(() -> heap.isFull(lastingBytes(heap)), OVERRUN_MS, TRIAL_MS);
             }
@@ -175,6 +198,19 @@ final class MemoryGuard implements AutoCloseable {
             }
         }
         return Optional.empty();
+    }
+
+    private Optional<RunWorkers> largestShelterer() {
+        return shelteredBytes().entrySet().stream()
+                .filter(run -> run.getValue() > 0)
+                .max(Map.Entry.comparingByValue())
+                .map(Map.Entry::getKey);
+    }
+
+    private Map<RunWorkers, Long> shelteredBytes() {
+        Map<RunWorkers, Long> byRun = new HashMap<>();
+        runs.forEach((run, ward) -> ward.shelteredBytes().get().ifPresent(bytes -> byRun.put(run, bytes)));
+        return byRun;
     }
 
     /** Collects everything, and returns what is left that a run could be blamed for. */

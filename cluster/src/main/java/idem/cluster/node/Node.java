@@ -182,7 +182,8 @@ public final class Node implements AutoCloseable {
         if (settings.ownsProcess()) {
             host.whenRestartIsNeeded(why -> disabledClass = why);
         }
-        workers.watch(run, share, host::tick, new MemoryGuard.Ward(host::passingBytes, host::outOfMemory));
+        host.useRoom(workers.roomOf(share));
+        workers.watch(run, share, host::tick, new MemoryGuard.Ward(host::passingBytes, host::shelteredBytes, host::outOfMemory));
         return new Machine.Hosted(host, () -> workers.forget(run, share));
     }
 

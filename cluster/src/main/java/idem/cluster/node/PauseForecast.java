@@ -10,17 +10,17 @@ final class PauseForecast {
     private long lastMs;
     private long lastLiveBytes;
 
-    void collected(long liveBytes, long tookMs) {
+    synchronized void collected(long liveBytes, long tookMs) {
         lastLiveBytes = liveBytes;
         lastMs = tookMs;
     }
 
-    long lastMs() {
+    synchronized long lastMs() {
         return lastMs;
     }
 
     /** Assumes that all that has been added since is alive. */
-    long pauseMs(long oldBytes) {
+    synchronized long pauseMs(long oldBytes) {
         double msPerByte = Math.max(LEAST_MS_PER_BYTE, (double) lastMs / Math.max(lastLiveBytes, TELLING_BYTES));
         return lastMs + (long) (msPerByte * Math.max(0, oldBytes - lastLiveBytes));
     }

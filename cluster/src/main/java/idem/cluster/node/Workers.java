@@ -1,6 +1,7 @@
 package idem.cluster.node;
 
 import idem.engine.frames.StrandThread;
+import idem.engine.ports.Room;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -81,6 +82,10 @@ final class Workers implements AutoCloseable {
 
     RunWorkers share() {
         return new RunWorkers(pool);
+    }
+
+    Room roomOf(RunWorkers run) {
+        return guard.roomOf(run);
     }
 
     /** Ticks a run until it is forgotten, and fails it if it takes too much memory. */

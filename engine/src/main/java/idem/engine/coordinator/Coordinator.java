@@ -143,7 +143,8 @@ public final class Coordinator {
                 // An epoch that was counted may have ended in a rollback, after which the same counts prove nothing.
                 termination = TerminationDetector.UNKNOWN;
             }
-            known = new Known(state, new OpenEpoch(course), new Views(state, live), course.nodes(), rebalancer);
+            var views = new Views(state, live, !away().isEmpty());
+            known = new Known(state, new OpenEpoch(course), views, course.nodes(), rebalancer);
             checkpointWanted = false;
             announce(known, previous);
         }
@@ -419,6 +420,7 @@ public final class Coordinator {
     /**
      * A run that fills a node fails only where it would have, had no shard ever moved and no node been away, or when deals
      * don't help. A report counts though its shards have moved since: a full node is often suspected before it can tell.
+     * A run that has only given way to others tries again when one of them has gone, or the nodes are back.
      */
     private void dealAgain(Known now, int node, Report.OutOfMemory full) {
         Course course = now.state.course();
@@ -426,7 +428,8 @@ public final class Coordinator {
                 .map(ShardRecord::owner)
                 .anyMatch(owner -> owner.node() == node && owner.incarnation() <= full.epoch());
         byte[] answer = new Direction.DealtAgain(full.epoch()).toPacket();
-        if (!current && fillings.isAnswered(full.epoch())) {
+        boolean gaveWay = full.rivalry() != Report.Rivalry.NONE;
+        if (!current && (gaveWay || fillings.isAnswered(full.epoch()))) {
             network.toHost(node, answer);
             return;
         }
@@ -436,14 +439,15 @@ public final class Coordinator {
         List<Member> all = Stream.concat(live.stream(), suspected.stream()).toList();
         boolean partedAmongAll = now.rebalancer.wouldPart(full.shards(), all);
         boolean partedNow = (current || partedAmongAll) && now.rebalancer.wouldPart(full.shards(), admitted());
+        boolean mayFitNow = partedNow || (gaveWay && (full.rivalry() == Report.Rivalry.EASED || away().isEmpty()));
         Set<Integer> disks = disksOf(all.stream()
                 .filter(member -> member.node() == node || member.former() == node)
                 .toList());
-        if (partedNow && fillings.allowsDeal(course, disks, disksOf(away()))) {
+        if (mayFitNow && fillings.allowsDeal(course, disks, disksOf(away()))) {
             network.toHost(node, answer);
             handovers.abandon();
             move(course, movesOf(now.rebalancer.deal(admitted()), RunCommand.Cause.PLACEMENT));
-        } else if (partedNow || !partedAmongAll) {
+        } else if (mayFitNow || !(partedAmongAll || gaveWay)) {
             attempt(() -> propose.apply(new RunCommand.Fail(full.why())));
         } else if (current) {
             // The host repeats its report until they are back, or have been removed.

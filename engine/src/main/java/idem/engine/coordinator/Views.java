@@ -24,6 +24,7 @@ final class Views {
 
     private final RunState state;
     private final List<Member> hosts;
+    private final boolean shortHanded;
     /** Filled when it is first needed, which it is not for a change of owners. */
     private final Map<Integer, Retention> retentionsByNode = new HashMap<>();
 
@@ -33,9 +34,9 @@ final class Views {
 
     private record Changes(NewOwners owners, Map<Integer, List<Direction.Start>> startsByNode) {}
 
-    Views(RunState state, List<Member> hosts) {
+    Views(RunState state, List<Member> hosts, boolean shortHanded) {
         this.state = state;
-
+        this.shortHanded = shortHanded;
         this.hosts = hosts;
         reportGapNs = Math.max(LEAST_REPORT_GAP_NS, hosts.size() * 1_000_000_000L / REPORTS_PER_SECOND);
     }
@@ -49,7 +50,7 @@ final class Views {
                 course.epoch(), course.committed(), checkpointWanted, course.slackWords(), course.ended(), reportGapNs);
 
         Retention retention = since <= course.committed() ? retentionOf(node) : Retention.EVERYTHING;
-        return new Direction.View(since, standing, changes.owners, starts, packs, retention);
+        return new Direction.View(since, standing, changes.owners, starts, shortHanded, packs, retention);
     }
 
     /** A host that joined during this epoch tidies its disk later. */

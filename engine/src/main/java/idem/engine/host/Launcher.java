@@ -116,6 +116,13 @@ final class Launcher {
         return interim.isPresent();
     }
 
+    /** Estimates what {@link #launch} would fetch, for one of so many {@code shards}. */
+    long bytesToFetch(List<Layer> checkpoint, int shards) {
+        return checkpoint.isEmpty()
+                ? packs.stream().mapToLong(BlobRef::size).sum() / shards
+                : Prefetches.bytesOf(checkpoint);
+    }
+
     void cancel(int index) {
         Fetch fetch = fetches.remove(index);
         if (fetch != null) {
@@ -125,6 +132,7 @@ final class Launcher {
 
     void tick() {
         prefetches.dropStale();
+        fetches.values().removeIf(Fetch::isFetched);
     }
 
     void cancelAll() {

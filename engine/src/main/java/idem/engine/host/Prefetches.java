@@ -43,7 +43,7 @@ final class Prefetches {
     /** Returns a future that completes once all is here. It fails if there is no room, or a layer can't be had. */
     CompletableFuture<?> begin(Offer offer) {
         int shard = offer.id().shard();
-        if (!offer.moving() && bytesBesides(shard) + bytesOf(offer) > roomBytes) {
+        if (!offer.moving() && bytesBesides(shard) + bytesOf(offer.layers()) > roomBytes) {
             forget(shard);
             return CompletableFuture.failedFuture(new IllegalStateException("there is no room to stand by"));
         }
@@ -63,6 +63,10 @@ final class Prefetches {
     List<CompletableFuture<byte[]>> take(int shard, List<Layer> layers) {
         Map<BlobRef, CompletableFuture<byte[]>> fetches = fetch(shard, layers, List.of());
         return layers.stream().map(Layer::blob).map(fetches::get).toList();
+    }
+
+    boolean has(int shard) {
+        return byShard.containsKey(shard);
     }
 
     boolean isMovingHere(int shard) {
@@ -105,12 +109,12 @@ final class Prefetches {
         return byShard.values().stream()
                 .map(Prefetch::offer)
                 .filter(offer -> offer.id().shard() != shard)
-                .mapToLong(Prefetches::bytesOf)
+                .mapToLong(offer -> bytesOf(offer.layers()))
                 .sum();
     }
 
-    private static long bytesOf(Offer offer) {
-        return offer.layers().stream()
+    static long bytesOf(List<Layer> layers) {
+        return layers.stream()
                 .mapToLong(layer -> Math.max(layer.lengthBytes(), layer.blob().size()))
                 .sum();
     }

@@ -12,6 +12,7 @@ import idem.engine.plan.LoadedProgram;
 import idem.engine.ports.BlobRef;
 import idem.engine.ports.Blobs;
 import idem.engine.ports.Network;
+import idem.engine.ports.Room;
 import idem.engine.ports.Threads;
 import idem.engine.protocol.Direction;
 import idem.engine.protocol.Offer;
@@ -37,6 +38,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
@@ -78,6 +80,8 @@ public final class RunHost implements AutoCloseable {
 
     private final Map<Integer, ShardRunner> runners = new ConcurrentHashMap<>();
     private final Expenses expenses = new Expenses();
+    private final Shelter shelter = new Shelter();
+    private final Intake intake;
     private final Backlog backlog;
     private final long standbyBytes;
     private volatile Outlook outlook = Outlook.UNKNOWN;
@@ -154,6 +158,7 @@ public final class RunHost implements AutoCloseable {
         conveyor = new Conveyor(node, switchboard, this::awaitsTurn, nanoClock);
         backlog = new Backlog(settings.backlogBytes(), pages, blobs::trailingBytes);
         standbyBytes = settings.standbyBytes();
+        intake = new Intake(settings.intakeBytes());
         relay = new Relay(node, network, new RelaySurroundings());
         reporter = new Reporter(network, nanoClock, settings.backlogBytes());
         inspector = new Inspector(nanoClock);
@@ -179,6 +184,11 @@ public final class RunHost implements AutoCloseable {
     /** Has {@code action} told why, instead of the run being failed, when only a new process could go on with it. */
     public void whenRestartIsNeeded(Consumer<String> action) {
         restart = action;
+    }
+
+    /** Tells it of the heap that it shares. Until then it takes that to be endless. */
+    public void useRoom(Room room) {
+        shelter.useRoom(room);
     }
 
     public BlobRef plan() {
@@ -218,6 +228,7 @@ public final class RunHost implements AutoCloseable {
         silences.tick();
         contention.sample(runners.values(), borrower.running());
         launcher.tick();
+        adoptOrGiveUp(intake::advance);
         boolean full = backlog.isFull();
         for (ShardRunner runner : runners.values()) {
             runner.tick();
@@ -249,6 +260,7 @@ public final class RunHost implements AutoCloseable {
         } else if (lackOfMemory == null && !closed) {
             // This comes first, since all that follows allocates, and may fail.
             lackOfMemory = why;
+            shelter.stop();
             dismissAll();
             report();
         }
@@ -256,7 +268,12 @@ public final class RunHost implements AutoCloseable {
 
     /** Estimates the memory that the run holds only until an epoch commits. It takes no lock. */
     public long passingBytes() {
-        return backlog.passingBytes();
+        return backlog.passingBytes() + intake.passingBytes();
+    }
+
+    /** Estimates the memory of the shards that it {@linkplain Room shelters}, or is empty if the run has no work here. It takes no lock. */
+    public OptionalLong shelteredBytes() {
+        return runners.isEmpty() && borrower.running() == 0 ? OptionalLong.empty() : OptionalLong.of(shelter.sizeBytes());
     }
 
     /** Says whether to close this host, and have a new one {@link #succeed} it. Ask after {@link #receive}. */
@@ -332,7 +349,7 @@ public final class RunHost implements AutoCloseable {
                 } else if (lackOfMemory != null) {
                     spendIfRelieved(view);
                 } else if (view.standing().isAfter(outlook.standing())) {
-                    adoptOrGiveUp(view);
+                    adoptOrGiveUp(() -> adopt(view));
                 } else {
                     // A new coordinator begins by telling every host what it probably knows.
                     reporter.doubt();
@@ -417,9 +434,9 @@ public final class RunHost implements AutoCloseable {
     }
 
     /** A host that has half adopted a view may never start some of its shards, so the next tick gives them all up. */
-    private void adoptOrGiveUp(Direction.View view) {
+    private void adoptOrGiveUp(Runnable adoption) {
         try {
-            adopt(view);
+            adoption.run();
         } catch (OutOfMemoryError e) {
             cutShort = e;
         }
@@ -463,7 +480,13 @@ public final class RunHost implements AutoCloseable {
         if (known == 0) {
             launcher.see(view.packs());
         }
-        mine.forEach(start -> launch(start, next));
+        for (Direction.Start start : mine) {
+            if (view.shortHanded() && next.owners().get(start.shard()).incarnation() > Course.FIRST_INCARNATION) {
+                launchIfItFits(start, next);
+            } else {
+                launch(start, next);
+            }
+        }
         changes.keySet().forEach(launcher.prefetches()::forget);
         if (!changes.isEmpty()) {
             // A node that was lost may have been in any value's tree.
@@ -510,6 +533,22 @@ public final class RunHost implements AutoCloseable {
         return owners;
     }
 
+    private void launchIfItFits(Direction.Start start, Outlook next) {
+        ShardRunner runner = Objects.requireNonNull(runners.get(start.shard()));
+        shelter.add(start.shard(), runner);
+        runner.send(_ -> {
+            if (shelter.mustGiveWay()) {
+                outOfMemory("a node has no room for the program's shards; give the nodes larger heaps, add nodes, or make"
+                        + " the program keep less");
+            }
+        });
+        if (launcher.prefetches().has(start.shard())) {
+            launch(start, next);
+        } else {
+            intake.add(runner, launcher.bytesToFetch(start.checkpoint(), next.owners().size()), () -> launch(start, next));
+        }
+    }
+
     private void launch(Direction.Start start, Outlook next) {
         ShardRunner runner = Objects.requireNonNull(runners.get(start.shard()));
         var _ = world.thenAccept(surroundings -> LOG.log(
@@ -539,6 +578,7 @@ public final class RunHost implements AutoCloseable {
                 peopledShards.add(shard);
             }
             launcher.cancel(shard);
+            shelter.remove(shard);
             relay.dismiss(shard);
         }
     }
@@ -569,6 +609,7 @@ public final class RunHost implements AutoCloseable {
         return new Report.OutOfMemory(
                 outlook.standing().epoch(),
                 peopled.isEmpty() ? List.copyOf(recentShards) : peopled,
+                shelter.rivalry(),
                 Objects.requireNonNull(lackOfMemory));
     }
 

@@ -171,6 +171,17 @@ final class ShardRunner implements Driver, Contention.Contender {
         return ahead;
     }
 
+    /** Says whether its state has been restored, and it has had its first events. */
+    boolean isStarted() {
+        return accountedEpoch > 0;
+    }
+
+    /** As {@link Shard#stateBytes}. */
+    long stateBytes() {
+        Shard running = shard;
+        return running == null ? 0 : running.stateBytes();
+    }
+
     boolean hasMail() {
         return !events.isEmpty();
     }

@@ -21,6 +21,7 @@ public sealed interface Direction {
      *
      * @param owners those that are new since then
      * @param starts those of them that are now this host's
+     * @param shortHanded whether some nodes are away, so that those may be more than the host has room for
      * @param packs the shards as the wiring left them; empty but in a host's first view
      * @param retention what the host's disk must keep
      */
@@ -29,6 +30,7 @@ public sealed interface Direction {
             Standing standing,
             NewOwners owners,
             List<Start> starts,
+            boolean shortHanded,
             List<BlobRef> packs,
             Retention retention)
             implements Direction {}

@@ -109,6 +109,7 @@ public final class Shard {
 
     private volatile Occupation.Stage stage = Occupation.Stage.MESSAGES;
     private volatile long moveStallNs;
+    private volatile long stateBytes;
     private Direction.Standing standing;
     private List<Owner> owners;
     private boolean inTasks;
@@ -169,6 +170,7 @@ public final class Shard {
     public void start(byte[] initialImage) {
         var in = new ImageReader(world.program().statics(), List.of(initialImage));
         InitialState.read(population, services, index == 0, in);
+        stateBytes = in.sizeBytes();
         checkpoints.startFromInitial(initialImage.length, in.chain());
         begin();
     }
@@ -193,6 +195,7 @@ public final class Shard {
         contents.stream().filter(DeferredValues::isLayer).forEach(layer -> DeferredValues.restore(layer, futures));
         results.read(in, services);
         links.resume(in.readLongs());
+        stateBytes = in.sizeBytes();
         checkpoints.startFrom(checkpoint, layers, in.chain());
         interims.observe(0, layers.get(in.chain().length() - 1).lengthBytes());
         meter.inherit(replayNs);
@@ -483,6 +486,11 @@ public final class Shard {
                 + results.backlogBytes();
     }
 
+    /** Guesses the memory of its state, from its latest image. Any thread may call it. */
+    public long stateBytes() {
+        return stateBytes;
+    }
+
     /** Estimates the memory of the requests that wait to be served. */
     public long queuedBytes() {
         return post.queuedBytes();
@@ -624,6 +632,7 @@ public final class Shard {
                 results.published());
         long endNs = world.nanoClock().getAsLong();
         Report.Usage usage = meter.checkpoint(endNs, endNs - startNs, image.heapBytes(), remotePackets());
+        stateBytes = image.heapBytes();
         enteredNs = endNs;
         interims.observe(endNs - startNs, image.newBytes());
         interims.checkpointed(endNs);

@@ -11,6 +11,7 @@ final class ChunkReader {
     private int nextStream;
     private int nextArray;
     private int zerosLeft;
+    private long filledBytes;
 
     ChunkReader(List<byte[]> blobsOldestFirst) {
         if (blobsOldestFirst.isEmpty()) {
@@ -39,6 +40,13 @@ final class ChunkReader {
             chain.add(blob.index());
         }
         return new ImageChain(chain);
+    }
+
+    /** Arrays may be far larger than their blobs, which leave out zeros and repeats. */
+    long sizeBytes() {
+        return Math.max(
+                filledBytes,
+                newestFirst.stream().mapToLong(blob -> blob.bytes.length).sum());
     }
 
     /** Returns the place of the stream's next chunk. */
@@ -71,6 +79,7 @@ final class ChunkReader {
 
     /** Fills a primitive array that is still all zeros. */
     void fill(Object array, long lengthBytes) {
+        filledBytes += lengthBytes;
         for (long done = 0; done < lengthBytes; done += Chunk.ARRAY_BYTES) {
             if (zerosLeft > 0) {
                 zerosLeft--;

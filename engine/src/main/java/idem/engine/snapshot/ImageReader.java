@@ -40,6 +40,11 @@ public final class ImageReader {
         return chunks.chain();
     }
 
+    /** Guesses the memory of all that the image holds, once it has been read. */
+    public long sizeBytes() {
+        return chunks.sizeBytes();
+    }
+
     public int readInt() {
         return (int) in.readNumber();
     }

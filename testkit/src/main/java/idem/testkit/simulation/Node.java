@@ -66,7 +66,7 @@ final class Node implements Network, Threads {
 
     private RunHost newHost() {
         HostSettings settings = cluster.conditions.settings();
-        return new RunHost(
+        var fresh = new RunHost(
                 number,
                 cluster.log.state().plan(),
                 this,
@@ -74,8 +74,12 @@ final class Node implements Network, Threads {
                 this,
                 this::nanoTime,
                 () -> originNs + Math.max(clockNs, timeline.nowNs()),
-                new HostSettings(cores, settings.backlogBytes(), settings.tuning()),
+                new HostSettings(cores, settings.heapBytes(), settings.backlogBytes(), settings.tuning()),
                 _ -> cluster.layout.loadedOn(number));
+        if (settings.heapBytes() != HostSettings.ENDLESS_HEAP) {
+            fresh.useRoom(() -> Footprint.bytesOn(this) > settings.heapBytes() / 4 * 3);
+        }
+        return fresh;
     }
 
     /** Does something in this process later: not while it is paused, and never once it is dead. */

@@ -101,7 +101,6 @@ class OpenMemoryBugsTest {
 
     /** The state takes an eighth of all the heaps. A real node would stop whichever run was growing when it filled. */
     @Test
-    @OpenBug(name = "absent-nodes-shards-fill-a-survivor", symptom = FULLEST)
     void theNodesThatAreLeftAreGivenNoMoreThanFits() {
         long heapBytes = 16 * MIB;
         var script = new Script(

@@ -26,9 +26,13 @@ final class Footprint {
 
     static long bytesOnFullestNode(Cluster cluster) {
         return cluster.running().stream()
-                .mapToLong(node -> new Footprint().bytesFrom(node.host))
+                .mapToLong(Footprint::bytesOn)
                 .max()
                 .orElseThrow();
+    }
+
+    static long bytesOn(Node node) {
+        return new Footprint().bytesFrom(node.host);
     }
 
     private long bytesFrom(Object root) {

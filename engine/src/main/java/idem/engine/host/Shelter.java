@@ -1,0 +1,63 @@
+package idem.engine.host;
+
+import idem.engine.ports.Room;
+import idem.engine.protocol.Report;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+
+/**
+ * The shards that came to a node while others were away. Nobody knows whether they fit until they have been restored, since
+ * other runs are there too, and shards share their values. So the heap is weighed after each, and when it is full the run that
+ * shelters most gives way. The host changes it under its own lock.
+ */
+final class Shelter {
+    private final Map<Integer, ShardRunner> runners = new ConcurrentHashMap<>();
+    private volatile Room room = Room.ENDLESS;
+    private boolean wasInUse;
+
+    /** How many other runs were to blame too when this one was stopped, or -1 until that has been asked. */
+    private int rivals = -1;
+
+    void useRoom(Room nodesRoom) {
+        room = nodesRoom;
+    }
+
+    void add(int shard, ShardRunner runner) {
+        runners.put(shard, runner);
+    }
+
+    void remove(int shard) {
+        runners.remove(shard);
+    }
+
+    /** Any thread may ask. It is 0 only if there are no such shards. */
+    long sizeBytes() {
+        return runners.values().stream()
+                .mapToLong(runner -> Math.max(1, runner.stateBytes()))
+                .sum();
+    }
+
+    /** Says whether the run must give the node up. It may collect garbage. */
+    boolean mustGiveWay() {
+        long ownBytes = sizeBytes();
+        return room.neighbours().stream().allMatch(bytes -> bytes <= ownBytes) && room.isFull();
+    }
+
+    /** Hears that the run is about to be stopped here, for lack of memory. It allocates nothing. */
+    void stop() {
+        wasInUse = !runners.isEmpty();
+    }
+
+    /** Says what part other runs have in that. */
+    Report.Rivalry rivalry() {
+        List<Long> neighbours = room.neighbours();
+        if (rivals < 0) {
+            rivals = wasInUse || neighbours.stream().anyMatch(bytes -> bytes > 0) ? neighbours.size() : 0;
+        }
+        if (rivals == 0) {
+            return Report.Rivalry.NONE;
+        }
+        return neighbours.size() < rivals ? Report.Rivalry.EASED : Report.Rivalry.LASTING;
+    }
+}
