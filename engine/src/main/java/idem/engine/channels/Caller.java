@@ -13,6 +13,9 @@ public interface Caller {
     /** Asks it to stop soon, and not go on until {@code full} has room. */
     void holdBack(Outbox full);
 
+    /** Returns the place for what it sends although it has been asked to stop. */
+    Spool spool();
+
     /** Tells it that it has a request from itself, which goes before any other. */
     void calledItself();
 }

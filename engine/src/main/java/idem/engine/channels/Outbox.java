@@ -11,8 +11,12 @@ import idem.engine.calls.Stub;
 import idem.engine.calls.WordList;
 import idem.engine.calls.Words;
 import idem.engine.futures.Cell;
+import idem.engine.wire.ByteSource;
+import idem.engine.wire.ByteWriter;
 import idem.engine.wire.WordBuffer;
 import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Iterator;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -78,6 +82,14 @@ public final class Outbox extends Outlet {
     private @Nullable Cell lastMentioned;
     private @Nullable Runnable waiter;
 
+    /** Up to where its sender's {@link Spool} knows of the words that have not left. It is 0 unless they made it full. */
+    private int overrunEnd;
+
+    /** What it held when its new words began to go to that spool, for as long as they do. */
+    private @Nullable Undiverted undiverted;
+
+    private record Undiverted(int end, int framing, @Nullable List<Cell> earlierMentioned, @Nullable Cell lastMentioned) {}
+
     Outbox(Post post, Channel channel, int receiverShard) {
         this.post = post;
         this.channel = channel;
@@ -142,6 +154,7 @@ public final class Outbox extends Outlet {
     @Override
     public void begin(int method) {
         requireFreeToSend();
+        tellOfOverrun();
         closeRun();
         int at = claim(1);
         words[at] = method;
@@ -292,7 +305,11 @@ public final class Outbox extends Outlet {
 
     /** Gives up the array, whose words have now left. */
     int[] detach() {
+        if (undiverted != null) {
+            throw new IllegalStateException("requests would overtake those that were spooled");
+        }
         closeRun();
+        overrunEnd = 0;
         int[] array = words;
         position += positions();
         framing = 0;
@@ -316,6 +333,61 @@ public final class Outbox extends Outlet {
         framing += entries.size() - (int) (position - start);
         position = start;
         hash = startHash;
+    }
+
+    /** Keeps the words that are written from now on apart from those before, for {@link #spool}. Says whether that is new. */
+    boolean divert() {
+        if (undiverted != null) {
+            return false;
+        }
+        closeRun();
+        undiverted = new Undiverted(end, framing, earlierMentioned, lastMentioned);
+        earlierMentioned = null;
+        lastMentioned = null;
+        return true;
+    }
+
+    /** An entry is open only if one of its arguments is sending elsewhere while it is being encoded. */
+    boolean hasWordsToSpool() {
+        return end > requireNonNull(undiverted).end && entryStart == NO_ENTRY;
+    }
+
+    /** Moves the diverted words to a page, and the futures in them to its list. */
+    void spool(ByteWriter page, List<Cell> futures) {
+        Undiverted kept = requireNonNull(undiverted);
+        closeRun();
+        page.putUnsigned(end - kept.end);
+        page.putUnsigned(framing - kept.framing);
+        page.putUnsigned(mentions());
+        EntryCodec.pack(Arrays.copyOfRange(words, kept.end, end), end - kept.end, page);
+        for (int i = 0; i < mentions(); i++) {
+            futures.add(mentioned(i));
+        }
+        end = kept.end;
+        overrunEnd = end;
+        framing = kept.framing;
+        earlierMentioned = null;
+        lastMentioned = null;
+    }
+
+    /** Call once all the diverted words have been spooled. */
+    void endDiversion() {
+        Undiverted kept = requireNonNull(undiverted);
+        earlierMentioned = kept.earlierMentioned;
+        lastMentioned = kept.lastMentioned;
+        undiverted = null;
+    }
+
+    /** Appends what {@link #spool} took. */
+    void unspool(ByteSource page, Iterator<Cell> futures) {
+        closeRun();
+        int count = Math.toIntExact(page.unsigned());
+        int at = claim(count);
+        framing += Math.toIntExact(page.unsigned());
+        for (long left = page.unsigned(); left > 0; left--) {
+            attach(futures.next());
+        }
+        EntryCodec.unpack(page, words, at, at + count);
     }
 
     @Override
@@ -351,6 +423,7 @@ public final class Outbox extends Outlet {
             return -1;
         }
         requireFreeToSend();
+        tellOfOverrun();
         if (keyed && (key < lastKey || closed)) {
             throw refusal(key);
         }
@@ -386,6 +459,14 @@ public final class Outbox extends Outlet {
         if (entryStart != NO_ENTRY) {
             // Only a collection that is the program's own code can send while it is being encoded.
             throw Misuse.notAValue();
+        }
+    }
+
+    private void tellOfOverrun() {
+        if (overrunEnd > 0) {
+            int newWords = end - overrunEnd;
+            overrunEnd = end;
+            requireNonNull(caller).spool().overrun(this, newWords);
         }
     }
 
@@ -429,6 +510,7 @@ public final class Outbox extends Outlet {
 
     private void checkCredit() {
         if (isFull()) {
+            overrunEnd = overrunEnd == 0 ? end : overrunEnd;
             requireNonNull(caller).holdBack(this);
         }
     }

@@ -46,6 +46,9 @@ public final class Post {
     /** About how many of those are still queued. */
     long queuedWords;
 
+    /** What the pages of its objects' spools take. */
+    long spooledBytes;
+
     /** The share of {@link #imbalance} that belongs to channels which have been forgotten. */
     long forgottenImbalance;
 
@@ -153,7 +156,7 @@ public final class Post {
     }
 
     public long queuedBytes() {
-        return queuedWords * Integer.BYTES;
+        return queuedWords * Integer.BYTES + spooledBytes;
     }
 
     public void commit() {
@@ -311,6 +314,11 @@ public final class Post {
     /** Returns how many words a merge may sort at once. */
     int mostSortedWords() {
         return (int) Math.min(queueBudgetWords, Buffers.LARGEST_WORDS - Entry.NAME_WORDS);
+    }
+
+    /** Returns how far past its credit an object may send at one go, before that is worth a {@link Spool}. */
+    long unspooledWords() {
+        return queueBudgetWords / 4;
     }
 
     @Nullable

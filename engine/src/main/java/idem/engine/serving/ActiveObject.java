@@ -6,6 +6,7 @@ import idem.engine.channels.Caller;
 import idem.engine.channels.Inbox;
 import idem.engine.channels.Merge;
 import idem.engine.channels.Outbox;
+import idem.engine.channels.Spool;
 import idem.engine.frames.Strand;
 import idem.engine.futures.Cell;
 import idem.engine.futures.FutureName;
@@ -59,6 +60,10 @@ final class ActiveObject extends Traced implements Caller, Runnable {
 
     @Nullable
     Failure failure;
+
+    /** Between its steps, null unless it has requests to send before it may run again. */
+    @Nullable
+    Spool spool;
 
     /** The sender that a selective object has named and not yet served. */
     long chosen = NOT_CHOSEN;
@@ -137,6 +142,22 @@ final class ActiveObject extends Traced implements Caller, Runnable {
         heldBy = full;
         interrupted = true;
         Strand.current().pollSoon();
+    }
+
+    @Override
+    public Spool spool() {
+        if (spool == null) {
+            spool = new Spool(population.post(), id);
+        }
+        return spool;
+    }
+
+    /** Hears that its code has stopped running, and says whether it has spooled requests to send. */
+    boolean sealSpool() {
+        if (spool != null && !spool.seal()) {
+            spool = null;
+        }
+        return spool != null;
     }
 
     @Override

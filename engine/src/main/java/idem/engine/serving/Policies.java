@@ -32,6 +32,7 @@ final class Policies {
         if (object.state instanceof Selective selective) {
             if (object.chosen == ActiveObject.NOT_CHOSEN) {
                 object.chosen = ask(selective);
+                var _ = object.sealSpool();
                 post.deliverLocally();
             }
             return from(object, object.chosen, post);

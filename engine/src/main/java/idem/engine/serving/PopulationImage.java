@@ -2,6 +2,7 @@ package idem.engine.serving;
 
 import static java.util.Objects.requireNonNull;
 
+import idem.engine.channels.Spool;
 import idem.engine.futures.CellWriter;
 import idem.engine.snapshot.Externals;
 import idem.engine.snapshot.ImageReader;
@@ -38,6 +39,7 @@ public final class PopulationImage {
             out.writeLong(object.id);
             out.writeLongs(senders(object));
             writeCounters(object, out);
+            Spool.write(object.spool, held, out);
             writeHeap(object, externals, out);
         }
     }
@@ -54,6 +56,7 @@ public final class PopulationImage {
             ActiveObject object = population.add(in.readLong(), in.readLongs());
             services.enter(object);
             readCounters(population, object, in);
+            object.spool = Spool.read(population.post(), object.id, in);
             readHeap(object, externals, in);
         }
     }

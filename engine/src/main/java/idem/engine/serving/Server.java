@@ -12,6 +12,7 @@ import idem.engine.calls.Words;
 import idem.engine.channels.Channel;
 import idem.engine.channels.Inbox;
 import idem.engine.channels.Post;
+import idem.engine.channels.Spool;
 import idem.engine.frames.Strand;
 import idem.verifier.heap.RawFields;
 import idem.verifier.outcome.Failure;
@@ -120,9 +121,10 @@ public final class Server {
         }
         if (object.protocol == null && object.failure == null) {
             bear(object);
+            var _ = object.sealSpool();
         }
         long firstStep = steps;
-        while (object.state != null && (object.heldBy == null || mayGoOn(object))) {
+        while ((object.state != null || object.spool != null) && (object.heldBy == null || mayGoOn(object))) {
             if (post.takePhaseEnd() && steps - firstStep > 1) {
                 population.wake(object);
                 return;
@@ -131,11 +133,25 @@ public final class Server {
                 population.interrupt(object, firstStep > firstStepOfSlice);
                 return;
             }
-            if (!(object.suspended == null ? serveNext(object) : carryOn(object, object.suspended))) {
-                return;
+            if (object.spool != null) {
+                unspool(object, object.spool);
+            } else {
+                boolean moved = object.suspended == null ? serveNext(object) : carryOn(object, object.suspended);
+                if (!object.sealSpool() && !moved) {
+                    return;
+                }
             }
             countStep();
         }
+    }
+
+    /** What an object has sent must arrive even if it has halted since. */
+    private void unspool(ActiveObject object, Spool spool) {
+        object.heldBy = spool.fullOutbox();
+        if (object.heldBy == null && !spool.sendPage()) {
+            object.spool = null;
+        }
+        outOfTime |= sliceOver.getAsBoolean();
     }
 
     private void countStep() {
@@ -160,6 +176,9 @@ public final class Server {
         } catch (Throwable thrown) {
             halt(object, "nextSender", thrown);
             return false;
+        }
+        if (object.spool != null) {
+            return true;
         }
         if (!isReady(inbox, object)) {
             // A child that leaves requests unserved must stay, to be reported.
