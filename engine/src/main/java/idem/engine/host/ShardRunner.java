@@ -58,6 +58,7 @@ final class ShardRunner implements Driver, Contention.Contender {
     private long usualTurnNs;
     private int slices;
     private int ticks;
+    private boolean awaitsTasks;
     private long deniedNs;
 
     /** The error that ended the shard, until the host has been told. Telling it needs memory, and so may fail. */
@@ -390,7 +391,7 @@ final class ShardRunner implements Driver, Contention.Contender {
         awaitsRoomForImage = running.isCheckpointDue() && !share.claimImage(running.expectedImageBytes());
         // Whatever it sends to those that have taken theirs, its own checkpoint will have to hold.
         boolean lacksRoom = share.lacksRoom() || (awaitsRoomForImage && backlog.isHalfFull());
-        boolean awaitsTasks = running.hasTooManyTasks();
+        awaitsTasks = running.hasTooManyTasks();
         paused = lacksRoom || awaitsTasks;
         if (awaitsTasks || !running.hasAwakeObjects()) {
             share.stopWaiting();
@@ -511,6 +512,10 @@ final class ShardRunner implements Driver, Contention.Contender {
     private void leave(Shard running) {
         running.leave();
         account(running);
+        if (awaitsTasks && !running.hasTooManyTasks()) {
+            awaitsTasks = false;
+            resumeIfPaused();
+        }
         wantsTick = running.hasTimers();
         lendableNs = running.lendableNs();
         wantsSuccessor = running.wantsSuccessor();

@@ -139,10 +139,15 @@ public final class Services extends Activity {
         if (!words.futures().isEmpty()) {
             throw Misuse.futureForTask();
         }
-        return tasks.start(
+        Cell future = tasks.start(
                 new FutureName(caller.id, caller.futures++),
                 function.getClass(),
                 Arrays.copyOf(words.array(), words.size()));
+        if (tasks.isCrowded()) {
+            caller.interrupted = true;
+            Strand.current().pollSoon();
+        }
+        return future;
     }
 
     @Override

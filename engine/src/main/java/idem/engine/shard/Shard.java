@@ -76,14 +76,6 @@ public final class Shard {
 
     private static final int LONG_METHOD_SLICES = 64;
 
-    /** Waiting tasks may take so many times what queues do, and this much in any case. */
-    private static final int TASK_BYTES_PER_QUEUE_BYTE = 4;
-
-    private static final long LEAST_TASK_BYTES = 4 << 20;
-
-    /** So many hold nobody up, however large, since one of them may never end. */
-    private static final int FEW_TASKS = 16;
-
     private final int index;
     private final Surroundings world;
     private final Driver driver;
@@ -158,7 +150,11 @@ public final class Shard {
         post.tell(population);
         int incarnation = outlook.owners().get(index).incarnation();
         results = new Results(index, incarnation, world, driver, tracer, post.catchUp());
-        tasks = new TaskQueue(futures, population::taskThrew);
+        tasks = new TaskQueue(
+                futures,
+                population::taskThrew,
+                world.tuning().queueBytes(),
+                world.tuning().sliceNs());
         taskRunner = world.newTaskRunner(tasks, this::isSliceOver);
         services = new Services(population, tasks, results::add);
         server = new Server(
@@ -407,6 +403,7 @@ public final class Shard {
         links.endTurn();
         flushSubscriptions();
         store();
+        tasks.press();
         long leftNs = world.nanoClock().getAsLong();
         receivingNs += sliced ? 0 : leftNs - enteredNs;
         sliced = false;
@@ -452,11 +449,7 @@ public final class Shard {
 
     /** Says whether its objects must wait for some of their tasks to finish, which needs nothing else. */
     public boolean hasTooManyTasks() {
-        return tasks.size() > FEW_TASKS
-                && tasks.sizeBytes()
-                        > Math.max(
-                                LEAST_TASK_BYTES,
-                                TASK_BYTES_PER_QUEUE_BYTE * world.tuning().queueBytes());
+        return tasks.isCrowded();
     }
 
     public boolean isEmpty() {
@@ -722,7 +715,9 @@ public final class Shard {
         long nowNs = world.nanoClock().getAsLong();
         tracer.sample(nowNs);
         long leftNs = sliceEndNs - nowNs;
-        return leftNs <= 0 || (leftNs < MOST_GIVEN_UP * world.tuning().sliceNs() && driver.isHurried());
+        return leftNs <= 0
+                || (!inTasks && tasks.isCrowded())
+                || (leftNs < MOST_GIVEN_UP * world.tuning().sliceNs() && driver.isHurried());
     }
 
     private String describe(Channel channel) {

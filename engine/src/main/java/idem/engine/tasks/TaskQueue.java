@@ -14,11 +14,16 @@ import java.util.List;
 import java.util.SequencedMap;
 import java.util.TreeSet;
 import java.util.function.BiConsumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * A shard's unfinished tasks, in the order in which it will run them. Those that it has lent come last, so a loan that
  * never comes back needs no timer.
+ *
+ * <p>When they take too much memory, the shard's objects wait for them, and so they are <em>pressed</em> one after another: run as if
+ * somebody awaited them. One may never end, so after a while the next is pressed beside it. Each further one takes twice as long
+ * to come, since a task that has been begun may hold much more than its argument.
  */
 public final class TaskQueue extends TaskSource {
     /** Results come back a loan at a time, so one holds about this much work. */
@@ -30,35 +35,70 @@ public final class TaskQueue extends TaskSource {
     /** A task, its future, and their places in the tables. */
     private static final int TASK_BYTES = 300;
 
+    /** Waiting tasks may take so many times what queues do, and this much in any case. */
+    private static final int BYTES_PER_QUEUE_BYTE = 4;
+
+    private static final long LEAST_BYTES = 4 << 20;
+
+    /** So many may take {@link #FEW_TASKS_FACTOR} times that, so that an object can start a few large ones and go on. */
+    private static final int FEW_TASKS = 16;
+
+    private static final int FEW_TASKS_FACTOR = 4;
+
+    /** How long a pressed task runs alone. */
+    private static final int PATIENCE_SLICES = 256;
+
     private final FutureTable futures;
+    private final long limitBytes;
+    private final long patienceNs;
     private final BiConsumer<FutureName, int[]> failures;
     private final ArrayDeque<OwnTask> awaited = new ArrayDeque<>();
     private final TreeSet<OwnTask> background = new TreeSet<>();
     private final SequencedMap<FutureName, OwnTask> lent = new LinkedHashMap<>();
     private final TaskCosts costs = new TaskCosts();
+    private final List<OwnTask> pressed = new ArrayList<>(0);
     private int size;
+
+    /** Those of the tasks that are not pressed. */
     private long argumentWords;
+
     private long finished;
 
     /** Makes a queue that tells {@code failures} of each task that throws, once, with its reply. */
-    public TaskQueue(FutureTable futures, BiConsumer<FutureName, int[]> failures) {
+    public TaskQueue(FutureTable futures, BiConsumer<FutureName, int[]> failures, long queueBytes, long sliceNs) {
         this.futures = futures;
+        limitBytes = BYTES_PER_QUEUE_BYTE * queueBytes;
+        patienceNs = PATIENCE_SLICES * Math.max(1, sliceNs);
         this.failures = failures;
     }
 
     /** Adds a task, given the class of a function that captures nothing, and returns its future. */
     public Cell start(FutureName name, Class<?> function, int[] argument) {
-        return add(name, function, argument).future;
+        Cell future = add(name, function, argument).future;
+        press();
+        return future;
     }
 
     public int size() {
         return size;
     }
 
-    /** Estimates the memory of the unfinished tasks. The oldest may never end, so its arguments are left out. */
-    public long sizeBytes() {
-        long oldestWords = background.isEmpty() ? 0 : background.first().argumentWords;
-        return (long) TASK_BYTES * size + Integer.BYTES * (argumentWords - oldestWords);
+    /** Says whether the tasks that are not pressed take too much memory. */
+    public boolean isCrowded() {
+        long bytes = (long) TASK_BYTES * (size - pressed.size()) + Integer.BYTES * argumentWords;
+        return bytes > Math.max(LEAST_BYTES, size > FEW_TASKS ? limitBytes : FEW_TASKS_FACTOR * limitBytes);
+    }
+
+    /** Presses another task, if that is due. No task may be running. */
+    public void press() {
+        if (isCrowded() && (pressed.isEmpty() || pressed.getLast().spentNs >> (pressed.size() - 1) >= patienceNs)) {
+            OwnTask task = nextToPress();
+            var _ = task.awaited ? awaited.remove(task) : background.remove(task);
+            task.awaited = true;
+            awaited.addFirst(task);
+            pressed.add(task);
+            argumentWords -= task.argumentWords;
+        }
     }
 
     /** Counts the tasks that have been finished since the shard started here. */
@@ -145,6 +185,7 @@ public final class TaskQueue extends TaskSource {
         OwnTask task = requireNonNull(first());
         costs.observe(task.spentNs, task.argumentWords + reply.length);
         conclude(task, reply);
+        press();
     }
 
     @Override
@@ -164,7 +205,7 @@ public final class TaskQueue extends TaskSource {
         var _ = task.awaited ? awaited.remove(task) : background.remove(task);
         lent.remove(task.name);
         size--;
-        argumentWords -= task.argumentWords;
+        argumentWords -= pressed.remove(task) ? 0 : task.argumentWords;
         finished++;
         task.finished = true;
         if (task.awaited || task.argumentWords > MOST_WORDS_KEPT_PER_WORD * reply.length) {
@@ -186,6 +227,16 @@ public final class TaskQueue extends TaskSource {
         tasks.addAll(background);
         lent.values().stream().filter(task -> !task.awaited).forEach(tasks::add);
         return tasks;
+    }
+
+    private OwnTask nextToPress() {
+        if (!background.isEmpty()) {
+            return background.first();
+        }
+        return Stream.concat(awaited.stream(), lent.values().stream())
+                .filter(task -> !pressed.contains(task))
+                .findFirst()
+                .orElseThrow();
     }
 
     private void conclude(OwnTask task, int[] reply) {
