@@ -114,6 +114,7 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [abandoned-history-is-elected-after-a-recovery](bug-abandoned-history-is-elected-after-a-recovery.md): A disk of an abandoned history was elected, and denied a saved run.
 - [absent-nodes-shards-fill-a-survivor](bug-absent-nodes-shards-fill-a-survivor.md): The shards of absent nodes filled the nodes that were up.
 - [broken-link-and-restart-of-three](bug-broken-link-and-restart-of-three.md): One cut link, and a restart of its ends, stopped three nodes.
+- [callback-ignores-credit](bug-callback-ignores-credit.md): Requests piled up where their sender could not be held back.
 - [caught-exception-in-a-constant](bug-caught-exception-in-a-constant.md): A constant that holds a caught exception failed every run on a cluster.
 - [charset-without-a-name](bug-charset-without-a-name.md): A reader for some charsets could be saved, and never restored.
 - [check-accepts-what-cannot-travel](bug-check-accepts-what-cannot-travel.md): The check accepted two values that no executor can send.
@@ -291,6 +292,7 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [substitute-skips-an-override](bug-substitute-skips-an-override.md): A rewrite skipped the program's own override of a JDK method.
 - [task-cell-never-forgotten](bug-task-cell-never-forgotten.md): A restored task's future was never forgotten.
 - [tasks-have-no-flow-control](bug-tasks-have-no-flow-control.md): Waiting tasks were not bounded.
+- [tasks-pile-up-behind-an-endless-one](bug-tasks-pile-up-behind-an-endless-one.md): Tasks that piled up behind an endless one stopped their shard.
 - [trap-in-an-initializer-is-silent](bug-trap-in-an-initializer-is-silent.md): A forbidden call in a library's initializer silently changed the answer.
 - [two-machines-go-back-whole](bug-two-machines-go-back-whole.md): Two machines that go back whole revive the three voters of their time.
 - [two-nodes-one-empty-disk-never-returns](bug-two-nodes-one-empty-disk-never-returns.md): In a cluster of two, an empty disk never caught up.

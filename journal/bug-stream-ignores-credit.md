@@ -1,6 +1,6 @@
 # Requests from a stream were never held back
 
-**Fixed for `forEach`. Other callbacks are still open,** as `callback-ignores-credit`.
+**Fixed for `forEach`.** Other callbacks are [a bug of their own](bug-callback-ignores-credit.md).
 
 **Found by** an independent review.
 
@@ -12,11 +12,7 @@
 class (`SendingLoops`, `ForEachCall`). Both executors run that. It covers the JDK's usual lists, sets and maps, and streams of ranges and arrays whose iterator does
 the same things in the same order, [and no others](bug-sending-foreach-differs-from-java.md). Sends from such a stream's earlier stages are held back too, at each element that reaches the end.
 
-Left, by reasoning: a constructor, `nextSender`, any other terminal operation, and a stream with `flatMap` or from elsewhere, whose iterator
-would run ahead of the lambda. Blocking the thread there would bound nothing: the shard could take no checkpoint, so no commit would trim
-its log. The words would have to go to disk, and into checkpoints without passing through memory. That was not tried.
-
-**Test.** `OpenMemoryBugsTest.requestsFromAStreamAreHeldBack` and the two cases after it, of which the last is expected to fail.
+**Test.** `OpenMemoryBugsTest.requestsFromAStreamAreHeldBack` and the case after it.
 `FlowControlTest` compares some twenty kinds of `forEach` with plain Java, and restores them from snapshots.
 
 **Cost.** An iterator in place of the JDK's own loop; the script's stream was no slower than its `for` loop.

@@ -183,7 +183,11 @@ public final class Node implements AutoCloseable {
             host.whenRestartIsNeeded(why -> disabledClass = why);
         }
         host.useRoom(workers.roomOf(share));
-        workers.watch(run, share, host::tick, new MemoryGuard.Ward(host::passingBytes, host::shelteredBytes, host::outOfMemory));
+        workers.watch(
+                run,
+                share,
+                host::tick,
+                new MemoryGuard.Ward(host::passingBytes, host::shelteredBytes, host::outOfMemory));
         return new Machine.Hosted(host, () -> workers.forget(run, share));
     }
 

@@ -88,7 +88,11 @@ public final class Outbox extends Outlet {
     /** What it held when its new words began to go to that spool, for as long as they do. */
     private @Nullable Undiverted undiverted;
 
-    private record Undiverted(int end, int framing, @Nullable List<Cell> earlierMentioned, @Nullable Cell lastMentioned) {}
+    private record Undiverted(
+            int end,
+            int framing,
+            @Nullable List<Cell> earlierMentioned,
+            @Nullable Cell lastMentioned) {}
 
     Outbox(Post post, Channel channel, int receiverShard) {
         this.post = post;

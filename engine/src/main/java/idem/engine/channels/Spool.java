@@ -11,6 +11,7 @@ import idem.engine.wire.ByteSource;
 import idem.engine.wire.Deflation;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -32,6 +33,8 @@ public final class Spool {
     /** Each outbox costs a page a few bytes that are not compressed. */
     private static final int LEAST_WORDS_PER_OUTBOX = 256;
 
+    private static final int SAMPLE_BYTES = 16 << 10;
+
     private final Post post;
     private final long sender;
     private final ArrayDeque<Page> pages = new ArrayDeque<>(1);
@@ -41,6 +44,9 @@ public final class Spool {
 
     /** Those written past their credit since the last page. */
     private long newWords;
+
+    /** The start of the first page. Arguments that every request repeats then cost no page their full size. */
+    private byte[] sample = {};
 
     private boolean sealed;
 
@@ -95,7 +101,7 @@ public final class Spool {
             return false;
         }
         post.spooledBytes -= page.words.bytes().length;
-        var in = new ByteSource(Deflation.inflate(page.words.bytes()));
+        var in = new ByteSource(Deflation.inflate(page.words.bytes(), sample));
         var mentioned = page.mentioned.iterator();
         page.outboxes.forEach(outbox -> outbox.unspool(in, mentioned));
         outboxes = new ArrayList<>(page.outboxes);
@@ -105,7 +111,8 @@ public final class Spool {
     /** Writes one that is sealed, or the lack of one. */
     public static void write(@Nullable Spool spool, CellWriter held, ImageWriter out) {
         out.writeInt(spool == null ? 0 : spool.pages.size());
-        if (spool != null) {
+        if (spool != null && !spool.pages.isEmpty()) {
+            out.writeBytes(spool.sample);
             spool.pages.forEach(page -> write(page, held, out));
         }
     }
@@ -117,6 +124,7 @@ public final class Spool {
         }
         var spool = new Spool(post, sender);
         spool.sealed = true;
+        spool.sample = in.readBytes();
         for (int left = count; left > 0; left--) {
             spool.readPage(in);
         }
@@ -130,7 +138,11 @@ public final class Spool {
             var out = new ByteSink();
             List<Cell> mentioned = new ArrayList<>(0);
             written.forEach(outbox -> outbox.spool(out, mentioned));
-            add(new Page(written, mentioned, new Sealed(Deflation.deflate(out.toArray()))));
+            byte[] bytes = out.toArray();
+            if (pages.isEmpty()) {
+                sample = Arrays.copyOf(bytes, Math.min(bytes.length, SAMPLE_BYTES));
+            }
+            add(new Page(written, mentioned, new Sealed(Deflation.deflate(bytes, sample))));
         }
     }
 

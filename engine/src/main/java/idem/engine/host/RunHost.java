@@ -273,7 +273,9 @@ public final class RunHost implements AutoCloseable {
 
     /** Estimates the memory of the shards that it {@linkplain Room shelters}, or is empty if the run has no work here. It takes no lock. */
     public OptionalLong shelteredBytes() {
-        return runners.isEmpty() && borrower.running() == 0 ? OptionalLong.empty() : OptionalLong.of(shelter.sizeBytes());
+        return runners.isEmpty() && borrower.running() == 0
+                ? OptionalLong.empty()
+                : OptionalLong.of(shelter.sizeBytes());
     }
 
     /** Says whether to close this host, and have a new one {@link #succeed} it. Ask after {@link #receive}. */
@@ -538,14 +540,18 @@ public final class RunHost implements AutoCloseable {
         shelter.add(start.shard(), runner);
         runner.send(_ -> {
             if (shelter.mustGiveWay()) {
-                outOfMemory("a node has no room for the program's shards; give the nodes larger heaps, add nodes, or make"
-                        + " the program keep less");
+                outOfMemory(
+                        "a node has no room for the program's shards; give the nodes larger heaps, add nodes, or make"
+                                + " the program keep less");
             }
         });
         if (launcher.prefetches().has(start.shard())) {
             launch(start, next);
         } else {
-            intake.add(runner, launcher.bytesToFetch(start.checkpoint(), next.owners().size()), () -> launch(start, next));
+            intake.add(
+                    runner,
+                    launcher.bytesToFetch(start.checkpoint(), next.owners().size()),
+                    () -> launch(start, next));
         }
     }
 

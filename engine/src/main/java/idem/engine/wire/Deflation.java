@@ -3,19 +3,32 @@ package idem.engine.wire;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
+import java.io.InputStream;
 import java.io.UncheckedIOException;
+import java.util.zip.DataFormatException;
 import java.util.zip.Deflater;
 import java.util.zip.DeflaterOutputStream;
+import java.util.zip.Inflater;
 import java.util.zip.InflaterInputStream;
 
-/** Shrinks what hundreds of nodes are sent at once. Inflating is native code, and so is quick even on a cold node. */
+/** Shrinks what hundreds of nodes are sent at once, or one must keep for a while. Inflating is native code, and so is quick even on a cold node. */
 public final class Deflation {
+    private static final byte[] NO_SAMPLE = {};
+
     private Deflation() {}
 
     public static byte[] deflate(byte[] bytes) {
+        return deflate(bytes, NO_SAMPLE);
+    }
+
+    /** Saves what the bytes have in common with a {@code sample}, which it then takes to inflate them. */
+    public static byte[] deflate(byte[] bytes, byte[] sample) {
         var deflated = new ByteArrayOutputStream();
         try (var deflater = new Deflater(Deflater.BEST_SPEED);
                 var out = new DeflaterOutputStream(deflated, deflater)) {
+            if (sample.length > 0) {
+                deflater.setDictionary(sample);
+            }
             out.write(bytes);
         } catch (IOException e) {
             throw new UncheckedIOException(e);
@@ -28,6 +41,19 @@ public final class Deflation {
             return in.readAllBytes();
         } catch (IOException e) {
             throw new MalformedException("a message can't be inflated", e);
+        }
+    }
+
+    public static byte[] inflate(byte[] deflated, byte[] sample) {
+        try (var inflater = new Inflater();
+                var in = new InflaterInputStream(InputStream.nullInputStream(), inflater)) {
+            // It reads the header, and stops there to ask for the sample.
+            inflater.setInput(deflated);
+            var _ = inflater.inflate(new byte[1]);
+            inflater.setDictionary(sample);
+            return in.readAllBytes();
+        } catch (IOException | DataFormatException e) {
+            throw new MalformedException("a page can't be inflated", e);
         }
     }
 }

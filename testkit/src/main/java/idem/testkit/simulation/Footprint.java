@@ -25,10 +25,7 @@ final class Footprint {
     private Footprint() {}
 
     static long bytesOnFullestNode(Cluster cluster) {
-        return cluster.running().stream()
-                .mapToLong(Footprint::bytesOn)
-                .max()
-                .orElseThrow();
+        return cluster.running().stream().mapToLong(Footprint::bytesOn).max().orElseThrow();
     }
 
     static long bytesOn(Node node) {

@@ -78,7 +78,7 @@ public final class Callbacks implements Program {
         LongStream numbers = LongStream.rangeClosed(1, count);
         numbers.takeWhile(number -> number != 0).forEach(number -> sink.put(number, block));
 
-        // These stay calls of the JDK's, and are not held back.
+        // These stay calls of the JDK's, and so are spooled.
         List<Integer> few = new ArrayList<>(list.subList(0, unheld));
         Collections.unmodifiableList(few.subList(1, unheld)).forEach(put);
         new LinkedList<>(few).reversed().forEach(put);

@@ -6,6 +6,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import idem.engine.host.HostSettings;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 
 /** What senders are allowed to queue, and what is left of that after a fault. */
 class FlowControlTest {
@@ -52,6 +54,21 @@ class FlowControlTest {
     void suchALoopGoesOnFromACheckpoint() {
         Subject subject =
                 Workload.sized(Callbacks.class, "count=40", "words=200").subject();
+
+        assertThat(Campaign.run(subject, 1, 20, 2).failures()).isEmpty();
+    }
+
+    @ParameterizedTest
+    @EnumSource(names = {"DEQUE", "CONSTRUCTOR", "NEXT_SENDER"})
+    void spooledRequestsGoOnFromACheckpoint(Gushes.Place place) {
+        Subject subject = Gushes.workload(place, "count=600", "words=200").subject();
+
+        assertThat(Campaign.run(subject, 1, 10, 2).failures()).isEmpty();
+    }
+
+    @Test
+    void soDoThoseOfEveryKindThoughTheirSenderHalts() {
+        Subject subject = Workload.sized(Gushes.Mixed.class).subject();
 
         assertThat(Campaign.run(subject, 1, 20, 2).failures()).isEmpty();
     }

@@ -9,6 +9,8 @@ import idem.engine.host.HostSettings;
 import idem.engine.run.Phase;
 import idem.examples.transpose.Transpose;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 
 /** Runs that take many times the memory that the documents say. They are scaled down, and weighed by {@link Footprint}. */
 class OpenMemoryBugsTest {
@@ -77,7 +79,6 @@ class OpenMemoryBugsTest {
     }
 
     @Test
-    @OpenBug(name = "callback-ignores-credit", symptom = FULLEST)
     void soAreThoseFromACollectionsStreamADequeOrASublist() {
         var script = onSmallNode(Workload.sized(Callbacks.class, "count=1000", "words=512", "unheld=1000"));
 
@@ -85,11 +86,33 @@ class OpenMemoryBugsTest {
     }
 
     @Test
-    @OpenBug(name = "callback-ignores-credit", symptom = FULLEST)
     void soAreThoseFromAConstructor() {
         var script = onSmallNode(Workload.sized(Callbacks.class, "count=8000", "constructor=1"));
 
         assertThat(peakBytes(script, MS)).as(FULLEST).isLessThan(8000L * Floods.BLOCK_BYTES / 2);
+    }
+
+    @ParameterizedTest
+    @EnumSource
+    void whatCannotBeHeldBackIsKeptCompactly(Gushes.Place place) {
+        var script = onSmallNode(Gushes.workload(place, "count=2000", "words=512"));
+
+        assertThat(peakBytes(script, 10 * MS)).as(FULLEST).isLessThan(1000L * Floods.BLOCK_BYTES);
+    }
+
+    @Test
+    void soAreMillionsOfNumbers() {
+        var script = onSmallNode(Gushes.workload(Gushes.Place.RANDOM_STREAM, "count=2000000", "words=0"));
+
+        assertThat(peakBytes(script, 100 * MS)).as(FULLEST).isLessThan(2_000_000L * Long.BYTES / 4);
+    }
+
+    @Test
+    @OpenBug(name = "callback-ignores-credit", symptom = FULLEST)
+    void soIsNoise() {
+        var script = onSmallNode(Gushes.workload(Gushes.Place.DEQUE, "count=2000", "words=512", "noise=1"));
+
+        assertThat(peakBytes(script, 10 * MS)).as(FULLEST).isLessThan(1000L * Floods.BLOCK_BYTES);
     }
 
     @Test
