@@ -57,6 +57,7 @@ public final class TaskQueue extends TaskSource {
     private final SequencedMap<FutureName, OwnTask> lent = new LinkedHashMap<>();
     private final TaskCosts costs = new TaskCosts();
     private final List<OwnTask> pressed = new ArrayList<>(0);
+    private boolean crowded;
     private int size;
 
     /** Those of the tasks that are not pressed. */
@@ -83,21 +84,22 @@ public final class TaskQueue extends TaskSource {
         return size;
     }
 
-    /** Says whether the tasks that are not pressed take too much memory. */
+    /** Says whether the tasks that are not pressed took too much memory at the last {@link #press}. */
     public boolean isCrowded() {
-        long bytes = (long) TASK_BYTES * (size - pressed.size()) + Integer.BYTES * argumentWords;
-        return bytes > Math.max(LEAST_BYTES, size > FEW_TASKS ? limitBytes : FEW_TASKS_FACTOR * limitBytes);
+        return crowded;
     }
 
     /** Presses another task, if that is due. No task may be running. */
     public void press() {
-        if (isCrowded() && (pressed.isEmpty() || pressed.getLast().spentNs >> (pressed.size() - 1) >= patienceNs)) {
+        weigh();
+        if (crowded && (pressed.isEmpty() || pressed.getLast().spentNs >> (pressed.size() - 1) >= patienceNs)) {
             OwnTask task = nextToPress();
             var _ = task.awaited ? awaited.remove(task) : background.remove(task);
             task.awaited = true;
             awaited.addFirst(task);
             pressed.add(task);
             argumentWords -= task.argumentWords;
+            weigh();
         }
     }
 
@@ -227,6 +229,13 @@ public final class TaskQueue extends TaskSource {
         tasks.addAll(background);
         lent.values().stream().filter(task -> !task.awaited).forEach(tasks::add);
         return tasks;
+    }
+
+    /** Objects that went on as soon as one task had finished would need a slice for each. */
+    private void weigh() {
+        long bytes = (long) TASK_BYTES * (size - pressed.size()) + Integer.BYTES * argumentWords;
+        long mostBytes = Math.max(LEAST_BYTES, size > FEW_TASKS ? limitBytes : FEW_TASKS_FACTOR * limitBytes);
+        crowded = bytes > (crowded ? mostBytes - mostBytes / 4 : mostBytes);
     }
 
     private OwnTask nextToPress() {

@@ -9,7 +9,9 @@ import java.util.ArrayDeque;
 import java.util.Collections;
 import java.util.Deque;
 import java.util.IdentityHashMap;
+import java.util.Objects;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /** Adds up what a simulated node's host keeps alive. Unlike a look at the heap, this is the same in every run. */
 final class Footprint {
@@ -61,7 +63,7 @@ final class Footprint {
         return bytes;
     }
 
-    private void reach(Object object) {
+    private void reach(@Nullable Object object) {
         if (object != null && !isOutsideTheHost(object) && seen.add(object)) {
             unvisited.push(object);
         }
@@ -77,7 +79,7 @@ final class Footprint {
                 || object instanceof LoadedProgram
                 || type.getName().equals(SPARE_BUFFERS)
                 || type.getPackageName().startsWith("java.lang.invoke")
-                || (type.getClassLoader() == Node.class.getClassLoader()
+                || (Objects.equals(type.getClassLoader(), Node.class.getClassLoader())
                         && type.getPackageName().equals(Node.class.getPackageName()));
     }
 
