@@ -84,8 +84,8 @@ class LateAnswerTest {
             var line = new LeaderLine(config, new Calls(client), client.loop(), Duration.ofSeconds(1));
 
             assertThat(IntStream.range(0, 10)
-                            .anyMatch(_ -> catchThrowable(() -> line.ask(new Request.SkipRuns(0), Reply.Done.class))
-                                    == null))
+                            .anyMatch(_ ->
+                                    catchThrowable(() -> line.ask(new Request.SkipRuns(0), Reply.Done.class)) == null))
                     .isTrue();
         }
     }
