@@ -1,10 +1,12 @@
 package idem.cli;
 
 import idem.cli.manifest.Manifest;
+import idem.cli.report.Ending;
 import idem.cli.report.RecoveryReport;
 import idem.cli.report.ResultsReport;
 import idem.cli.report.StatusReport;
 import idem.cluster.client.ClusterClient;
+import idem.cluster.client.ClusterException;
 import idem.cluster.ledger.InputHashes;
 import idem.cluster.ledger.Origin;
 import idem.cluster.ledger.RunListing;
@@ -16,6 +18,7 @@ import idem.engine.run.Phase;
 import idem.engine.run.SavedResult;
 import idem.engine.run.StoredOutcome;
 import idem.verifier.outcome.Outcome;
+import idem.verifier.outcome.Thrown;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -90,6 +93,7 @@ final class ResultsCommand extends Subcommand {
                         status.error(),
                         results,
                         remarks),
+                outcomeIfAtHand(client, status),
                 "on the cluster's disks; start a node on any other disk that survives, or run the program again");
     }
 
@@ -121,7 +125,11 @@ final class ResultsCommand extends Subcommand {
                 listing.results(),
                 listing.wholeStop().map(RunListing.Stop::outcome).orElse(null),
                 folders::read);
-        String error = errorOf(listing, folders);
+        Optional<Outcome> outcome = listing.wholeStop()
+                .map(RunListing.Stop::outcome)
+                .flatMap(folders::read)
+                .map(StoredOutcome::decode);
+        String error = errorOf(listing, outcome);
         var report = new ResultsReport(
                 listing.number(),
                 listing.identity(),
@@ -130,18 +138,28 @@ final class ResultsCommand extends Subcommand {
                 Stream.concat(listing.results().stream(), found.disputed().stream())
                         .toList(),
                 remarks);
-        return print(report, "in these folders; name more of the cluster's with --data");
+        return print(report, outcome, "in these folders; name more of the cluster's with --data");
+    }
+
+    /** The disks that hold it may be lost or down, which must not keep anyone from the results. */
+    private Optional<Outcome> outcomeIfAtHand(ClusterClient client, RunStatus status) {
+        try {
+            return Optional.ofNullable(status.outcome())
+                    .filter(client::hasLiveHolder)
+                    .flatMap(client::fetchUnlessGone)
+                    .map(StoredOutcome::decode);
+        } catch (ClusterException e) {
+            Errors.warn(stderr(), "the receipt of run " + status.id() + " can't be had: " + e.getMessage());
+            return Optional.empty();
+        }
     }
 
     /** Older folders have a finished run's troubles only in its outcome. */
-    private static String errorOf(RunListing listing, DataFolders folders) {
+    private static String errorOf(RunListing listing, Optional<Outcome> outcome) {
         return listing.wholeStop()
                 .flatMap(stop -> stop.why().isEmpty()
-                        ? Optional.ofNullable(stop.outcome())
-                                .flatMap(folders::read)
-                                .map(StoredOutcome::decode)
-                                .filter(outcome -> !outcome.succeeded())
-                                .map(outcome -> outcome.report().getFirst())
+                        ? outcome.filter(ended -> !ended.succeeded())
+                                .map(ended -> ended.report().getFirst())
                         : Optional.of(stop.why()))
                 .orElse("");
     }
@@ -172,8 +190,12 @@ final class ResultsCommand extends Subcommand {
         });
     }
 
-    private int print(ResultsReport report, String advice) {
-        json.print(report.text() + (out == null ? "" : ", now in " + out.folder()), report.json());
+    private int print(ResultsReport report, Optional<Outcome> outcome, String advice) {
+        Optional<Thrown> thrown = outcome.map(Outcome::thrown);
+        thrown.flatMap(Thrown::describe).ifPresent(warning -> Errors.warn(stderr(), warning));
+        json.print(
+                report.text() + (out == null ? "" : ", now in " + out.folder()),
+                thrown.map(known -> Ending.withThrown(report.json(), known)).orElseGet(report::json));
         // A listing only reports, as status does. Whoever takes the results will go on to use them.
         Optional<String> shortfall =
                 report.shortfall(advice).or(() -> out == null ? Optional.empty() : report.failure());

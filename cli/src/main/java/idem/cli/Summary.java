@@ -1,5 +1,6 @@
 package idem.cli;
 
+import idem.cli.report.Ending;
 import idem.cli.report.Json;
 import idem.cli.report.Table;
 import idem.verifier.outcome.Outcome;
@@ -25,18 +26,18 @@ record Summary(String name, Outcome outcome, int results, int recoveries, double
                         recoveries == 0 ? "" : "recoveries: " + recoveries + ", ",
                         seconds,
                         outcome.receipt()),
-                new Json()
-                        .put("succeeded", outcome.succeeded())
-                        .put("seconds", seconds)
-                        .put("objects", outcome.objects())
-                        .put("requests", outcome.requests())
-                        .put("requests_by_method", outcome.requestsByMethod())
-                        .put("results", results)
-                        .put("recoveries", recoveries)
-                        .put("receipt", outcome.receipt())
-                        .put("report", outcome.report())
-                        .put("threw", outcome.thrown().count())
-                        .put("warnings", outcome.thrown().describe().stream().toList()));
+                Ending.withThrown(
+                        new Json()
+                                .put("succeeded", outcome.succeeded())
+                                .put("seconds", seconds)
+                                .put("objects", outcome.objects())
+                                .put("requests", outcome.requests())
+                                .put("requests_by_method", outcome.requestsByMethod())
+                                .put("results", results)
+                                .put("recoveries", recoveries)
+                                .put("receipt", outcome.receipt())
+                                .put("report", outcome.report()),
+                        outcome.thrown()));
         return outcome.succeeded() ? ExitCode.DONE : ExitCode.RUN_FAILED;
     }
 }

@@ -6,12 +6,14 @@ import idem.cli.manifest.HashedInput;
 import idem.cli.manifest.Hashes;
 import idem.cli.manifest.Manifest;
 import idem.cli.manifest.Provenance;
+import idem.cli.report.Ending;
 import idem.cli.report.Json;
 import idem.cli.report.Table;
 import idem.cluster.store.Sha256;
 import idem.reference.Reference;
 import idem.reference.RunAbortedException;
 import idem.verifier.FolderInput;
+import idem.verifier.outcome.Outcome;
 import idem.verifier.program.CheckedProgram;
 import idem.verifier.program.WiredObject;
 import java.io.IOException;
@@ -86,14 +88,16 @@ final class VerifyCommand extends Subcommand {
 
     private void compareAll(Map<String, String> saved, Account account, CheckedProgram checked) {
         Map<String, String> published = new TreeMap<>();
-        Account repeated =
-                Account.of(Reference.run(checked, (name, content) -> published.put(name, Sha256.of(content))));
+        Outcome outcome = Reference.run(checked, (name, content) -> published.put(name, Sha256.of(content)));
+        outcome.thrown().describe().ifPresent(warning -> Errors.warn(stderr(), warning));
+        Account repeated = Account.of(outcome);
         report(Hashes.differences("result", saved, published, "the reference's run"));
         List<int[]> senders =
                 checked.objects().stream().map(WiredObject::senders).toList();
         report(account.differencesFrom(repeated));
         Divergence.first(account, repeated, senders).ifPresent(this::explain);
         verdict.put("identical", differences.isEmpty()).put("complete", true).put("receipt", repeated.receipt());
+        Ending.withThrown(verdict, outcome.thrown());
     }
 
     /** Whatever stopped the run may stop the reference too, or keep it for ever, so it goes only as far as it must. */
@@ -111,7 +115,7 @@ final class VerifyCommand extends Subcommand {
     private static Map<String, String> publish(Set<String> wanted, CheckedProgram checked) {
         Map<String, String> published = new ConcurrentHashMap<>();
         try {
-            var _ = Reference.run(checked, (name, content) -> {
+            var _ = new Reference(checked).despiteEndlessObjects().run((name, content) -> {
                 if (wanted.contains(name)) {
                     published.put(name, Sha256.of(content));
                 }
@@ -128,12 +132,18 @@ final class VerifyCommand extends Subcommand {
     }
 
     private void compare(Provenance recorded, Provenance given) {
+        boolean renamed = !recorded.name().equals(given.name());
+        boolean example = given.jarSha256().equals(Sha256.of(new byte[0]));
         if (!recorded.jarSha256().equals(given.jarSha256())) {
             report(List.of("the program " + given.name() + " is not the " + recorded.name() + " in the manifest"
                     + (recorded.codeSha256().equals(given.codeSha256()) ? ", although its classes are the same" : "")));
         } else if (!recorded.codeSha256().equals(given.codeSha256())) {
             report(List.of("the classes of " + given.name() + " are not those of the " + recorded.name()
                     + " in the manifest: it is another example, or a library or the version of Idem has changed"));
+        } else if (renamed && example) {
+            report(List.of("the program " + given.name() + " is not the " + recorded.name() + " in the manifest"));
+        } else if (renamed) {
+            stderr().println(Table.printable("note: the manifest calls the program " + recorded.name()));
         }
         if (!recorded.jdk().equals(given.jdk())) {
             stderr().println(Table.printable(

@@ -68,6 +68,51 @@ class LocalFolderTest {
     }
 
     @Test
+    void norDoesOneThatWasMadeAfterTheFounding() throws IOException {
+        up(1);
+        succeed(cluster, "cluster", "down");
+        Files.createDirectory(copy);
+        try (Stream<Path> files = Files.list(cluster)) {
+            for (Path file : files.filter(Files::isRegularFile).toList()) {
+                Files.copy(file, copy.resolve(file.getFileName()));
+            }
+        }
+
+        assertThat(invoke(copy, "cluster", "recover").exitCode()).isOne();
+        assertThat(invoke(copy, "cluster", "up").err()).contains("has none of its nodes' data");
+        assertThat(copy.resolve("node-0")).doesNotExist();
+    }
+
+    @Test
+    void everyCommandThatShowsAFinishedRunSaysWhatThrew() throws IOException {
+        Path jar = root.resolve("echo.jar");
+        Path input = Files.createDirectory(root.resolve("input"));
+        Path out = root.resolve("out");
+        Jars.pack(Path.of("target/test-classes"), "idem/samples/Echo", jar);
+        Files.writeString(input.resolve("throw"), "");
+        up(1);
+        succeed(cluster, "submit", jar, "--input", input);
+
+        for (Invocation shown : List.of(
+                succeed(cluster, "results", "--out", out, "--json"),
+                succeed(cluster, "status", 1, "--json"),
+                Invocation.of("results", "--data", cluster, "--json"),
+                Invocation.of("verify", jar, "--input", input, "--out", out, "--json"))) {
+            assertThat(shown.out()).contains("\"threw\":1", "oracle threw in");
+        }
+        assertThat(succeed(cluster, "results").err()).contains("oracle threw in");
+        assertThat(succeed(cluster, "status", 1).out()).contains("oracle threw in");
+    }
+
+    @Test
+    void aNodeWhoseNameIsNotKnownYetMayBeStartedAgain() {
+        succeed(cluster, "cluster", "init", "nowhere.invalid:7700");
+        Invocation node = invoke(cluster, "node", "--address", "nowhere.invalid:7700", "--data", copy);
+        assertThat(node.err()).contains("no host is named");
+        assertThat(node.exitCode()).isOne();
+    }
+
+    @Test
     void twoUpsAtOnceStartEachNodeOnce() {
         var other = CompletableFuture.runAsync(() -> up(1), Thread::startVirtualThread);
         up(1);

@@ -154,6 +154,40 @@ class TrueRecordsTest {
     }
 
     @Test
+    void soAreThoseOfOneWithMoreEndlessObjectsThanThereAreCores() throws Exception {
+        Path file = Files.writeString(input.resolve("calm"), "");
+        assertThat(echo("reference").exitCode()).isZero();
+        Files.move(file, input.resolve("spin"));
+        Files.delete(out.resolve("name.txt"));
+        editManifest("(?s)result \\w+ name.txt.*", "end\n");
+        editManifest("calm", "spin");
+
+        Shell verify =
+                inAProcess("JAVA_TOOL_OPTIONS=-XX:ActiveProcessorCount=2 idem verify echo.jar --input input --out out");
+
+        assertThat(verify.output()).contains("the reference confirms");
+    }
+
+    @Test
+    void anExampleIsKnownByItsName() throws IOException {
+        assertThat(Invocation.of("reference", "hello", "--out", out).exitCode()).isZero();
+        editManifest("(?m)^(program .*)hello$", "$1catloss");
+        Invocation verify = Invocation.of("verify", "hello", "--out", out);
+        assertThat(verify.out()).contains("the program hello is not the catloss in the manifest");
+        assertThat(verify.exitCode()).isOne();
+    }
+
+    @Test
+    void aJarMayBeRenamed() throws IOException {
+        Files.writeString(input.resolve("calm"), "");
+        assertThat(echo("reference").exitCode()).isZero();
+        jar = Files.move(jar, folder.resolve("other.jar"));
+        Invocation verify = echo("verify");
+        assertThat(verify.err()).contains("note: the manifest calls the program echo.jar");
+        assertThat(verify.exitCode()).isZero();
+    }
+
+    @Test
     void aRecordFromWhichEveryResultIsWithheldIsNotConfirmed() throws IOException {
         Files.writeString(input.resolve("rates.csv"), "40");
         assertThat(echo("reference").exitCode()).isZero();

@@ -1,5 +1,6 @@
 package idem.samples;
 
+import idem.api.Future;
 import idem.api.Program;
 import idem.api.Publisher;
 import idem.api.Wiring;
@@ -11,11 +12,22 @@ public final class Echo implements Program {
         void speak();
     }
 
+    public interface Oracle {
+        Future<Integer> divide(int by);
+    }
+
     @Override
     public void wire(Wiring wiring) {
         String name = wiring.input().files().getFirst();
         byte[] content = wiring.input().bytes(name);
         Publisher results = wiring.publisher("*.txt");
+        for (int i = 0; name.equals("spin") && i < 8; i++) {
+            wiring.create("spinner-" + i, Voice.class, Echo::spin).speak();
+        }
+        if (name.equals("throw")) {
+            var _ = wiring.create("oracle", Oracle.class, by -> Future.of(1 / by))
+                    .divide(0);
+        }
         wiring.create("voice", Voice.class, () -> {
                     results.publish("name.txt", name.getBytes(StandardCharsets.UTF_8));
                     results.publish("echo.txt", content);
@@ -27,6 +39,12 @@ public final class Echo implements Program {
                     }
                 })
                 .speak();
+    }
+
+    private static void spin() {
+        for (int odd = 1; odd != 0; ) {
+            odd *= 3;
+        }
     }
 
     private static int descend(int depth) {

@@ -3,6 +3,7 @@ package idem.reference;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 
@@ -49,11 +50,21 @@ final class Motion {
         return abortCause != null;
     }
 
-    /** Waits, on the thread that set the run up, until nothing else moves or the run is aborted. */
-    void awaitStandstill() {
+    /**
+     * Waits, on the thread that set the run up, until nothing else moves or the run is aborted.
+     *
+     * @param relieve whether to make room for objects that have had no turn for a second
+     */
+    void awaitStandstill(boolean relieve) {
         pause();
         try {
-            standstills.acquire();
+            for (long before = 0; !standstills.tryAcquire(1, TimeUnit.SECONDS); ) {
+                long now = relieve ? VirtualThreads.queueState() : 0;
+                if (now != 0 && now == before) {
+                    VirtualThreads.doubleCarriers();
+                }
+                before = now;
+            }
         } catch (InterruptedException e) {
             abort("the calling thread", e);
             Thread.currentThread().interrupt();

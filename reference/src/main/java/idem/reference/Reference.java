@@ -28,6 +28,7 @@ public final class Reference {
     private final CheckedProgram program;
     private final Map<Long, Consumer<Served>> tracers = new HashMap<>();
     private OptionalLong perturbation = OptionalLong.empty();
+    private boolean despiteEndlessObjects;
 
     public Reference(CheckedProgram program) {
         this.program = program;
@@ -44,12 +45,18 @@ public final class Reference {
      * @throws RunAbortedException if the machine failed, as by running out of memory, or a result could not be kept
      */
     public Outcome run(ResultSink results) {
-        return new Run(program, results, perturbation, tracers).toEnd();
+        return new Run(program, results, perturbation, tracers).toEnd(despiteEndlessObjects);
     }
 
     /** Delays objects at random and makes queues short, which must change nothing but the time that the run takes. */
     public Reference perturbed(long seed) {
         perturbation = OptionalLong.of(seed);
+        return this;
+    }
+
+    /** Gives every object its turn though others never end, for a caller that wants only some results. That takes more threads than cores. */
+    public Reference despiteEndlessObjects() {
+        despiteEndlessObjects = true;
         return this;
     }
 

@@ -58,12 +58,12 @@ final class Run {
         this.tracers = Map.copyOf(tracers);
     }
 
-    Outcome toEnd() {
+    Outcome toEnd(boolean despiteEndlessObjects) {
         program.objects().forEach(this::create);
         program.requests().forEach(this::deliver);
         wired.forEach(ActiveObject::start);
         do {
-            motion.awaitStandstill();
+            motion.awaitStandstill(despiteEndlessObjects);
         } while (!motion.isAborted() && widenSmallestFullLanes());
         callableChildren.clear();
         synchronized (published) { // A result that was on its way to the sink at an abort has now arrived.

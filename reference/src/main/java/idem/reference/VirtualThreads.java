@@ -15,6 +15,7 @@ import java.util.concurrent.ThreadFactory;
  * theirs from -Xss. The JDK has no public way to choose the carriers, nor the stack of a pool's worker.
  */
 final class VirtualThreads {
+    private static final int MOST_CARRIERS = 8192;
     private static final ForkJoinPool CARRIERS =
             new ForkJoinPool(Runtime.getRuntime().availableProcessors(), VirtualThreads::newCarrier, null, true);
     private static final MethodHandle PIN = ofContinuation("pin");
@@ -46,6 +47,19 @@ final class VirtualThreads {
                 addCarriers(-1);
             }
         }
+    }
+
+    /** Returns a number that changes as threads come and go, or 0 if none waits for a carrier. */
+    static long queueState() {
+        long waiting = CARRIERS.getQueuedTaskCount() + CARRIERS.getQueuedSubmissionCount();
+        return waiting == 0 ? 0 : waiting + (CARRIERS.getStealCount() << Integer.SIZE);
+    }
+
+    /** A thread that only computes never gives its carrier up, so those that wait need new ones. */
+    static void doubleCarriers() {
+        int count = CARRIERS.getParallelism();
+        addCarriers(Math.clamp(MOST_CARRIERS - count, 0, count));
+        CARRIERS.execute(() -> {});
     }
 
     private static synchronized void addCarriers(int count) {

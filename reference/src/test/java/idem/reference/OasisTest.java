@@ -94,12 +94,9 @@ class OasisTest {
                         "EPType,ReturnPeriod,Loss 1,4,900 1,3,475 2,4,900 2,3,687.5 3,4,950 3,3,500 4,4,950 4,3,725");
     }
 
-    @ParameterizedTest
-    @CsvSource({"model/events.csv", "portfolio/fm_programme.csv portfolio/fm_policytc.csv"})
-    void anEmptyTableGivesNoInsuredLoss(String emptied) throws Exception {
-        for (String file : emptied.split(" ", -1)) {
-            files.put(file, files.get(file).lines().findFirst().orElseThrow());
-        }
+    @Test
+    void noEventsGiveNoInsuredLoss() throws Exception {
+        keepOnlyHeaders("model/events.csv");
         assertThat(rows(run(MemoryInput.ofText(files)), "il_aal")).isEqualTo("MeanLoss,SDLoss 0,0");
     }
 
@@ -141,6 +138,12 @@ class OasisTest {
     void aMissingRowIsRefused(String file, String row, String message) {
         files.put(file, files.get(file).replace("\n" + row, ""));
         assertThatThrownBy(() -> run(MemoryInput.ofText(files))).hasMessageContaining(file + message);
+    }
+
+    @Test
+    void itemsWithoutAnyProgrammeAreRefused() {
+        keepOnlyHeaders("portfolio/fm_programme.csv", "portfolio/fm_policytc.csv");
+        assertThatThrownBy(() -> run(MemoryInput.ofText(files))).hasMessageContaining("fm_programme.csv: has no rows");
     }
 
     @Test
@@ -209,5 +212,11 @@ class OasisTest {
                     .forEach(column -> amounts.put(key + column, table.number(column)));
         }
         return amounts;
+    }
+
+    private void keepOnlyHeaders(String... emptied) {
+        for (String file : emptied) {
+            files.put(file, files.get(file).lines().findFirst().orElseThrow());
+        }
     }
 }

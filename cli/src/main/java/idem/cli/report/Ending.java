@@ -2,6 +2,7 @@ package idem.cli.report;
 
 import idem.verifier.outcome.Failure;
 import idem.verifier.outcome.Outcome;
+import idem.verifier.outcome.Thrown;
 import idem.verifier.outcome.Wait;
 import java.util.List;
 import java.util.stream.Collectors;
@@ -15,7 +16,8 @@ public record Ending(Outcome outcome) {
     public String text() {
         String totals = "objects: " + Units.count(outcome.objects()) + ", requests: " + Units.count(outcome.requests())
                 + ", receipt: " + outcome.receipt();
-        return Stream.concat(troubles().stream().map(trouble -> "! " + trouble), Stream.of(totals))
+        Stream<String> remarks = Stream.concat(troubles().stream(), outcome.thrown().describe().stream());
+        return Stream.concat(remarks.map(remark -> "! " + remark), Stream.of(totals))
                 .map(line -> System.lineSeparator() + "  " + Table.printable(line))
                 .collect(Collectors.joining());
     }
@@ -36,11 +38,19 @@ public record Ending(Outcome outcome) {
     }
 
     public Json json() {
-        return new Json()
-                .put("objects", outcome.objects())
-                .put("requests", outcome.requests())
-                .put("receipt", outcome.receipt())
-                .put("troubles", troubles());
+        return withThrown(
+                new Json()
+                        .put("objects", outcome.objects())
+                        .put("requests", outcome.requests())
+                        .put("receipt", outcome.receipt())
+                        .put("troubles", troubles()),
+                outcome.thrown());
+    }
+
+    /** Adds to a command's answer what threw into futures. */
+    public static Json withThrown(Json json, Thrown thrown) {
+        return json.put("threw", thrown.count())
+                .put("warnings", thrown.describe().stream().toList());
     }
 
     private static Stream<String> firstFew(List<String> lines, long count, String fate) {

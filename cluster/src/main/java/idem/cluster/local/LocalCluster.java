@@ -159,7 +159,8 @@ public final class LocalCluster implements AutoCloseable {
 
     /** Says whether a folder has started nodes of its own, rather than only describing some that were started by hand. */
     public static boolean hasBeenUp(Path folder) {
-        return Files.exists(folder.resolve(FOUNDED));
+        // A client's copy may have the mark too.
+        return Files.exists(folder.resolve(FOUNDED)) && NodeFiles.anyAreIn(folder);
     }
 
     /** Kills the nodes that were started from a folder, by any process, and returns how many there were. */
@@ -308,10 +309,10 @@ public final class LocalCluster implements AutoCloseable {
     /** The mark is outside the data folders, so that a node that has been wiped never founds the cluster again. */
     private synchronized void foundOnce() throws IOException {
         Path mark = folder.resolve(FOUNDED);
-        if (Files.exists(mark)) {
+        if (hasBeenUp(folder)) {
             return;
         }
-        if (FoundingRight.isHeldBy(folder)) {
+        if (FoundingRight.isHeldBy(folder) && !Files.exists(mark)) {
             for (LocalNode node : nodes.subList(0, config.founders().size())) {
                 Node.format(config, node.address(), node.data());
             }

@@ -1,6 +1,7 @@
 package idem.cluster.local;
 
 import java.nio.file.Path;
+import java.util.Arrays;
 
 /**
  * What a local node has in its cluster's folder.
@@ -9,8 +10,16 @@ import java.nio.file.Path;
  * @param listening appears when that process has opened its port
  */
 record NodeFiles(Path data, Path log, Path process, Path listening) {
+    private static final String PREFIX = "node-";
+
+    /** A node's folder has its log too, and so outlasts its data. */
+    static boolean anyAreIn(Path cluster) {
+        String[] names = cluster.toFile().list();
+        return names != null && Arrays.stream(names).anyMatch(name -> name.startsWith(PREFIX));
+    }
+
     static NodeFiles of(Path cluster, int index) {
-        Path folder = cluster.resolve("node-" + index);
+        Path folder = cluster.resolve(PREFIX + index);
         return new NodeFiles(
                 folder.resolve("data"), folder.resolve("log"), folder.resolve("process"), folder.resolve("listening"));
     }

@@ -97,8 +97,8 @@ public final class Node implements AutoCloseable {
                 transport.close();
             }
             data.close();
-            if ((e instanceof BindException || e instanceof UnknownHostException)
-                    && data.identity().history() != 0) {
+            if (e instanceof UnknownHostException
+                    || (e instanceof BindException && data.identity().history() != 0)) {
                 throw new AddressUnavailableException((IOException) e);
             }
             throw e;

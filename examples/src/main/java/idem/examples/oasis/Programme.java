@@ -56,6 +56,9 @@ final class Programme {
             }
             Tables.define(node.layers(), rows, "layer_id", layer);
         }
+        if (levels.isEmpty() && !items.isEmpty()) {
+            throw new InvalidInputException(LINKS, "has no rows, so no item feeds a node");
+        }
         checkLayers();
     }
 

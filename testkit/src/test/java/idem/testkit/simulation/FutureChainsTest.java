@@ -91,7 +91,7 @@ class FutureChainsTest {
                 new Conditions(1, 3, new HostSettings(1, 4 << 20, Script.TUNING), MS / 10, MS, MS, MS, SECOND, 0, 0));
         long peakBytes = 0;
         while (script.state().results().isEmpty()) {
-            int epoch = script.state().committedEpoch();
+            long epoch = script.state().committedEpoch();
             script.runUntil(() -> script.state().committedEpoch() > epoch
                     || !script.state().results().isEmpty());
             peakBytes = Math.max(peakBytes, Footprint.bytesOnFullestNode(script.cluster));
