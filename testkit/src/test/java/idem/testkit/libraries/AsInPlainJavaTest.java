@@ -61,6 +61,14 @@ class AsInPlainJavaTest {
                 "return tree().headMap(2).merge(3, null, String::concat);",
                 "return tree().headMap(2).computeIfAbsent(3, key -> null) + tree().headMap(2).compute(3, (key, old) -> null);",
                 "return tree().headMap(2).putIfAbsent(3, \"x\");",
+                "try { return String.format(\"%s%%%n %d\", 1, \"x\"); } catch (RuntimeException e) { return e; }",
+                "try { return String.format(\"%2$tB %<s %tB\", DayOfWeek.MONDAY, Month.MAY); } catch (RuntimeException e) { return e; }",
+                "try { return String.format(\"%s %<05d\", new Half(), 1); } catch (RuntimeException e) { return e; }",
+                "var keys = tree().headMap(3).keySet().spliterator(); return keys.characteristics() + \" \" + keys.getComparator() + keys.trySplit();",
+                "var set = new TreeSet<Integer>(Comparator.reverseOrder()); set.addAll(List.of(1, 2, 3)); var range = set.headSet(1); return (range.spliterator().getComparator() == set.comparator()) + \" \" + range.stream().sorted().toList();",
+                "var keys = tree().headMap(3).keySet().stream().iterator(); return keys.next() + pause(1) + \" \" + keys.next() + keys.hasNext();",
+                "var map = new LinkedHashMap<>(tree()); map.reversed().forEach((key, value) -> map.put(key == 1 ? 4 : key, value)); return map;",
+                "var map = new LinkedHashMap<>(tree()); map.reversed().replaceAll((key, value) -> key == 1 ? map.remove(3) : value); return map;",
                 "var map = tree(); return map.headMap(9).computeIfAbsent(4, key -> map.put(5, \"e\") + \"\");"
             })
     void aProgramGetsJavasAnswer(String body) throws Exception {

@@ -7,6 +7,7 @@ import java.time.temporal.TemporalField;
 import java.time.temporal.TemporalQuery;
 import java.util.AbstractList;
 import java.util.Arrays;
+import java.util.IllegalFormatConversionException;
 import java.util.List;
 import java.util.Locale;
 import java.util.function.UnaryOperator;
@@ -18,6 +19,8 @@ import org.jspecify.annotations.Nullable;
 @SuppressWarnings("AnnotateFormatMethod")
 public final class Formats {
     private static final Pattern SPECIFIER = Pattern.compile("%[-#+ 0,(<$.\\d]*[a-zA-Z%]");
+    private static final Pattern CONVERSION =
+            Pattern.compile("%(?:(?<index>\\d+)\\$)?(?<flags>[-#+ 0,(<]*)[.\\d]*(?<conversion>[tT]?[a-zA-Z%])");
     private static final Pattern LINE_BREAK = Pattern.compile("%(\\d+\\$)?n");
 
     /** Stands in for an argument that can only be printed by {@code %s} or {@code %h}. */
@@ -108,10 +111,49 @@ public final class Formats {
             specifier.appendReplacement(
                     portable, LINE_BREAK.matcher(specifier.group()).matches() ? "\n" : "$0");
         }
-        return String.format(
-                locale,
-                specifier.appendTail(portable).toString(),
-                arguments == null ? null : shown(arguments, Formats::inFormat));
+        specifier.appendTail(portable);
+        if (arguments == null) {
+            return String.format(locale, portable.toString(), (Object[]) null);
+        }
+        try {
+            return String.format(locale, portable.toString(), shown(arguments, Formats::inFormat));
+        } catch (IllegalFormatConversionException e) {
+            boolean ofStandIn = e.getArgumentClass() == Shown.class || e.getArgumentClass() == ShownTime.class;
+            throw ofStandIn ? withoutStandIn(e, format, arguments) : e;
+        }
+    }
+
+    /** The JDK names the class of the argument that did not fit, and must name that of the program's own. */
+    private static IllegalFormatConversionException withoutStandIn(
+            IllegalFormatConversionException thrown, String format, @Nullable Object[] arguments) {
+        int unnumbered = 0;
+        int index = 0;
+        for (Matcher part = CONVERSION.matcher(format); part.find(); ) {
+            String conversion = part.group("conversion");
+            if (conversion.equals("%") || conversion.equals("n")) {
+                continue;
+            }
+            if (!part.group("flags").contains("<")) {
+                index = part.group("index") == null ? unnumbered++ : Integer.parseInt(part.group("index")) - 1;
+            }
+            Object argument = arguments[index];
+            if (argument != null && !fits(conversion, argument)) {
+                return new IllegalFormatConversionException(thrown.getConversion(), Identities.classOf(argument));
+            }
+        }
+        return thrown;
+    }
+
+    private static boolean fits(String conversion, Object argument) {
+        try {
+            // Anything can be printed, and the program must not see that done twice.
+            if (!conversion.matches("[bBhHsS]")) {
+                var _ = String.format(Locale.US, "%" + conversion, inFormat(argument));
+            }
+            return true;
+        } catch (IllegalFormatConversionException _) {
+            return false;
+        }
     }
 
     /** Replaces {@code MessageFormat.format}. */

@@ -3,8 +3,10 @@ package idem.verifier.runtime;
 import java.util.AbstractMap;
 import java.util.Collection;
 import java.util.Map;
+import java.util.Objects;
 import java.util.SequencedMap;
 import java.util.Set;
+import java.util.function.BiConsumer;
 import java.util.function.BiFunction;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -66,6 +68,19 @@ final class ReversedMap<K, V> extends AbstractMap<K, V> implements SequencedMap<
     @Override
     public V remove(Object key) {
         return map.remove(key);
+    }
+
+    /** The default would miss a change at the last entry. */
+    @Override
+    public void forEach(BiConsumer<? super K, ? super V> action) {
+        Objects.requireNonNull(action);
+        entrySet().forEach(entry -> action.accept(entry.getKey(), entry.getValue()));
+    }
+
+    @Override
+    public void replaceAll(BiFunction<? super K, ? super V, ? extends V> function) {
+        Objects.requireNonNull(function);
+        entrySet().forEach(entry -> entry.setValue(function.apply(entry.getKey(), entry.getValue())));
     }
 
     /** The default would look its own keys up while it iterates, which changes a map in access order. */

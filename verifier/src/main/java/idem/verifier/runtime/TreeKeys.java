@@ -7,7 +7,7 @@ import java.util.NavigableMap;
 import java.util.NavigableSet;
 import java.util.SortedSet;
 import java.util.Spliterator;
-import java.util.Spliterators;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** The keys of a {@link StableTreeMap}, or of a {@link TreeRange}. */
@@ -16,6 +16,38 @@ final class TreeKeys<K> extends AbstractSet<K> implements NavigableSet<K> {
 
     /** The JDK's view of the same keys. */
     private final NavigableSet<K> inner;
+
+    /** Describes itself as the JDK's spliterator of a range does, and like that never splits. */
+    private record InRange<K>(Spliterator<K> own, Iterator<K> keys) implements Spliterator<K> {
+        @Override
+        public boolean tryAdvance(Consumer<? super K> action) {
+            boolean more = keys.hasNext();
+            if (more) {
+                action.accept(keys.next());
+            }
+            return more;
+        }
+
+        @Override
+        public @Nullable Spliterator<K> trySplit() {
+            return null;
+        }
+
+        @Override
+        public long estimateSize() {
+            return own.estimateSize();
+        }
+
+        @Override
+        public int characteristics() {
+            return own.characteristics();
+        }
+
+        @Override
+        public Comparator<? super K> getComparator() {
+            return own.getComparator();
+        }
+    }
 
     TreeKeys(NavigableMap<K, ?> map, NavigableSet<K> inner) {
         this.map = map;
@@ -31,9 +63,7 @@ final class TreeKeys<K> extends AbstractSet<K> implements NavigableSet<K> {
     public Spliterator<K> spliterator() {
         // Only a range with an end gives its iterator. A whole tree, in either direction, has no fence to find.
         Spliterator<K> own = inner.spliterator();
-        return own instanceof Iterator
-                ? Spliterators.spliteratorUnknownSize(iterator(), Spliterator.DISTINCT | Spliterator.ORDERED)
-                : own;
+        return own instanceof Iterator ? new InRange<>(own, iterator()) : own;
     }
 
     @Override
