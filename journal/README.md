@@ -14,6 +14,7 @@ describes the code as it was then. For how it is now, read [ARCHITECTURE.md](../
 - [libraries](libraries.md): why a library's forbidden call fails when it is reached, and what else real libraries needed.
 - [stable-identity](stable-identity.md): hiding addresses from hashes and iteration orders.
 - [hazards-in-the-jdk](hazards-in-the-jdk.md): searching the JDK's bytecode for ways in which the machine shows.
+- [class-initializers-in-a-restore](class-initializers-in-a-restore.md): why threads that restore together do not deadlock.
 - [hostile-programs](hostile-programs.md): jars that lie, and wiring that never ends.
 - [attack-on-the-check](attack-on-the-check.md): what an independent review got past the check.
 - [enforcing-at-run-time](enforcing-at-run-time.md): hidden waits, foreign references and disguised overflows, and how deep a recursion may go.
@@ -253,6 +254,7 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [replay-disagrees-unnoticed](bug-replay-disagrees-unnoticed.md): A replay could give a future another value, or a result another name, unnoticed.
 - [replay-hoards-its-results](bug-replay-hoards-its-results.md): A replay kept all its results in memory.
 - [replay-loses-childs-credit](bug-replay-loses-childs-credit.md): A replayed parent had no credit for its child.
+- [replay-misleads-other-shards](bug-replay-misleads-other-shards.md): A replay that differed had results saved before its run failed.
 - [replay-saves-a-renamed-result](bug-replay-saves-a-renamed-result.md): A result that a replay gave another name was saved.
 - [report-differs-without-line-numbers](bug-report-differs-without-line-numbers.md): The report differed between the executors for classes without line numbers.
 - [request-over-frame-limit-hangs](bug-request-over-frame-limit-hangs.md): A request of over half its receiver's heap was sent for ever.

@@ -6,8 +6,9 @@
 
 **Cause.** It came with [holding results until a replay has caught up](bug-replay-disagrees-unnoticed.md), which had no bound.
 
-**Fix.** A shard holds back a sixty-fourth of the heap at most, and lets the oldest go. One that knows that it has diverged still saves nothing.
+**Fix.** At first a shard held back a sixty-fourth of the heap at most, and let the oldest be saved. [Now](bug-replay-misleads-other-shards.md) it drops those that are saved
+already, and past that bound leaves the bytes of new ones to the store.
 
 **Test.** `HeldBackTest.aReplayDoesNotKeepAllThatItPublishes`.
 
-**Cost.** On a faulty machine, so long a replay may save results before its run fails. That is part of the open `replay-misleads-other-shards`.
+**Cost.** See that entry.

@@ -80,10 +80,13 @@ public final class Arrivals {
         while (in.hasMore()) {
             switch (in.getInt()) {
                 case Dispatch.CREDIT -> post.credited(Channel.read(in), in.getLong());
-                case Dispatch.FORGET -> post.forgetInbox(Channel.read(in));
+                case Dispatch.FORGET -> post.hearEnd(CatchUp.Mark.read(in));
                 case Dispatch.PIN -> pin(fromShard, in);
                 case Dispatch.SIGHTING -> post.futures().hear(Sightings.Sighting.read(in));
                 case Dispatch.MARK -> post.hear(CatchUp.Mark.read(in));
+                case Dispatch.LEVEL -> post.hearLevel(CatchUp.Mark.read(in));
+                case Dispatch.SIGN -> dispatch.receipt(fromShard, in.getInt());
+                case Dispatch.RECEIPT -> post.catchUp().hearReceipt(fromShard, in.getInt());
                 default -> throw new MalformedException("a batch holds an unknown note");
             }
         }

@@ -2,20 +2,27 @@ package idem.engine.channels;
 
 import idem.engine.wire.WordBuffer;
 import idem.engine.wire.WordCursor;
-import java.util.HashMap;
-import java.util.Map;
+import java.util.BitSet;
 
 /**
- * How far a shard's replay must get before its results can be trusted. A receiver can compare a replay with what it had
- * only once that has all come again, and results must not be saved meanwhile. So receivers tell a shard that has started
- * again how much they have, and it compares that as it gets there.
+ * What a shard has had from senders' earlier incarnations, and has yet to see their replays agree with.
+ *
+ * <p>A channel is in doubt until its sender's words reach the end of what is here, which compares the hashes. A sender that
+ * starts from that very point may never send again, so it is sent a {@link Mark}, which it answers if it is level. A future's
+ * value is compared at its home, so here it is in doubt only until the home has signed for its hash.
  */
 public final class CatchUp {
-    private final Map<Channel, Mark> ahead = new HashMap<>();
-    private boolean diverged;
+    private final Dispatch dispatch;
+    private final BitSet unsignedHomes = new BitSet();
+    private int doubtedChannels;
+    private int epoch;
 
-    /** How far a receiver has got on a channel. */
+    /** How far one end of a channel has got. */
     record Mark(Channel channel, long position, long hash) {
+        static Mark of(Outbox outbox) {
+            return new Mark(outbox.channel, outbox.position, outbox.hash);
+        }
+
         static Mark read(WordCursor in) {
             return new Mark(Channel.read(in), in.getLong(), in.getLong());
         }
@@ -26,32 +33,52 @@ public final class CatchUp {
         }
     }
 
-    CatchUp() {}
+    CatchUp(Dispatch dispatch) {
+        this.dispatch = dispatch;
+    }
 
-    /** A replay that differs is never done. Its receiver then fails the run, or else the audit of the end does. */
     public boolean isDone() {
-        return ahead.isEmpty() && !diverged;
+        return doubtedChannels == 0 && unsignedHomes.isEmpty();
     }
 
-    public boolean hasDiverged() {
-        return diverged;
+    /** Asks the {@code homes} that have just been sent sightings, in {@code ownersEpoch}, to sign for them. */
+    public void awaitReceipts(BitSet homes, int ownersEpoch) {
+        epoch = ownersEpoch;
+        unsignedHomes.or(homes);
+        unsignedHomes.stream().forEach(home -> dispatch.askReceipt(home, epoch));
     }
 
-    /** Takes a mark for an outbox that has sent so much. One that it has passed is left to the receiver. */
-    void hear(Mark mark, long position, long hash) {
-        if (mark.position > position) {
-            ahead.merge(mark.channel, mark, (one, other) -> one.position > other.position ? one : other);
+    void hearReceipt(int home, int ofEpoch) {
+        if (ofEpoch == epoch) {
+            unsignedHomes.clear(home);
         }
-        diverged |= mark.position == position && mark.hash != hash;
     }
 
-    /** Hears that an outbox's words are about to leave. */
-    void pass(Outbox outbox) {
-        Mark mark = ahead.isEmpty() ? null : ahead.get(outbox.channel);
-        if (mark != null && mark.position <= outbox.position + outbox.positions()) {
-            ahead.remove(outbox.channel);
-            int repeated = (int) (mark.position - outbox.position);
-            diverged |= outbox.hash + StreamHash.of(outbox.array(), repeated, outbox.position) != mark.hash;
+    void doubt(Inbox inbox, int senderShard) {
+        doubtedChannels += inbox.doubted ? 0 : 1;
+        inbox.doubted = true;
+        dispatch.mark(senderShard, new Mark(inbox.channel, inbox.received, inbox.hash));
+    }
+
+    /** Takes the answer to a mark, which may be an old one. */
+    void hearLevel(Inbox inbox, Mark mark) {
+        if (mark.position == inbox.received) {
+            inbox.requireHash(mark.hash);
+            trust(inbox);
+        }
+    }
+
+    void hearEnd(Inbox inbox, Mark end) {
+        hearLevel(inbox, end);
+        if (inbox.doubted) {
+            throw new DivergenceException(inbox.channel, "a replay sent fewer messages than were sent before");
+        }
+    }
+
+    void trust(Inbox inbox) {
+        if (inbox.doubted) {
+            inbox.doubted = false;
+            doubtedChannels--;
         }
     }
 }

@@ -19,10 +19,13 @@ import org.jspecify.annotations.Nullable;
  *
  * <pre>
  * CREDIT   channel, limit
- * FORGET   channel
+ * FORGET   channel, position, hash
  * PIN      as Pin writes it
  * SIGHTING name, hash
  * MARK     channel, position, hash
+ * LEVEL    channel, position, hash
+ * SIGN     epoch
+ * RECEIPT  epoch
  * </pre>
  *
  * {@link Arrivals} applies them. Applying any item twice is harmless.
@@ -33,6 +36,9 @@ public final class Dispatch {
     static final int PIN = 3;
     static final int SIGHTING = 4;
     static final int MARK = 5;
+    static final int LEVEL = 6;
+    static final int SIGN = 7;
+    static final int RECEIPT = 8;
 
     private static final int BATCH_BYTES = 128 << 10;
 
@@ -195,8 +201,20 @@ public final class Dispatch {
         mark.write(to(senderShard).note(MARK));
     }
 
-    void forget(int receiverShard, Channel channel) {
-        channel.write(to(receiverShard).note(FORGET));
+    void level(int receiverShard, CatchUp.Mark mark) {
+        mark.write(to(receiverShard).note(LEVEL));
+    }
+
+    void askReceipt(int home, int epoch) {
+        to(home).note(SIGN).putInt(epoch);
+    }
+
+    void receipt(int asker, int epoch) {
+        to(asker).note(RECEIPT).putInt(epoch);
+    }
+
+    void forget(int receiverShard, CatchUp.Mark end) {
+        end.write(to(receiverShard).note(FORGET));
     }
 
     /** Sends a future's value with no request around it. */

@@ -39,6 +39,9 @@ public final class Inbox extends WordQueue {
 
     long hash;
 
+    /** Whether its sender has yet to {@link CatchUp}. */
+    boolean doubted;
+
     /** The position of the first word that is still queued. */
     long consumed;
 
@@ -280,9 +283,7 @@ public final class Inbox extends WordQueue {
         }
         var piece = new Piece(batch.part(packedAt, packedBytes), length, positions);
         int[] array = overlap > 0 || length < LEAST_PACKED_WORDS ? piece.array(post.buffers()) : Buffers.NONE;
-        if (startHash + StreamHash.of(array, (int) overlap, start) != hash) {
-            throw new DivergenceException(channel, "a replay sent other messages than were sent before");
-        }
+        requireHash(startHash + StreamHash.of(array, (int) overlap, start));
 
         hash = endHash;
         for (int i = 0; i < mentioned.size(); i++) {
@@ -300,6 +301,13 @@ public final class Inbox extends WordQueue {
         }
         arrived(positions - (int) overlap);
         return overlap < positions;
+    }
+
+    /** Compares what the sender has sent, up to the end of what has come. */
+    void requireHash(long sendersHash) {
+        if (sendersHash != hash) {
+            throw new DivergenceException(channel, "a replay sent other messages than were sent before");
+        }
     }
 
     /** Takes the index of a round, and the first so many words of its rows, in arrays that nobody else holds. */
@@ -392,6 +400,7 @@ public final class Inbox extends WordQueue {
 
     /** Sees to what follows when so many positions have been queued. */
     private void arrived(int positions) {
+        post.catchUp().trust(this);
         received += positions;
         post.receivedWords += positions;
         recount();

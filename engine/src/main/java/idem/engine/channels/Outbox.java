@@ -286,7 +286,6 @@ public final class Outbox extends Outlet {
 
     /** Adds to the hash the words that are about to leave the shard, which must be whole entries. */
     void hashLeaving() {
-        post.catchUp().pass(this);
         hash += StreamHash.of(words, positions(), position);
     }
 

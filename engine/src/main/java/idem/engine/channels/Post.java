@@ -32,7 +32,7 @@ public final class Post {
     final Map<Channel, Outbox> outboxes = new HashMap<>();
     final Inboxes inboxes = new Inboxes();
     final HeldBatches heldBatches;
-    private final CatchUp catchUp = new CatchUp();
+    private final CatchUp catchUp;
 
     /** By sender. Only those that were held back at a stall have one. */
     final Map<Long, Overdraft> overdrafts = new HashMap<>();
@@ -58,6 +58,8 @@ public final class Post {
         void conceive(long child, Inbox fromParent);
 
         void release(long child);
+
+        boolean isReleased(long child);
     }
 
     /** Makes a post whose receivers invite about {@code queueBudgetBytes} between them. */
@@ -74,6 +76,7 @@ public final class Post {
         this.futures = futures;
         this.dispatch = dispatch;
         queueBudgetWords = queueBudgetBytes / Integer.BYTES;
+        catchUp = new CatchUp(dispatch);
         heldBatches = new HeldBatches(queueBudgetBytes);
     }
 
@@ -176,25 +179,32 @@ public final class Post {
         return catchUp;
     }
 
-    /** Tells the shards that have started again what has come from them. A child's channels may have been forgotten there. */
-    public void tellOfArrivals(IntPredicate hasRestarted) {
+    /** Doubts what has come from the shards that have started again. */
+    public void doubtArrivals(IntPredicate hasRestarted) {
         for (Inbox inbox : inboxes.list()) {
             Channel channel = inbox.channel;
-            if (inbox.received > 0
-                    && !ObjectIds.isChild(channel.sender())
-                    && !ObjectIds.isChild(channel.receiver())
-                    && !channel.isSorted()) {
+            if (inbox.received > 0 && !channel.isSorted() && !isForgottenBySender(channel)) {
                 int senderShard = shardOf.applyAsInt(channel.sender());
                 if (senderShard != shard && hasRestarted.test(senderShard)) {
-                    dispatch.mark(senderShard, new CatchUp.Mark(channel, inbox.received, inbox.hash));
+                    catchUp.doubt(inbox, senderShard);
                 }
             }
         }
     }
 
+    /** An outbox that is behind or ahead has words to show for it, and one that is forgotten a note that says so. */
     void hear(CatchUp.Mark mark) {
         Outbox outbox = outboxes.get(mark.channel());
-        catchUp.hear(mark, outbox == null ? 0 : outbox.position, outbox == null ? 0 : outbox.hash);
+        if (outbox != null && outbox.position == mark.position()) {
+            dispatch.level(outbox.receiverShard, CatchUp.Mark.of(outbox));
+        }
+    }
+
+    void hearLevel(CatchUp.Mark mark) {
+        Inbox inbox = inboxes.find(mark.channel());
+        if (inbox != null) {
+            catchUp.hearLevel(inbox, mark);
+        }
     }
 
     /** Returns the inbox for words that have come, and makes the receiver if it is a new child. */
@@ -219,11 +229,20 @@ public final class Post {
         if (outbox.receiverShard == shard) {
             forgetInbox(outbox.channel);
         } else {
-            dispatch.forget(outbox.receiverShard, outbox.channel);
+            dispatch.forget(outbox.receiverShard, CatchUp.Mark.of(outbox));
         }
     }
 
-    void forgetInbox(Channel channel) {
+    /** Hears that a sender in another shard has forgotten a channel. */
+    void hearEnd(CatchUp.Mark end) {
+        Inbox inbox = inboxes.find(end.channel());
+        if (inbox != null) {
+            catchUp.hearEnd(inbox, end);
+            forgetInbox(end.channel());
+        }
+    }
+
+    private void forgetInbox(Channel channel) {
         Inbox inbox = inboxes.find(channel);
         if (inbox == null) {
             return;
@@ -316,6 +335,10 @@ public final class Post {
     @Nullable
     Overdraft overdraftOf(long sender) {
         return overdrafts.isEmpty() ? null : overdrafts.get(sender);
+    }
+
+    private boolean isForgottenBySender(Channel channel) {
+        return isFromParent(channel) && nursery != null && nursery.isReleased(channel.receiver());
     }
 
     static boolean isFromParent(Channel channel) {

@@ -8,8 +8,10 @@ import idem.engine.ports.Blobs;
 import idem.engine.ports.Member;
 import idem.engine.ports.Network;
 import idem.engine.ports.TooFewCopiesException;
+import idem.engine.protocol.Census;
 import idem.engine.protocol.Direction;
 import idem.engine.protocol.Report;
+import idem.engine.protocol.Withholding;
 import idem.engine.run.Course;
 import idem.engine.run.Holdup;
 import idem.engine.run.Owner;
@@ -65,6 +67,7 @@ public final class Coordinator {
     private final Lending lending;
     private final Standbys standbys;
     private final SaveReceipts receipts;
+    private final ReplayGate gate;
     private final SavedNames savedNames = new SavedNames();
     private final OutcomeCollector outcomes = new OutcomeCollector();
     private final Outage outage = new Outage();
@@ -97,6 +100,7 @@ public final class Coordinator {
         handovers = new Handovers(network);
         receipts = new SaveReceipts(network);
         long nowNs = nanoClock.getAsLong();
+        gate = new ReplayGate(network, nowNs);
         standbys = new Standbys(network, nowNs);
         scheduler = new CheckpointScheduler(nowNs);
         lending = new Lending(nowNs);
@@ -145,6 +149,7 @@ public final class Coordinator {
             }
             known = new Known(state, new OpenEpoch(course), new Views(state, live), course.nodes(), rebalancer);
             checkpointWanted = false;
+            gate.see(course);
             announce(known, previous);
         }
         decide(known);
@@ -199,6 +204,7 @@ public final class Coordinator {
     private void hear(Known now, int node, Report.Status status) {
         statuses.put(node, status);
         now.epoch.hear(node, status, network);
+        gate.hear(node, status, now.epoch.owners(), receipts.saved().size());
         lending.hear(node, status.lendableNs(), status.borrowedNs(), status.loads());
         now.rebalancer.hear(node, status.backlogLimitBytes(), status.loads(), nanoClock.getAsLong());
         status.loads().stream()
@@ -316,7 +322,7 @@ public final class Coordinator {
         boolean due = seemsOver || now.epoch.isUrgent() || scheduler.isDue(nowNs);
         if (handovers.areUnderWay()) {
             handovers.review(course, admitted().stream().map(Member::node).collect(Collectors.toSet()), nowNs);
-        } else if (handovers.haveSettled() && !(due && movedSinceCommit(course))) {
+        } else if (handovers.haveSettled() && !gate.isWithholding() && !(due && movedSinceCommit(course))) {
             handovers.begin(
                     movesOf(now.rebalancer.improve(now.nodes, admitted(), nowNs), RunCommand.Cause.PLACEMENT),
                     course,
@@ -377,6 +383,9 @@ public final class Coordinator {
             scheduler.completed(nanoClock.getAsLong(), now.epoch.longestSnapshotNs(), busy.getMax());
         }
         RunCommand.Verdict verdict = termination.verdict();
+        if (verdict == RunCommand.Verdict.ENDED && maySaveWithheld(termination.census())) {
+            verdict = RunCommand.Verdict.MOVING;
+        }
         String fault = verdict == RunCommand.Verdict.ENDED ? termination.audit(receipts.saved()) : null;
         RunCommand command = fault != null
                 ? new RunCommand.Fail(fault)
@@ -388,6 +397,22 @@ public final class Coordinator {
         runningSinceNs = nanoClock.getAsLong();
         outage.end();
         attempt(() -> propose.apply(command));
+    }
+
+    /** At the end, the census itself shows whether replays have caught up. If they have not, the audit fails the run. */
+    private boolean maySaveWithheld(Census census) {
+        Withholding withheld = census.withheld();
+        int saved = receipts.saved().size();
+        if (withheld.count() == 0) {
+            return false;
+        }
+        if (withheld.savedThen() != saved) {
+            return true;
+        }
+        if (census.imbalance() == 0 && census.published().count() == saved + withheld.count()) {
+            gate.open();
+        }
+        return gate.isOpen();
     }
 
     private void awaitCheckpoint(Known now, Report.CheckpointAway away) {
@@ -476,17 +501,32 @@ public final class Coordinator {
                 .map(name ->
                         new RunCommand.Fail("a replay published " + name + " in place of one of the results that were"
                                 + " saved; those stand, but the program or a machine is not deterministic"))
-                .ifPresentOrElse(fail -> attempt(() -> propose.apply(fail)), () -> save(node, published));
+                .ifPresentOrElse(
+                        fail -> attempt(() -> propose.apply(fail)), () -> saveIfAdmitted(now, node, published));
     }
 
-    private void save(int node, Report.Published published) {
+    private void saveIfAdmitted(Known now, int node, Report.Published published) {
+        if (!now.state.course().isCurrent(published.shard(), published.incarnation())) {
+            return;
+        }
+        if (gate.admits(node, published, receipts.saved())) {
+            save(node, published, () -> receipts.applied(node, published));
+            return;
+        }
+        Report.Published repeats = gate.repeats(published);
+        if (!repeats.results().isEmpty()) {
+            save(node, repeats, () -> {});
+        }
+    }
+
+    private void save(int node, Report.Published published, Runnable whenApplied) {
         var command = new RunCommand.Save(
                 published.shard(), published.incarnation(), published.results(), published.traces());
         var _ = propose.apply(command).whenComplete((_, failure) -> {
             List<BlobRef> lacking = TooFewCopiesException.blobsOf(failure);
             if (failure == null) {
                 synchronized (this) {
-                    receipts.applied(node, published);
+                    whenApplied.run();
                 }
             } else if (!lacking.isEmpty()) {
                 network.toHost(

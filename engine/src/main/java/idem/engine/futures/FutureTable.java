@@ -83,6 +83,7 @@ public final class FutureTable {
     /** Returns the future of a request that an object of this shard is sending. */
     public Cell call(FutureName name, String callee, String method) {
         Cell cell = mention(name, callee, method);
+        sightings.made(name);
         cell.unanswered++;
         cell.foundAfterReplay = true;
         releaseIfDone(name, cell);
@@ -202,6 +203,23 @@ public final class FutureTable {
             Cell cell = cells.get(name);
             return cell == null ? isYetToBeMade.test(name) : cell.end().words == null;
         });
+    }
+
+    /** Says whether this shard has compared all the values that others have seen, and that its replay will get to. */
+    public boolean hasComparedSightings(Predicate<FutureName> isYetToBeMade) {
+        return sightings.areCompared(
+                name -> {
+                    Cell cell = cells.get(name);
+                    if (cell == null) {
+                        return isYetToBeMade.test(name);
+                    }
+                    Cell end = cell.end();
+                    return !end.isSettled()
+                            && (isHomeOf(end)
+                                    ? end.unanswered > 0 || isYetToBeMade.test(end.name())
+                                    : isWanted(end.name()));
+                },
+                this::settled);
     }
 
     public boolean isWanted(FutureName name) {

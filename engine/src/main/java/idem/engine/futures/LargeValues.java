@@ -1,6 +1,7 @@
 package idem.engine.futures;
 
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
@@ -30,8 +31,11 @@ final class LargeValues {
         Parcel shared = parcel;
         if (earlier != null) {
             holders.or(earlier.shards);
-            shared = new Parcel(
-                    parcel.names(), parcel.goodUntil(), parcel.contents(), earlier.parcel.largeValue(), parcel.chain());
+            int[] value = earlier.parcel.largeValue();
+            if (earlier.parcel.origin().equals(parcel.origin()) || Arrays.equals(value, parcel.largeValue())) {
+                shared = new Parcel(
+                        parcel.origin(), parcel.names(), parcel.goodUntil(), parcel.contents(), value, parcel.chain());
+            }
         } else if (holders.isEmpty()) {
             return parcel;
         } else if (!atHome) {

@@ -2,6 +2,7 @@ package idem.engine.futures;
 
 import static java.util.Objects.requireNonNull;
 
+import idem.engine.run.Owner;
 import idem.engine.trace.Arrival;
 import idem.engine.wire.WordBuffer;
 import idem.engine.wire.WordCursor;
@@ -19,24 +20,40 @@ import java.util.List;
  * @param largeValue empty, or the words of the one future named. All the shards of a node share this array.
  * @param chain what the values waited for, as the trace has it; empty if they were ready before they were wanted
  */
-public record Parcel(List<FutureName> names, int goodUntil, int[] contents, int[] largeValue, byte[] chain) {
+public record Parcel(
+        Origin origin, List<FutureName> names, int goodUntil, int[] contents, int[] largeValue, byte[] chain) {
     static final int[] NO_LARGE_VALUE = {};
     static final int FOR_EVER = Integer.MAX_VALUE;
 
+    /** The copy of the home that packed it. Once that is fenced off, nobody may take its word, as with a batch. */
+    public record Origin(int shard, int incarnation) {
+        public boolean isFencedOffBy(List<Owner> owners) {
+            return !owners.isEmpty() && incarnation < owners.get(shard).incarnation();
+        }
+    }
+
     /** Packs small values at a home whose latest checkpoint is that of epoch {@code checkpointed}. */
-    static Parcel ofSmall(List<Cell> cells, int checkpointed, byte[] chain) {
-        return of(cells, CellWriter.forParcel(), checkpointed, NO_LARGE_VALUE, chain);
+    static Parcel ofSmall(Origin origin, List<Cell> cells, int checkpointed, byte[] chain) {
+        return of(origin, cells, CellWriter.forParcel(), checkpointed, NO_LARGE_VALUE, chain);
     }
 
-    static Parcel ofLarge(Cell cell, int checkpointed, byte[] chain) {
-        return of(List.of(cell), CellWriter.forParcelOf(cell.name()), checkpointed, requireNonNull(cell.words), chain);
+    static Parcel ofLarge(Origin origin, Cell cell, int checkpointed, byte[] chain) {
+        return of(
+                origin,
+                List.of(cell),
+                CellWriter.forParcelOf(cell.name()),
+                checkpointed,
+                requireNonNull(cell.words),
+                chain);
     }
 
-    private static Parcel of(List<Cell> cells, CellWriter writer, int checkpointed, int[] largeValue, byte[] chain) {
+    private static Parcel of(
+            Origin origin, List<Cell> cells, CellWriter writer, int checkpointed, int[] largeValue, byte[] chain) {
         cells.forEach(writer::addWanted);
         var contents = new WordBuffer();
         boolean whole = writer.writeTo(contents).isEmpty();
         return new Parcel(
+                origin,
                 cells.stream().map(Cell::name).toList(),
                 whole ? FOR_EVER : checkpointed,
                 Arrays.copyOf(contents.array(), contents.size()),
@@ -45,6 +62,7 @@ public record Parcel(List<FutureName> names, int goodUntil, int[] contents, int[
     }
 
     static Parcel read(WordCursor in) {
+        var origin = new Origin(in.getInt(), in.getInt());
         List<FutureName> names = new ArrayList<>();
         for (int left = in.getInt(); left > 0; left--) {
             names.add(FutureName.read(in));
@@ -52,12 +70,12 @@ public record Parcel(List<FutureName> names, int goodUntil, int[] contents, int[
         int goodUntil = in.getInt();
         int[] contents = in.getWords();
         byte[] chain = in.getBytes();
-        return new Parcel(names, goodUntil, contents, in.getWords(), chain);
+        return new Parcel(origin, names, goodUntil, contents, in.getWords(), chain);
     }
 
     /** Returns it as it is kept for those who want it later, and so do not wait for whatever it did. */
     Parcel withoutChain() {
-        return new Parcel(names, goodUntil, contents, largeValue, Arrival.NO_CHAIN);
+        return new Parcel(origin, names, goodUntil, contents, largeValue, Arrival.NO_CHAIN);
     }
 
     /** Lists the futures that it mentions without their values. */
@@ -84,7 +102,7 @@ public record Parcel(List<FutureName> names, int goodUntil, int[] contents, int[
 
     /** Returns a packet of what {@code out} holds and then this. A large value is copied only once. */
     byte[] toPacket(WordBuffer out) {
-        out.putInt(names.size());
+        out.putInt(origin.shard).putInt(origin.incarnation).putInt(names.size());
         names.forEach(name -> name.write(out));
         out.putInt(goodUntil).putWords(contents, 0, contents.length).putBytes(chain);
         return out.putInt(largeValue.length).toBytesWith(largeValue);

@@ -71,6 +71,8 @@ public final class Relay {
         /** Says whether a node owns any shard. One that has failed soon doesn't. */
         boolean isOwner(int node);
 
+        boolean isFencedOff(Parcel.Origin origin);
+
         void deliver(Parcel parcel, BitSet shards);
     }
 
@@ -90,7 +92,7 @@ public final class Relay {
         Parcel delivered = null;
         for (FutureName name : wanted) {
             Parcel parcel = recent.containsKey(name) ? recent.get(name) : large.find(name);
-            if (parcel == null || parcel.goodUntil() < checkpointed) {
+            if (parcel == null || parcel.goodUntil() < checkpointed || surroundings.isFencedOff(parcel.origin())) {
                 Set<Integer> shards = wantedBy.computeIfAbsent(name, _ -> new TreeSet<>());
                 if (shards.add(shard) && shards.size() == 1) {
                     fresh.add(name);
@@ -257,7 +259,8 @@ public final class Relay {
             subscribe(wantedBy.containsKey(name) ? List.of(name) : List.of());
             return null;
         }
-        Parcel parcel = large.find(name);
+        Parcel kept = large.find(name);
+        Parcel parcel = kept == null || surroundings.isFencedOff(kept.origin()) ? null : kept;
         if (parcel == null && wantedBy.containsKey(name)) {
             large.refer(name, node);
         } else if (parcel == null) {
@@ -282,6 +285,10 @@ public final class Relay {
 
     /** Returns the nodes that were referred here for the parcel. */
     private synchronized List<Integer> deliverHere(Parcel parcel) {
+        if (surroundings.isFencedOff(parcel.origin())) {
+            // Whoever wants it has subscribed again.
+            return List.of();
+        }
         valuesReceived += parcel.names().size();
         var shards = new BitSet();
         for (FutureName name : parcel.names()) {

@@ -34,19 +34,20 @@ public final class Sightings {
     /** What is of no future that is known to be coming, after so many commits, is of one that is forgotten. */
     private static final int COMMITS_AWAITED = 32;
 
-    /** What this shard has seen, oldest first. The four counts below are of all that it ever has. */
+    /** What this shard has seen, oldest first. The three counts below are of all that it ever has. */
     private final ArrayDeque<Sighting> own = new ArrayDeque<>(0);
 
     private long dropped;
     private long atCommitted;
     private long atLatest;
-    private long told;
-
-    /** A copy that is fenced off can go on spreading values for a while, so these homes are told again at the next checkpoint. */
-    private final BitSet restarted = new BitSet();
 
     /** What others have seen of this shard's futures, where it has no value yet. */
     private final Map<FutureName, Awaited> heard = new HashMap<>();
+
+    /** Those of them that a replay may be about to settle. */
+    private final ArrayDeque<FutureName> expected = new ArrayDeque<>(0);
+
+    private volatile long everExpected;
 
     /** The hash of the value that a shard has seen for a future. */
     public record Sighting(FutureName name, long hash) {
@@ -64,23 +65,17 @@ public final class Sightings {
 
     Sightings() {}
 
-    /** Tells the homes that have {@code justRestarted}, and those that did lately, what they have not been told. */
-    public void tell(BitSet justRestarted, LongToIntFunction shardOf, BiConsumer<Integer, Sighting> toHome) {
-        long number = dropped;
-        for (Sighting sighting : justRestarted.isEmpty() && restarted.isEmpty() ? List.<Sighting>of() : own) {
+    /** Tells those {@code homes} what has been seen of their futures. */
+    public void tell(BitSet homes, LongToIntFunction shardOf, BiConsumer<Integer, Sighting> toHome) {
+        for (Sighting sighting : own) {
             int home = shardOf.applyAsInt(sighting.name.caller());
-            if (justRestarted.get(home) || (number >= told && restarted.get(home))) {
+            if (homes.get(home)) {
                 toHome.accept(home, sighting);
             }
-            number++;
         }
-        told = dropped + own.size();
-        restarted.or(justRestarted);
     }
 
-    /** Hears that the shard takes a checkpoint, once it has told the homes what is new. */
     public void checkpoint() {
-        restarted.clear();
         atLatest = dropped + own.size();
     }
 
@@ -108,6 +103,32 @@ public final class Sightings {
         if (earlier != null && earlier.hash != sighting.hash) {
             throw new ValueDivergence("a future");
         }
+        made(sighting.name);
+    }
+
+    /** Hears of a future of this shard's. One whose caller was an unborn child was not expected until now. */
+    @SuppressWarnings("NonAtomicVolatileUpdate") // Only the shard's thread writes it.
+    void made(FutureName name) {
+        if (!heard.isEmpty() && heard.containsKey(name)) {
+            expected.addLast(name);
+            everExpected++;
+        }
+    }
+
+    /** Counts the times that a value has come to be expected. Any thread may call it. */
+    public long everExpected() {
+        return everExpected;
+    }
+
+    /** Says whether all that others have seen has been compared, but for what will never get a value here again. */
+    boolean areCompared(Predicate<FutureName> isComing, Function<FutureName, @Nullable Cell> settled) {
+        for (FutureName name; (name = expected.peekFirst()) != null; expected.removeFirst()) {
+            compare(settled.apply(name));
+            if (heard.containsKey(name) && isComing.test(name)) {
+                return false;
+            }
+        }
+        return true;
     }
 
     /** Compares one of this shard's futures with what others have seen of it, if it has a value. */
@@ -151,6 +172,7 @@ public final class Sightings {
         while (words.hasMore()) {
             Sighting sighting = Sighting.read(words);
             heard.put(sighting.name, new Awaited(sighting.hash, commitsLeft));
+            made(sighting.name);
         }
     }
 

@@ -28,6 +28,7 @@ public final class Subscriptions implements FutureTable.Listener {
     private static final int KEPT_CELL_BYTES = 200;
 
     private final int shard;
+    private final Parcel.Origin origin;
     private final Relay relay;
     private final Tracer tracer;
     private final LongSupplier nanoClock;
@@ -51,8 +52,10 @@ public final class Subscriptions implements FutureTable.Listener {
     private long keptBytes;
     private long keptBytesAtCheckpoint;
 
-    public Subscriptions(int shard, Relay relay, Tracer tracer, LongSupplier nanoClock, BooleanSupplier dismissed) {
-        this.shard = shard;
+    public Subscriptions(
+            Parcel.Origin origin, Relay relay, Tracer tracer, LongSupplier nanoClock, BooleanSupplier dismissed) {
+        this.origin = origin;
+        shard = origin.shard();
         this.relay = relay;
         this.tracer = tracer;
         this.nanoClock = nanoClock;
@@ -118,8 +121,8 @@ public final class Subscriptions implements FutureTable.Listener {
     }
 
     /** Opens a parcel, or asks for its futures again if it is too old. {@code checkpointed} is this shard's latest epoch. */
-    public void receive(Parcel parcel, int checkpointed, FutureTable table) {
-        if (checkpointed <= parcel.goodUntil() || wasForeseen(parcel)) {
+    public void receive(Parcel parcel, boolean fencedOff, int checkpointed, FutureTable table) {
+        if (!fencedOff && (checkpointed <= parcel.goodUntil() || wasForeseen(parcel))) {
             Cell[] _ = table.absorb(new WordCursor(parcel.contents()), parcel.largeValue());
         } else {
             foresee(parcel, checkpointed);
@@ -248,12 +251,12 @@ public final class Subscriptions implements FutureTable.Listener {
     private void send(List<Cell> cells, List<Integer> nodes, int checkpointed, byte[] chain) {
         List<Cell> small = cells.stream().filter(cell -> !cell.large).toList();
         if (!small.isEmpty()) {
-            relay.spread(Parcel.ofSmall(small, checkpointed, chain), nodes);
+            relay.spread(Parcel.ofSmall(origin, small, checkpointed, chain), nodes);
         }
         cells.stream()
                 .filter(cell -> cell.large)
                 .distinct()
-                .forEach(cell -> relay.spread(Parcel.ofLarge(cell, checkpointed, chain), nodes));
+                .forEach(cell -> relay.spread(Parcel.ofLarge(origin, cell, checkpointed, chain), nodes));
     }
 
     private Audience audienceOf(Cell cell) {

@@ -2,6 +2,7 @@ package idem.engine.host;
 
 import idem.engine.placement.ShardLoad;
 import idem.engine.ports.Network;
+import idem.engine.protocol.Agreement;
 import idem.engine.protocol.Direction;
 import idem.engine.protocol.Exposure;
 import idem.engine.protocol.Report;
@@ -46,6 +47,8 @@ final class Reporter {
     private boolean reportedCrowded;
     private long reportedUnguarded;
     private long reportedLendableNs;
+    private int reportedAgreedIn;
+    private long poll;
 
     private List<Integer> reportedUnreachable = List.of();
     private volatile boolean doubted;
@@ -85,11 +88,20 @@ final class Reporter {
         doubted = true;
     }
 
+    /** Says whether it is another poll than the last, and so must be answered at once. */
+    boolean hearPoll(long number) {
+        doubt();
+        boolean fresh = number != poll;
+        poll = number;
+        return fresh;
+    }
+
     /** Says whether there is news for the coordinator, or it has heard nothing for too long. */
     boolean isDue(Collection<ShardRunner> runners, boolean crowded, List<Integer> unreachable) {
         long sinceNs = nanoClock.getAsLong() - reportedNs;
         boolean news = isIdle(runners) != reportedIdle
                 || doubted
+                || agreementOf(runners).epoch() != reportedAgreedIn
                 || unguarded(runners) > reportedUnguarded
                 || !unreachable.equals(reportedUnreachable);
         long gapNs = standing.reportGapNs();
@@ -116,6 +128,8 @@ final class Reporter {
                 .toList();
         List<Report.Checkpoint> stored =
                 checkpoints.size() == runners.size() ? List.copyOf(checkpoints.values()) : List.of();
+        Agreement agreement = agreementOf(runners);
+        reportedAgreedIn = agreement.epoch();
         network.toCoordinator(new Report.Status(
                         standing.epoch(),
                         standing.checkpointWanted(),
@@ -129,6 +143,8 @@ final class Reporter {
                         loads,
                         reportedLendableNs,
                         borrowedNs,
+                        agreement,
+                        poll,
                         stored)
                 .toPacket());
     }
@@ -140,6 +156,13 @@ final class Reporter {
             exposure = exposure.plus(runner.isYetToTrim(standing.epoch()) ? 0 : runner.exposureNs());
         }
         return runners.stream().anyMatch(ShardRunner::isAhead) ? exposure.whileAhead() : exposure;
+    }
+
+    private static Agreement agreementOf(Collection<ShardRunner> runners) {
+        return runners.stream()
+                .map(ShardRunner::agreement)
+                .reduce(Agreement::plus)
+                .orElse(Agreement.NONE);
     }
 
     private static long lendableNs(Collection<ShardRunner> runners) {

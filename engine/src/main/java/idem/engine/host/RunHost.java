@@ -353,6 +353,18 @@ public final class RunHost implements AutoCloseable {
             case Direction.StoreAgain again ->
                 tell(again.shard(), again.incarnation(), shard -> shard.storeAgain(again.blobs()));
             case Direction.Saved saved -> tell(saved.shard(), saved.incarnation(), shard -> shard.saved(saved.last()));
+            case Direction.Withheld withheld -> {
+                tell(withheld.shard(), withheld.incarnation(), shard -> shard.withhold(withheld));
+                if (!withheld.alreadySaved().isEmpty()) {
+                    reporter.doubt();
+                }
+            }
+            case Direction.OfferAgain again -> tell(again.shard(), again.incarnation(), Shard::offerAgain);
+            case Direction.Poll(long number) -> {
+                if (reporter.hearPoll(number)) {
+                    report();
+                }
+            }
         }
     }
 
@@ -664,6 +676,11 @@ public final class RunHost implements AutoCloseable {
         @Override
         public boolean isOwner(int node) {
             return ownerNodes.get(node);
+        }
+
+        @Override
+        public boolean isFencedOff(Parcel.Origin origin) {
+            return origin.isFencedOffBy(outlook.owners());
         }
 
         @Override

@@ -3,6 +3,7 @@ package idem.engine.host;
 import idem.engine.insight.Occupation;
 import idem.engine.insight.Silence;
 import idem.engine.placement.ShardLoad;
+import idem.engine.protocol.Agreement;
 import idem.engine.protocol.Report;
 import idem.engine.run.Progress;
 import idem.engine.scheduling.Demand;
@@ -187,6 +188,11 @@ final class ShardRunner implements Driver, Contention.Contender {
 
     boolean isIdle() {
         return idle;
+    }
+
+    Agreement agreement() {
+        Shard running = shard;
+        return running == null || dismissed ? Agreement.NONE : running.agreement();
     }
 
     long lendableNs() {

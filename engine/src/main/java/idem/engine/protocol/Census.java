@@ -9,10 +9,12 @@ package idem.engine.protocol;
  * @param imbalance a sum over what was sent, less the same sum over what was received. Over all shards it is zero when
  *     every pair agrees on its count and hash.
  * @param published all that objects have published since the run began, whether or not it is saved
+ * @param withheld those that wait for replays, and that keep no shard busy
  */
-public record Census(long activity, long busy, long held, long imbalance, Publications published) {
-    public static final Census NOTHING = new Census(0, 0, 0, 0, Publications.NONE);
-    public static final Census IN_FLIGHT = new Census(0, 1, 0, 0, Publications.NONE);
+public record Census(
+        long activity, long busy, long held, long imbalance, Publications published, Withholding withheld) {
+    public static final Census NOTHING = new Census(0, 0, 0, 0, Publications.NONE, Withholding.NONE);
+    public static final Census IN_FLIGHT = new Census(0, 1, 0, 0, Publications.NONE, Withholding.NONE);
 
     public Census plus(Census other) {
         return new Census(
@@ -20,6 +22,7 @@ public record Census(long activity, long busy, long held, long imbalance, Public
                 busy + other.busy,
                 held + other.held,
                 imbalance + other.imbalance,
-                published.plus(other.published));
+                published.plus(other.published),
+                withheld.plus(other.withheld));
     }
 }

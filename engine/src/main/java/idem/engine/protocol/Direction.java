@@ -54,6 +54,21 @@ public sealed interface Direction {
     /** The results of a shard are saved, up to and including the one named. */
     record Saved(int shard, int incarnation, String last) implements Direction {}
 
+    /**
+     * Replays have yet to catch up, so these results of a shard must wait.
+     *
+     * @param alreadySaved the others that it reported
+     * @param savedThen how many the run has saved
+     */
+    record Withheld(int shard, int incarnation, List<String> names, List<String> alreadySaved, int savedThen)
+            implements Direction {}
+
+    /** The results that a shard was told to withhold may get another answer now. */
+    record OfferAgain(int shard, int incarnation) implements Direction {}
+
+    /** Asks for a report, which must give this number. */
+    record Poll(long number) implements Direction {}
+
     /** Too few machines still hold these results of a shard, which were therefore not saved. */
     record StoreAgain(int shard, int incarnation, List<BlobRef> blobs) implements Direction {}
 

@@ -9,6 +9,7 @@ import idem.engine.wire.RecordCodec;
 import idem.verifier.outcome.Outcome;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Predicate;
 
 /** What a host tells the coordinator. It repeats a report until it sees the effect. */
 public sealed interface Report {
@@ -31,6 +32,7 @@ public sealed interface Report {
      * @param loads of the shards that have run for long enough since the last report
      * @param lendableNs how long its waiting tasks would take, of those that it could lend
      * @param borrowedNs the same for those that it has borrowed
+     * @param poll the latest that it has heard
      * @param checkpoints of all its shards once all are stored, and otherwise empty
      */
     record Status(
@@ -47,6 +49,8 @@ public sealed interface Report {
             List<ShardLoad> loads,
             long lendableNs,
             long borrowedNs,
+            Agreement agreement,
+            long poll,
             List<Checkpoint> checkpoints)
             implements Report {}
 
@@ -54,14 +58,26 @@ public sealed interface Report {
      * Results whose blobs are stored, in the order published.
      *
      * @param ordinals by name; empty from a shard's first incarnation, which replays nothing
+     * @param behind the shard's earlier results that are withheld; if there are any, these can't be saved, and may be none
      */
     record Published(
             int shard,
             int incarnation,
             List<SavedResult> results,
             List<ResultTrace> traces,
-            Map<String, Ordinal> ordinals)
-            implements Report {}
+            Map<String, Ordinal> ordinals,
+            Withholding behind)
+            implements Report {
+        public Published only(Predicate<String> names) {
+            return new Published(
+                    shard,
+                    incarnation,
+                    results.stream().filter(result -> names.test(result.name())).toList(),
+                    traces.stream().filter(trace -> names.test(trace.name())).toList(),
+                    ordinals,
+                    behind);
+        }
+    }
 
     /** A shard's part of the outcome, when it is asked for; {@code ids} are those of its histories. */
     record Ended(int shard, int[] ids, Outcome part) implements Report {}

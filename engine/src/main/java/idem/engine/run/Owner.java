@@ -1,5 +1,7 @@
 package idem.engine.run;
 
+import java.util.List;
+
 /**
  * Where a shard runs.
  *
@@ -7,4 +9,9 @@ package idem.engine.run;
  */
 public record Owner(int node, int incarnation) {
     public static final Owner NOBODY = new Owner(-1, 0);
+
+    /** Returns the epoch of the latest change among these. */
+    public static int latestIncarnation(List<Owner> owners) {
+        return owners.stream().mapToInt(Owner::incarnation).max().orElse(0);
+    }
 }

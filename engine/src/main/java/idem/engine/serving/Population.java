@@ -80,6 +80,12 @@ public final class Population implements Post.Nursery {
         }
     }
 
+    @Override
+    public boolean isReleased(long child) {
+        ActiveObject object = objects.get(child);
+        return object == null || object.released;
+    }
+
     /** Notes that a task has ended with this reply, which is a failure. */
     public void taskThrew(FutureName task, int[] reply) {
         String exception = requireNonNull(

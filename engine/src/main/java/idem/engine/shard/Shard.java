@@ -28,9 +28,11 @@ import idem.engine.placement.ShardLoad;
 import idem.engine.plan.LoadedProgram;
 import idem.engine.ports.BlobRef;
 import idem.engine.ports.SharedBytes;
+import idem.engine.protocol.Agreement;
 import idem.engine.protocol.Census;
 import idem.engine.protocol.Direction;
 import idem.engine.protocol.Report;
+import idem.engine.run.Course;
 import idem.engine.run.Owner;
 import idem.engine.run.Progress;
 import idem.engine.scheduling.Demand;
@@ -109,8 +111,10 @@ public final class Shard {
 
     private volatile Occupation.Stage stage = Occupation.Stage.MESSAGES;
     private volatile long moveStallNs;
+    private volatile Agreement agreement = Agreement.NONE;
     private Direction.Standing standing;
     private List<Owner> owners;
+    private int ownersEpoch;
     private boolean inTasks;
     private long enteredNs;
     /** In all, the time that went on what had come, before a slice or without one. */
@@ -135,6 +139,7 @@ public final class Shard {
         LoadedProgram program = world.program();
         standing = outlook.standing();
         owners = outlook.owners();
+        ownersEpoch = Owner.latestIncarnation(owners);
         tracer = new Tracer(world.trace(), program, driver.birth(), this::latestObject);
         links = new Links(
                 index,
@@ -144,7 +149,9 @@ public final class Shard {
                 world.pages(),
                 world.trace().clock(),
                 world.nanoClock());
-        subscriptions = new Subscriptions(index, world.relay(), tracer, world.nanoClock(), driver::isDismissed);
+        int incarnation = owners.get(index).incarnation();
+        subscriptions = new Subscriptions(
+                new Parcel.Origin(index, incarnation), world.relay(), tracer, world.nanoClock(), driver::isDismissed);
         futures = new FutureTable(
                 program.values(), world.sharedParts(), id -> program.shardOf(id) == index, subscriptions, this::await);
         dispatch = new Dispatch(index, links, tracer);
@@ -155,8 +162,7 @@ public final class Shard {
         sweeper = new Sweeper(post, links);
         population = new Population(program, post, futures, tracer);
         post.tell(population);
-        int incarnation = outlook.owners().get(index).incarnation();
-        results = new Results(index, incarnation, world, driver, tracer, post.catchUp());
+        results = new Results(index, incarnation, world, driver, tracer);
         tasks = new TaskQueue(futures, population::taskThrew);
         taskRunner = world.newTaskRunner(tasks, this::isSliceOver);
         services = new Services(population, tasks, results::add);
@@ -197,8 +203,8 @@ public final class Shard {
         interims.observe(0, layers.get(in.chain().length() - 1).lengthBytes());
         meter.inherit(replayNs);
         begin();
-        // Any home may have gone back with it.
-        tellOfSightings(_ -> true);
+        // Any other shard may have gone back with it.
+        doubt(this::hasEverRestarted);
     }
 
     public void enter() {
@@ -233,7 +239,7 @@ public final class Shard {
 
     public void receive(Parcel parcel, long arrivedNs) {
         tracer.takeIn(Arrival.ofParcel(parcel.chain(), arrivedNs));
-        subscriptions.receive(parcel, links.checkpointed(), futures);
+        subscriptions.receive(parcel, parcel.origin().isFencedOffBy(owners), links.checkpointed(), futures);
         tracer.tookIn();
     }
 
@@ -255,11 +261,10 @@ public final class Shard {
                 post.allowSlack(next.slackWords());
             }
             if (!outlook.owners().equals(owners)) {
-                IntPredicate hasRestarted =
-                        shard -> !outlook.owners().get(shard).equals(owners.get(shard));
-                tellOfSightings(hasRestarted);
-                post.tellOfArrivals(hasRestarted);
+                List<Owner> before = owners;
                 owners = outlook.owners();
+                ownersEpoch = Owner.latestIncarnation(owners);
+                doubt(shard -> !owners.get(shard).equals(before.get(shard)));
             }
         }
         standing = next;
@@ -272,6 +277,20 @@ public final class Shard {
 
     public void saved(String lastResult) {
         results.saved(lastResult);
+    }
+
+    public void withhold(Direction.Withheld answer) {
+        results.withhold(answer);
+    }
+
+    public void offerAgain() {
+        results.offerAgain();
+    }
+
+    /** Says how far replays have agreed with what this shard has had. Any thread may call it. */
+    public Agreement agreement() {
+        Agreement latest = agreement;
+        return latest.valuesAwaited() == futures.sightings().everExpected() ? latest : Agreement.NONE;
     }
 
     public void storeAgain(List<BlobRef> blobs) {
@@ -404,6 +423,9 @@ public final class Shard {
         links.endTurn();
         flushSubscriptions();
         store();
+        if (ownersEpoch != Course.FIRST_INCARNATION) {
+            reviewAgreement();
+        }
         long leftNs = world.nanoClock().getAsLong();
         receivingNs += sliced ? 0 : leftNs - enteredNs;
         sliced = false;
@@ -522,7 +544,7 @@ public final class Shard {
         return Glances.of(population, coresByObject);
     }
 
-    /** Says what the shard is doing, if it has a thread. Unlike all else here, any thread may call it. */
+    /** Says what the shard is doing, if it has a thread. Any thread may call it. */
     public Occupation occupation() {
         Occupation.Stage now = stage;
         if (now != Occupation.Stage.OBJECTS) {
@@ -601,7 +623,6 @@ public final class Shard {
     private void checkpoint(int epoch) {
         long startNs = world.nanoClock().getAsLong();
         tracer.begin(WaitKind.CHECKPOINT, startNs);
-        tellOfSightings(_ -> false);
         futures.sightings().checkpoint();
         dispatch.flush();
         links.flush();
@@ -621,7 +642,8 @@ public final class Shard {
                 population.awake() + tasks.size() + results.beingSaved(),
                 population.held(),
                 post.imbalance(),
-                results.published());
+                results.published(),
+                results.withholding());
         long endNs = world.nanoClock().getAsLong();
         Report.Usage usage = meter.checkpoint(endNs, endNs - startNs, image.heapBytes(), remotePackets());
         enteredNs = endNs;
@@ -688,10 +710,35 @@ public final class Shard {
         Pin.covering(own, epoch, _ -> false).forEach(subscriptions::pin);
     }
 
-    private void tellOfSightings(IntPredicate hasRestarted) {
+    private void doubt(IntPredicate senders) {
+        post.doubtArrivals(senders);
+        // A shard that is lost now may have passed on a value whose home was lost earlier.
         var homes = new BitSet();
-        IntStream.range(0, owners.size()).filter(hasRestarted).forEach(homes::set);
-        futures.sightings().tell(homes, world.program()::shardOf, dispatch::sighting);
+        IntStream.range(0, owners.size()).filter(this::hasEverRestarted).forEach(homes::set);
+        var told = new BitSet();
+        futures.sightings().tell(homes, world.program()::shardOf, (home, sighting) -> {
+            dispatch.sighting(home, sighting);
+            told.set(home);
+        });
+        // A commit lets the homes forget their values.
+        told.stream().forEach(links::confirmBeforeSeal);
+        post.catchUp().awaitReceipts(told, ownersEpoch);
+    }
+
+    private boolean hasEverRestarted(int shard) {
+        return owners.get(shard).incarnation() != Course.FIRST_INCARNATION;
+    }
+
+    private void reviewAgreement() {
+        boolean agreed = futures.hasComparedSightings(population::isYetToMake)
+                && post.catchUp().isDone();
+        var next = new Agreement(
+                agreed ? ownersEpoch : 0,
+                results.savedCount(),
+                futures.sightings().everExpected());
+        if (!next.equals(agreement)) {
+            agreement = next;
+        }
     }
 
     private boolean isHomeOf(FutureName name) {

@@ -3,6 +3,7 @@ package idem.engine.coordinator;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import idem.engine.ports.Member;
+import idem.engine.protocol.Agreement;
 import idem.engine.protocol.Exposure;
 import idem.engine.protocol.Report;
 import idem.engine.run.Progress;
@@ -87,6 +88,8 @@ class QuarantineTest {
                 Exposure.NONE,
                 List.of(),
                 0,
+                0,
+                Agreement.NONE,
                 0,
                 List.of());
     }

@@ -8,6 +8,7 @@ import idem.engine.ports.Member;
 import idem.engine.ports.Network;
 import idem.engine.protocol.Direction;
 import idem.engine.protocol.Report;
+import idem.engine.protocol.Withholding;
 import idem.engine.run.Course;
 import idem.engine.run.Phase;
 import idem.engine.run.RunCommand;
@@ -76,7 +77,8 @@ class SavingTest {
     }
 
     private void publish(int shard, int incarnation) {
-        coordinator.receive(0, new Report.Published(shard, incarnation, RESULTS, List.of(), Map.of()).toPacket());
+        coordinator.receive(
+                0, new Report.Published(shard, incarnation, RESULTS, List.of(), Map.of(), Withholding.NONE).toPacket());
         update();
     }
 

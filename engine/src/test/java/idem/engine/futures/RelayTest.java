@@ -20,6 +20,7 @@ class RelayTest {
     private static final int NODES = 97;
     private static final int HOME = 0;
     private static final FutureName NAME = new FutureName(HOME, 5);
+    private static final Parcel.Origin ORIGIN = new Parcel.Origin(HOME, 2);
 
     /** The 96 subscribers make 32 branches of three, so this node passes values on to the next two. */
     private static final int MIDDLE = 1;
@@ -36,6 +37,7 @@ class RelayTest {
     private int rowLength;
 
     private boolean ownersAreKnown = true;
+    private boolean homeHasRestarted;
 
     private record Packet(int from, int to, byte[] bytes) {}
 
@@ -63,7 +65,7 @@ class RelayTest {
 
     @Test
     void aHostThatKnowsNoOwnersYetTakesALargeValueThatNobodyWants() {
-        var large = new Parcel(List.of(NAME), Parcel.FOR_EVER, new int[] {42}, new int[] {1}, Arrival.NO_CHAIN);
+        var large = new Parcel(ORIGIN, List.of(NAME), Parcel.FOR_EVER, new int[] {42}, new int[] {1}, Arrival.NO_CHAIN);
         relays.get(HOME).spread(large, List.of(MIDDLE));
         ownersAreKnown = false;
 
@@ -140,7 +142,8 @@ class RelayTest {
 
     @Test
     void aLargeValueIsPassedOnByTheNodeThatItsSubscriberWasReferredTo() {
-        var parcel = new Parcel(List.of(NAME), Parcel.FOR_EVER, new int[] {42}, new int[1_000], Arrival.NO_CHAIN);
+        var parcel =
+                new Parcel(ORIGIN, List.of(NAME), Parcel.FOR_EVER, new int[] {42}, new int[1_000], Arrival.NO_CHAIN);
         List.of(1, 2, 3).forEach(node -> relays.get(node).changeWants(node, 0, List.of(), List.of(NAME)));
         inFlight.clear();
 
@@ -162,6 +165,24 @@ class RelayTest {
         carry(packet -> packet.to() == HOME && toHome.add(packet));
 
         assertThat(toHome).extracting(packet -> PacketKind.of(packet.bytes())).containsExactly(PacketKind.SUBSCRIPTION);
+    }
+
+    @Test
+    void aValueFromAHomeThatIsFencedOffIsNotTakenEvenFromTheCache() {
+        relays.get(HOME).spread(parcelOf(NAME), List.of(1));
+        carry(_ -> false);
+        deliveries.clear();
+
+        homeHasRestarted = true;
+        relays.get(1).changeWants(1, 0, List.of(), List.of(NAME));
+        assertThat(inFlight)
+                .extracting(packet -> PacketKind.of(packet.bytes()))
+                .containsExactly(PacketKind.SUBSCRIPTION);
+        inFlight.clear();
+        relays.get(HOME).spread(parcelOf(NAME), List.of(1));
+        carry(_ -> false);
+
+        assertThat(deliveries).isEmpty();
     }
 
     private void spreadToAll(Predicate<Packet> lost) {
@@ -186,7 +207,8 @@ class RelayTest {
     }
 
     private static Parcel parcelOf(FutureName name) {
-        return new Parcel(List.of(name), Parcel.FOR_EVER, new int[] {42}, Parcel.NO_LARGE_VALUE, Arrival.NO_CHAIN);
+        return new Parcel(
+                ORIGIN, List.of(name), Parcel.FOR_EVER, new int[] {42}, Parcel.NO_LARGE_VALUE, Arrival.NO_CHAIN);
     }
 
     private final class Node implements Network, Relay.Surroundings {
@@ -228,6 +250,11 @@ class RelayTest {
         @Override
         public boolean isOwner(int node) {
             return !lostNodes.contains(node);
+        }
+
+        @Override
+        public boolean isFencedOff(Parcel.Origin origin) {
+            return homeHasRestarted;
         }
 
         @Override

@@ -1,5 +1,6 @@
 package idem.testkit.simulation;
 
+import idem.engine.run.SavedResult;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -20,6 +21,9 @@ final class Cluster {
 
     /** The packets for hosts that a test wants lost. */
     Predicate<byte[]> lost = _ -> false;
+
+    /** The results that a test wants the leader to find too few copies of. */
+    Predicate<SavedResult> lacksCopies = _ -> false;
 
     final Storage storage;
     final ControlLog log;

@@ -1,10 +1,13 @@
 package idem.testkit.simulation;
 
 import idem.engine.coordinator.Coordinator;
+import idem.engine.ports.BlobRef;
 import idem.engine.ports.Member;
+import idem.engine.ports.TooFewCopiesException;
 import idem.engine.run.Holdup;
 import idem.engine.run.Progress;
 import idem.engine.run.RunCommand;
+import idem.engine.run.SavedResult;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
@@ -69,6 +72,15 @@ final class Leader {
     }
 
     private CompletableFuture<?> propose(RunCommand command) {
+        List<BlobRef> lacking = command instanceof RunCommand.Save save
+                ? save.results().stream()
+                        .filter(cluster.lacksCopies)
+                        .map(SavedResult::blob)
+                        .toList()
+                : List.of();
+        if (!lacking.isEmpty()) {
+            return CompletableFuture.failedFuture(new TooFewCopiesException(lacking));
+        }
         var proposal = new CompletableFuture<Void>();
         last = last.then(term, command);
         proposals.put(last.index, proposal);

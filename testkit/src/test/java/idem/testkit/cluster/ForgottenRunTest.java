@@ -7,6 +7,7 @@ import idem.cluster.transport.RunTag;
 import idem.cluster.transport.Service;
 import idem.engine.ports.BlobRef;
 import idem.engine.protocol.Report;
+import idem.engine.protocol.Withholding;
 import idem.engine.run.Course;
 import idem.engine.run.SavedResult;
 import java.util.List;
@@ -28,7 +29,8 @@ class ForgottenRunTest {
                             scene.world.leader().address,
                             Service.COORDINATOR,
                             new Label(RunTag.of(1, "a forgotten run"), 5, 0),
-                            new Report.Published(0, incarnation, foreign, List.of(), Map.of()).toPacket());
+                            new Report.Published(0, incarnation, foreign, List.of(), Map.of(), Withholding.NONE)
+                                    .toPacket());
         }
         scene.finish();
         assertThat(scene.simulation.client.results)

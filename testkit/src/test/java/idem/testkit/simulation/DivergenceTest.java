@@ -7,16 +7,18 @@ import idem.api.Idem;
 import idem.api.Program;
 import idem.api.Publisher;
 import idem.api.Wiring;
-import idem.bugs.OpenBug;
 import idem.engine.run.RunState;
 import idem.engine.run.SavedResult;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.objectweb.asm.Opcodes;
 import org.objectweb.asm.tree.VarInsnNode;
 
 /** Divergence is planted where a receiver can't see it: in a future's value, a result's name, or a request that is left out. */
 public class DivergenceTest {
+    private static final int SLOW_STEPS = 1_000_000;
     private static final Patch SKEWED_VALUES = Patch.argument("idem/engine/calls/Words", "setLong", 2, "skewedMark");
     private static final Patch SKEWED_NAMES = Patch.prologue(
             "idem/engine/shard/Results",
@@ -64,12 +66,65 @@ public class DivergenceTest {
     }
 
     @Test
-    @OpenBug(name = "replay-misleads-other-shards", symptom = "the saved results")
     void norDoTheObjectsThatItGoesOnToCall() throws Exception {
         String ending = PatchedIdem.run(List.of(SKEWED_VALUES), DivergenceTest.class, "replayOfRequests");
         assertThat(ending.substring(0, ending.indexOf(']')))
                 .as("the saved results")
                 .doesNotContain("told");
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "towardsChildren",
+                "towardsForgottenChildren",
+                "towardsASlowNode",
+                "towardsALostNode",
+                "withLargeResults",
+                "ofASlowValue"
+            })
+    void nothingIsSavedOfAReplayThatDiffers(String way) throws Exception {
+        assertThat(PatchedIdem.<String>run(List.of(), DivergenceTest.class, way))
+                .startsWith("FINISHED")
+                .contains("own-late");
+
+        String ending = PatchedIdem.run(List.of(SKEWED_VALUES), DivergenceTest.class, way);
+
+        assertThat(ending).startsWith("FAILED [read-early] ").contains("not deterministic");
+    }
+
+    public static String towardsChildren() {
+        return replay(new Script(Workload.sized(Parent.class), 5, 3), 1);
+    }
+
+    public static String towardsForgottenChildren() {
+        return replay(new Script(Workload.sized(Forgetter.class), 5, 3), 1);
+    }
+
+    public static String towardsASlowNode() {
+        var script = new Script(Workload.sized(Fickle.class), 5, 3);
+        script.runUntilSaved(1);
+        Machine slow = script.machineOf("reader");
+        script.cluster.machines.forEach(other -> {
+            script.cluster.wires.slowDown(slow, other, 30 * Timeline.SECOND);
+            script.cluster.timeline.after(5 * Timeline.SECOND, () -> script.cluster.wires.slowDown(slow, other, 0));
+        });
+        return replay(script, 1);
+    }
+
+    public static String towardsALostNode() {
+        var script = new Script(Workload.sized(Fickle.class), 5, 3);
+        script.runUntilSaved(1);
+        script.restart(script.machineOf("reader"));
+        return replay(script, 1);
+    }
+
+    public static String withLargeResults() {
+        return replay(new Script(Workload.sized(Wordy.class), 5, 2), 1);
+    }
+
+    public static String ofASlowValue() {
+        return replay(new Script(Workload.sized(Ponderer.class), 5, 2).withoutCheckpoints(), 1);
     }
 
     public static String replay() {
@@ -86,6 +141,7 @@ public class DivergenceTest {
         assertThat(script.machineOf("source")).isNotSameAs(script.machineOf("reader"));
         assertThat(script.state().committedEpoch()).isZero();
         script.cluster.crash(script.machineOf("source"));
+        script.cluster.lost = _ -> false;
         Hooks.skew = 1;
         var _ = script.finish();
         RunState last = script.state();
@@ -122,6 +178,98 @@ public class DivergenceTest {
         }
     }
 
+    /** Only its children hear from a source whether its number is right. */
+    public static final class Parent implements Program {
+        public interface Child {
+            Future<Long> echo(long number);
+        }
+
+        @Override
+        public void wire(Wiring wiring) {
+            Fickle.Reader early = Fickle.reader(wiring, "reader", "read-early");
+            Publisher own = wiring.publisher("own-late");
+            wiring.create("source", Mirror.Job.class, () -> {
+                        long number = Mirror.fragileNumber();
+                        for (int child = 0; child < 16 && number == Hooks.MARK; child++) {
+                            var _ = Idem.spawn(Child.class, (Integer _) -> Future::of, child)
+                                    .echo(1)
+                                    .get();
+                        }
+                        early.read(1);
+                        own.publish("own-late", number + " " + Mirror.grind());
+                    })
+                    .run();
+        }
+    }
+
+    /** As {@link Parent}, but the children are spawned in any case, and are collected before the source publishes. */
+    public static final class Forgetter implements Program {
+        @Override
+        public void wire(Wiring wiring) {
+            Fickle.Reader early = Fickle.reader(wiring, "reader", "read-early");
+            Publisher own = wiring.publisher("own-late");
+            wiring.create("source", Mirror.Job.class, () -> {
+                        long number = Mirror.fragileNumber();
+                        for (int child = 0; child < 16; child++) {
+                            spawn(number == Hooks.MARK);
+                        }
+                        early.read(1);
+                        own.publish("own-late", number + " " + Mirror.grind(8 * SLOW_STEPS));
+                    })
+                    .run();
+        }
+
+        private static void spawn(boolean calls) {
+            Fickle.Reader child = Idem.spawn(Fickle.Reader.class, (Integer _) -> _ -> {}, 0);
+            if (calls) {
+                child.read(1);
+            }
+        }
+    }
+
+    /** As {@link Fickle}, but the source publishes more than a shard keeps in memory. */
+    public static final class Wordy implements Program {
+        @Override
+        public void wire(Wiring wiring) {
+            Fickle.Reader early = Fickle.reader(wiring, "reader", "read-early");
+            Publisher own = wiring.publisher("own-*");
+            wiring.create("source", Mirror.Job.class, () -> {
+                        long number = Mirror.fragileNumber();
+                        if (number == Hooks.MARK) {
+                            early.read(1);
+                        }
+                        own.publish("own-late", number + " " + Mirror.grind());
+                        for (int page = 0; page < 6; page++) {
+                            own.publish("own-page-" + page, new byte[1 << 20]);
+                        }
+                    })
+                    .run();
+        }
+    }
+
+    /** A source shows a reader a slow task's result. Its replay has the reader's answer, and publishes before that task ends. */
+    public static final class Ponderer implements Program {
+        public interface Reader {
+            Future<Long> read(Future<Long> number);
+        }
+
+        @Override
+        public void wire(Wiring wiring) {
+            Publisher read = wiring.publisher("read-early");
+            Reader reader = wiring.create("reader", Reader.class, number -> {
+                read.publish("read-early", "" + number.get());
+                return Future.of(Mirror.grind(SLOW_STEPS / 4));
+            });
+            Publisher own = wiring.publisher("own-late");
+            wiring.create("source", Mirror.Job.class, () -> {
+                        long number = Mirror.fragileNumber();
+                        Future<Long> slow = Idem.task((Integer low) -> low + Mirror.grind(SLOW_STEPS), (int) number);
+                        own.publish("own-late", number + " " + reader.read(slow).get());
+                    })
+                    .run();
+        }
+    }
+
     /** A source shows the result of a task to a reader, and long afterwards publishes it itself. */
     public static final class Mirror implements Program {
         public interface Job {
@@ -147,9 +295,18 @@ public class DivergenceTest {
                     .run();
         }
 
+        /** Returns {@link Hooks#MARK}, unless it is skewed. */
+        private static long fragileNumber() {
+            return Idem.task(seed -> seed + Hooks.MARK - 1, 1L).get();
+        }
+
         private static long grind() {
+            return grind(SLOW_STEPS);
+        }
+
+        private static long grind(int steps) {
             long value = 1;
-            for (int step = 0; step < 1_000_000; step++) {
+            for (int step = 0; step < steps; step++) {
                 for (int i = 0; i < 2; i++) {
                     value = 31 * value + i;
                 }

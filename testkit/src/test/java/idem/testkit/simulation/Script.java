@@ -3,8 +3,10 @@ package idem.testkit.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import idem.engine.host.HostSettings;
+import idem.engine.protocol.Direction;
 import idem.engine.run.RunState;
 import idem.engine.shard.Tuning;
+import idem.engine.wire.PacketKind;
 import idem.verifier.outcome.History;
 import java.util.List;
 import java.util.function.BooleanSupplier;
@@ -43,6 +45,17 @@ final class Script {
 
     void runUntilSaved(int results) {
         runUntil(() -> state().results().size() >= results);
+    }
+
+    /** Has every replay begin at the start of the run, until {@link Cluster#lost} is set again. */
+    Script withoutCheckpoints() {
+        cluster.lost = packet -> PacketKind.of(packet) == PacketKind.DIRECTION
+                && switch (Direction.CODEC.decode(PacketKind.body(packet))) {
+                    case Direction.View view -> view.standing().checkpointWanted();
+                    case Direction.Prefetch _ -> true;
+                    default -> false;
+                };
+        return this;
     }
 
     Verdict finish() {

@@ -1,0 +1,146 @@
+package idem.engine.coordinator;
+
+import idem.engine.ports.Network;
+import idem.engine.protocol.Agreement;
+import idem.engine.protocol.Direction;
+import idem.engine.protocol.Report;
+import idem.engine.run.Course;
+import idem.engine.run.Owner;
+import idem.engine.run.SavedResult;
+import idem.engine.run.ShardRecord;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.OptionalLong;
+import java.util.Set;
+import java.util.TreeMap;
+
+/**
+ * Keeps the saved results those of one history. After a change of owners nothing new is saved, by any shard, until the replays
+ * have done again all of which a trace is left: the words in inboxes, the values of futures, and the saved results. Objects run
+ * on meanwhile, so no replay waits for this.
+ *
+ * <p>A home may learn that it owes a value only after it has reported that it owes none. So hosts are asked again, until two
+ * rounds of their reports show the same.
+ */
+final class ReplayGate {
+    private final Network network;
+    private final Map<Integer, Report.Status> statuses = new HashMap<>();
+    private final Map<String, String> savedHashes = new HashMap<>();
+    /** The shards that have been refused. */
+    private final Map<Integer, Owner> waiting = new TreeMap<>();
+
+    private int ownersEpoch = Course.FIRST_INCARNATION;
+    private boolean open = true;
+    private OptionalLong awaitedAtPoll = OptionalLong.empty();
+    private long poll;
+
+    /** Polls are numbered from the clock, so that an answer to another coordinator's does not pass for one to this one's. */
+    ReplayGate(Network network, long nowNs) {
+        poll = nowNs;
+        this.network = network;
+    }
+
+    void see(Course course) {
+        int latest = Owner.latestIncarnation(
+                course.shards().stream().map(ShardRecord::owner).toList());
+        if (latest > ownersEpoch) {
+            ownersEpoch = latest;
+            open = false;
+            statuses.clear();
+            awaitedAtPoll = OptionalLong.empty();
+        }
+    }
+
+    boolean isOpen() {
+        return open;
+    }
+
+    boolean isWithholding() {
+        return !waiting.isEmpty();
+    }
+
+    void hear(int node, Report.Status status, Set<Integer> owners, int savedResults) {
+        if (open || !owners.contains(node)) {
+            return;
+        }
+        if (status.agreement().epoch() == ownersEpoch && (awaitedAtPoll.isEmpty() || status.poll() == poll)) {
+            statuses.put(node, status);
+        } else {
+            statuses.remove(node);
+        }
+        if (awaitedAtPoll.isPresent() && status.poll() != poll) {
+            network.toHost(node, new Direction.Poll(poll).toPacket());
+        } else if (statuses.size() == owners.size()) {
+            review(owners, savedResults);
+        }
+    }
+
+    void open() {
+        open = true;
+        statuses.clear();
+        savedHashes.clear();
+        waiting.forEach(this::invite);
+        waiting.clear();
+    }
+
+    /** Says whether a current owner's report may be saved. If not, it is answered. */
+    boolean admits(int node, Report.Published published, List<SavedResult> saved) {
+        var owner = new Owner(node, published.incarnation());
+        boolean isFirst = published.behind().count() == 0;
+        if (!isFirst && (open || published.behind().savedThen() != saved.size())) {
+            invite(published.shard(), owner);
+        } else if (!open) {
+            withhold(owner, published, saved);
+        }
+        return open && isFirst;
+    }
+
+    /** Returns the part of a report that was not admitted whose names are saved. Proposing it compares it, and adds no result. */
+    Report.Published repeats(Report.Published published) {
+        return published.only(savedHashes::containsKey);
+    }
+
+    private void withhold(Owner owner, Report.Published published, List<SavedResult> saved) {
+        saved.subList(savedHashes.size(), saved.size())
+                .forEach(result -> savedHashes.put(result.name(), result.blob().sha256()));
+        List<String> fresh = new ArrayList<>();
+        List<String> same = new ArrayList<>();
+        for (SavedResult result : published.results()) {
+            String hash = savedHashes.get(result.name());
+            if (hash == null) {
+                fresh.add(result.name());
+            } else if (hash.equals(result.blob().sha256())) {
+                same.add(result.name());
+            }
+        }
+        if (published.behind().count() > 0 || !fresh.isEmpty()) {
+            waiting.put(published.shard(), owner);
+        }
+        var answer = new Direction.Withheld(published.shard(), published.incarnation(), fresh, same, saved.size());
+        network.toHost(owner.node(), answer.toPacket());
+    }
+
+    private void review(Set<Integer> owners, int savedResults) {
+        Agreement all = statuses.values().stream()
+                .map(Report.Status::agreement)
+                .reduce(Agreement::plus)
+                .orElseThrow();
+        if (all.savedResults() != savedResults) {
+            return;
+        }
+        if (awaitedAtPoll.equals(OptionalLong.of(all.valuesAwaited()))) {
+            open();
+        } else {
+            awaitedAtPoll = OptionalLong.of(all.valuesAwaited());
+            poll++;
+            statuses.clear();
+            owners.forEach(node -> network.toHost(node, new Direction.Poll(poll).toPacket()));
+        }
+    }
+
+    private void invite(int shard, Owner owner) {
+        network.toHost(owner.node(), new Direction.OfferAgain(shard, owner.incarnation()).toPacket());
+    }
+}

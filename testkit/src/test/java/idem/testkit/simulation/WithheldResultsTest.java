@@ -1,0 +1,127 @@
+package idem.testkit.simulation;
+
+import static idem.testkit.simulation.Timeline.MS;
+import static idem.testkit.simulation.Timeline.SECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import idem.api.Program;
+import idem.api.Publisher;
+import idem.api.Wiring;
+import idem.engine.host.HostSettings;
+import java.util.HashSet;
+import java.util.Set;
+import org.junit.jupiter.api.Test;
+
+/** On sound machines, results that wait for a replay neither fill a node nor wait for longer than it takes. */
+class WithheldResultsTest {
+    private static final int PAGES = 40;
+    private static final int PAGE_BYTES = 1 << 20;
+
+    private final Script script = new Script(
+                    Workload.sized(Press.class),
+                    new Conditions(
+                            5, 3, new HostSettings(1, 4 << 20, Script.TUNING), MS / 10, MS, MS, MS, SECOND, 0, 0))
+            .withoutCheckpoints();
+
+    @Test
+    void theyAreLeftToTheStoreAndSavedWhileTheRunIsStillBusy() {
+        long most = withhold();
+
+        script.runUntilSaved(PAGES + 1);
+        long savedNs = script.cluster.timeline.nowNs();
+
+        assertThat(script.finish().violations()).isEmpty();
+        assertThat(most).isLessThan((long) PAGES * PAGE_BYTES / 2);
+        assertThat(savedNs).isLessThan(script.cluster.timeline.nowNs() - 2 * SECOND);
+    }
+
+    @Test
+    void theyOutliveTheirShardsNode() {
+        var _ = withhold();
+        script.runUntil(() -> script.state().committedEpoch() > 0);
+        assertThat(script.state().results()).hasSize(1);
+
+        script.restart(script.machineOf("printer"));
+
+        assertThat(script.finish().violations()).isEmpty();
+    }
+
+    @Test
+    void theyAreFetchedAndStoredAgainIfTooFewCopiesAreLeft() {
+        var _ = withhold();
+        Set<String> refused = new HashSet<>();
+        script.cluster.lacksCopies = result -> refused.add(result.name());
+
+        assertThat(script.finish().violations()).isEmpty();
+        assertThat(script.state().recoveries()).isEqualTo(1);
+    }
+
+    @Test
+    void oneThatIsLostIsComputedAgain() {
+        var _ = withhold();
+        script.cluster.lacksCopies = result -> {
+            boolean lost = result.name().equals("page-30") && script.state().recoveries() == 1;
+            for (Machine machine : script.cluster.machines) {
+                var _ = machine.disk.delete(
+                        copy -> lost && copy.sha256().equals(result.blob().sha256()));
+            }
+            return lost;
+        };
+
+        assertThat(script.finish().violations()).singleElement().asString().contains("every shard started afresh");
+        assertThat(script.state().results()).hasSize(PAGES + 1);
+    }
+
+    /** Has the printer publish all its pages while the thinker replays, and returns by how much that filled any node. */
+    private long withhold() {
+        script.runUntilSaved(1);
+        assertThat(script.machineOf("thinker")).isNotSameAs(script.machineOf("printer"));
+        long before = Footprint.bytesOnFullestNode(script.cluster);
+        script.cluster.crash(script.machineOf("thinker"));
+        script.cluster.lost = _ -> false;
+        long most = 0;
+        for (int look = 0; look < 12; look++) {
+            long untilNs = script.cluster.timeline.nowNs() + 300 * MS;
+            script.runUntil(() -> script.cluster.timeline.nowNs() >= untilNs);
+            most = Math.max(most, Footprint.bytesOnFullestNode(script.cluster));
+        }
+        assertThat(script.state().results().size()).isEqualTo(1);
+        return most - before;
+    }
+
+    private static long spin(long seed, int turns) {
+        long value = seed;
+        for (long turn = 0; turn < turns; turn++) {
+            for (int i = 0; i < 2; i++) {
+                value = 31 * value + i;
+            }
+        }
+        return value;
+    }
+
+    public static final class Press implements Program {
+        public interface Printer {
+            void print(long word);
+        }
+
+        @Override
+        public void wire(Wiring wiring) {
+            Publisher pages = wiring.publisher("page-*");
+            Printer printer = wiring.create("printer", Printer.class, word -> {
+                pages.publish("page-title", "" + word);
+                byte mark = (byte) spin(word, 1_500_000);
+                for (int page = 0; page < PAGES; page++) {
+                    byte[] content = new byte[PAGE_BYTES];
+                    content[page] = (byte) (spin(mark, 2_000) | 1);
+                    pages.publish("page-" + page, content);
+                }
+            });
+            wiring.create("thinker", Floods.Source.class, () -> printer.print(spin(1, 3_000_000)))
+                    .start();
+            wiring.create("idler", Floods.Source.class, () -> {
+                        var _ = spin(2, 12_000_000);
+                    })
+                    .start();
+        }
+    }
+}
