@@ -8,6 +8,6 @@
 
 **Fix.** It looks in the other order.
 
-**Test.** Only that one, which meets the race by chance.
+**Test.** `FolderFormatTest.aFolderThatAnotherProcessMakesMeanwhileIsNotTakenForAnOldOne`, which fails in the old order.
 
 **Cost.** None.

@@ -6,6 +6,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Collections;
 import java.util.List;
+import java.util.function.Predicate;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
@@ -46,11 +47,15 @@ public final class FolderFormat {
 
     /** A folder that no node has used is in the current format. */
     static int of(Path root) throws IOException {
+        return of(root, DataFolder::hasBeenUsed);
+    }
+
+    static int of(Path root, Predicate<Path> hasBeenUsed) throws IOException {
         if (!Files.isDirectory(root)) {
             return CURRENT;
         }
         // A folder is marked before it is used, so in this order one that is just being made does not look unmarked.
-        boolean used = DataFolder.hasBeenUsed(root);
+        boolean used = hasBeenUsed.test(root);
         List<String> names;
         try (Stream<Path> files = Files.list(root)) {
             names = files.map(file -> file.toFile().getName()).toList();

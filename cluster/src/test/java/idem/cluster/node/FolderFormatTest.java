@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import idem.cluster.transport.Address;
 import idem.cluster.transport.ClusterConfig;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -48,6 +49,19 @@ class FolderFormatTest {
 
         assertThatThrownBy(() -> new DataFolder(root, CONFIG).close()).hasMessageContaining("in format 3");
         assertThat(marks()).containsExactly("format-2", "format-2.mirror", "format-3");
+    }
+
+    @Test
+    void aFolderThatAnotherProcessMakesMeanwhileIsNotTakenForAnOldOne() throws IOException {
+        int format = FolderFormat.of(root, folder -> {
+            try (var _ = new DataFolder(folder, CONFIG)) {
+                return DataFolder.hasBeenUsed(folder);
+            } catch (IOException e) {
+                throw new UncheckedIOException(e);
+            }
+        });
+
+        assertThat(format).isEqualTo(FolderFormat.CURRENT);
     }
 
     private DataFolder.Identity folderMarked(String marks) throws IOException {
