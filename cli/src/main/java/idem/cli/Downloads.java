@@ -66,14 +66,16 @@ final class Downloads implements AutoCloseable {
         }));
     }
 
-    /** Waits for every download, and returns the names of those that failed. */
+    /** Waits for every download, and returns the names of those that failed. What is started after that gets a fresh try. */
     Set<String> awaitFailures() {
-        return started.entrySet().stream()
+        Set<String> failed = started.entrySet().stream()
                 .filter(download -> download.getValue()
                         .handle((_, failure) -> failure != null)
                         .join())
                 .map(Map.Entry::getKey)
                 .collect(Collectors.toSet());
+        away = null;
+        return failed;
     }
 
     /** Waits for every download, so that one failure costs no other result, and then throws if any failed. */

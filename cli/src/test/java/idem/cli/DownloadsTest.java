@@ -40,4 +40,28 @@ class DownloadsTest {
         assertThat(waits).hasValueLessThanOrEqualTo(4);
         assertThat(folder.resolve("r60")).hasSize(1);
     }
+
+    /** Repair may have put it on disks that the listing does not name. */
+    @Test
+    void aResultThatIsTriedAgainLaterIsAskedForAgain(@TempDir Path folder) throws IOException {
+        OutOption out = CommandLine.populateCommand(new OutOption(), "--out", folder.toString());
+        var result = new SavedResult("r", new BlobRef("0".repeat(64), 1, List.of(0)));
+        var tries = new AtomicInteger();
+        try (var downloads = new Downloads(
+                _ -> {
+                    if (tries.incrementAndGet() == 1) {
+                        throw new ClusterException("could not fetch it in 60 s");
+                    }
+                    return new byte[1];
+                },
+                _ -> false)) {
+            downloads.start(result, out);
+            assertThat(downloads.awaitFailures()).containsExactly("r");
+
+            downloads.start(result, out);
+            downloads.awaitAll();
+        }
+
+        assertThat(folder.resolve("r")).hasSize(1);
+    }
 }
