@@ -94,6 +94,21 @@ class LocalFolderTest {
         succeed(cluster, "results", "--out", root.resolve("out"));
     }
 
+    /** The node that did start may have a seat by then, which a group of two can't do without. */
+    @Test
+    void anAddThatFailsKeepsTheNodesThatStartedAndForgetsTheRest() throws IOException {
+        up(1);
+        Files.createFile(cluster.resolve("node-2"));
+
+        Invocation add = invoke(cluster, "cluster", "add", "--nodes", 2);
+
+        assertThat(add.exitCode()).isNotZero();
+        assertThat(LocalRoll.members(cluster)).hasSize(2);
+        assertThat(add.err()).contains(LocalRoll.members(cluster).getLast() + " left running");
+        assertThat(succeed(cluster, "cluster", "down").out()).contains("stopped: 2");
+        succeed(cluster, "cluster", "up");
+    }
+
     @Test
     void aNodeWhoseFolderIsLostStaysRemoved() throws Exception {
         succeed(cluster, "cluster", "init", "--nodes", 4);

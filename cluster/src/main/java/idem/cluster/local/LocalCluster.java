@@ -120,7 +120,7 @@ public final class LocalCluster implements AutoCloseable {
 
     /**
      * Starts more nodes of a cluster that is up, for good, and returns them once they have joined. The others are left
-     * alone, since they may have been started by hand.
+     * alone, since they may have been started by hand. If it fails, those that have opened their ports stay members, and are left running.
      */
     public static List<LocalNode> grow(Path folder, int count, NodeOptions options)
             throws IOException, InterruptedException {
@@ -137,9 +137,30 @@ public final class LocalCluster implements AutoCloseable {
             throws IOException, InterruptedException {
         try (var cluster = new LocalCluster(folder, false, options, Lifetime.DETACHED)) {
             List<LocalNode> added = addresses.stream().map(cluster::nodeAt).toList();
-            cluster.launchAll(added);
-            cluster.awaitJoined(added, _ -> true);
+            List<String> failures = cluster.launchEach(added);
+            // One that has opened its port may have a seat and results by now.
             cluster.leaveRunning();
+            List<LocalNode> running = new ArrayList<>();
+            for (LocalNode node : added) {
+                if (node.process().isPresent()) {
+                    running.add(node);
+                } else if (!node.hasListened()) {
+                    LocalRoll.strikeOff(folder, node.address());
+                }
+            }
+            try {
+                if (failures.isEmpty()) {
+                    cluster.awaitJoined(added, _ -> true);
+                }
+            } catch (IOException e) {
+                failures.add(String.valueOf(e.getMessage()));
+            }
+            if (!failures.isEmpty()) {
+                throw new IOException(failures.getFirst()
+                        + running.stream()
+                                .map(node -> "; " + node.address() + " left running")
+                                .collect(Collectors.joining()));
+            }
             return added;
         }
     }
@@ -271,9 +292,12 @@ public final class LocalCluster implements AutoCloseable {
 
     /** Starts the nodes that are down, and returns why each that did not start failed to. */
     private List<String> launchEach() throws IOException, InterruptedException {
+        return launchEach(
+                nodes.stream().filter(node -> node.process().isEmpty()).toList());
+    }
+
+    private List<String> launchEach(List<LocalNode> down) throws IOException, InterruptedException {
         List<String> failures = new ArrayList<>();
-        List<LocalNode> down =
-                nodes.stream().filter(node -> node.process().isEmpty()).toList();
         for (int first = 0; first < down.size(); first += STARTS_AT_ONCE) {
             List<LocalNode> launched = new ArrayList<>();
             for (LocalNode node : down.subList(first, Math.min(first + STARTS_AT_ONCE, down.size()))) {

@@ -144,6 +144,11 @@ public final class LocalNode {
             throw new IOException(
                     "the node at " + address + " stopped" + (lines.isEmpty() ? "" : ": " + lines.getLast()));
         }
+        return hasListened();
+    }
+
+    /** Says whether its latest process got as far as opening its port. */
+    boolean hasListened() {
         return Files.exists(files.listening());
     }
 

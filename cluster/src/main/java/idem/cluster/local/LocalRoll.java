@@ -58,12 +58,16 @@ public final class LocalRoll {
         ClusterConfig config = ClusterConfig.load(folder);
         for (LocalNode node : isLocal(config) ? nodesIn(folder, config) : List.<LocalNode>of()) {
             if (node.address().equals(address) && (LocalCluster.hasBeenUp(folder) || Files.exists(node.log()))) {
-                append(folder.resolve(REMOVED), address);
+                strikeOff(folder, address);
                 node.kill();
                 return true;
             }
         }
         return false;
+    }
+
+    static void strikeOff(Path folder, Address address) throws IOException {
+        append(folder.resolve(REMOVED), address);
     }
 
     static List<Address> addresses(Path folder, ClusterConfig config) throws IOException {
