@@ -17,3 +17,7 @@ and no message of it has come. So they are in the very state of a cluster that h
 `ReturningDiskTest.aDiskThatIsRestoredFromBeforeARecoveryStaysInTheLaterEra` has the node's file. `SecondHistoryTest.anOldVoterThatNoRecoveredNodeReachesServesNobody` is expected to fail.
 
 **Cost.** A new entry, and a list in the ledger. The leader of a recovered cluster dials four of those addresses a second, for good. Founding a cluster afresh with the same file means deleting its line `era=`.
+
+**A second reader** agrees where no recovered node is up and in reach, as in the test. But the argument did not cover a greeting that was merely slow to come. Each address that had missed the recovery took a turn, even after its node had
+returned, so with 300 of them an old voter was called once in 75 s, and an election takes about one. Nodes that are live now take no turn, and the first five of the rest have a round of their own. Those are the founders, unless they are back.
+`SecondHistoryTest.theFoundersAreCalledOftenHoweverManyNodesMissedTheRecovery` fails without that. It costs up to four more calls a second. Old voters that are none of those five, in a large cluster, still wait for their turn.

@@ -5,8 +5,12 @@ import idem.cluster.ledger.Roster;
 import idem.cluster.protocol.Calls;
 import idem.cluster.protocol.Leader;
 import idem.cluster.protocol.Request;
+import idem.cluster.protocol.Seat;
 import idem.cluster.time.Timeouts;
 import idem.cluster.transport.Address;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.Collectors;
 
 /**
  * Keeps calling the nodes that did not answer a recovery. A greeting is all that it takes to end their old group, but if the
@@ -29,11 +33,25 @@ final class Latecomers {
     void tick(Roster roster, long nowMs) {
         if (!roster.missed().isEmpty() && nowMs >= nextAtMs) {
             nextAtMs = nowMs + GAP_MS;
-            turn = (turn + 1) % roster.missed().size();
-            Address node = roster.missed().get(turn);
-            if (roster.at(node).filter(NodeRecord::isLive).isEmpty()) {
-                var _ = calls.send(node, new Request.Announce(leader), Timeouts.ANSWER);
-            }
+            Set<Address> live = roster.disks().stream()
+                    .filter(NodeRecord::isLive)
+                    .map(NodeRecord::address)
+                    .collect(Collectors.toSet());
+            List<Address> away = roster.missed().stream()
+                    .filter(node -> !live.contains(node))
+                    .toList();
+            turn++;
+            // The founders come first, and are the likeliest voters, whose election a long round would not forestall.
+            int first = Math.min(Seat.MOST, away.size());
+            callNextOf(away.subList(0, first));
+            callNextOf(away.subList(first, away.size()));
+        }
+    }
+
+    private void callNextOf(List<Address> nodes) {
+        if (!nodes.isEmpty()) {
+            var _ = calls.send(
+                    nodes.get(Math.floorMod(turn, nodes.size())), new Request.Announce(leader), Timeouts.ANSWER);
         }
     }
 }

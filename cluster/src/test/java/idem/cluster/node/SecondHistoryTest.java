@@ -17,6 +17,7 @@ import idem.cluster.recovery.Recovery;
 import idem.cluster.transport.Address;
 import idem.cluster.transport.Era;
 import idem.cluster.transport.Faults;
+import idem.cluster.transport.FreePorts;
 import idem.cluster.transport.Transport;
 import idem.engine.wire.RecordCodec;
 import java.io.IOException;
@@ -26,7 +27,9 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.FutureTask;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -333,6 +336,24 @@ class SecondHistoryTest {
             InProcessCluster.await(() -> Files.exists(cluster.data(old).resolve("era")));
             // It has no port while it changes eras, so it can't be cut off as the closing cluster would do.
             cluster.kill(List.of(old));
+        }
+    }
+
+    /** One round of them all takes longer than this test waits. */
+    @Test
+    void theFoundersAreCalledOftenHoweverManyNodesMissedTheRecovery() throws Exception {
+        List<Address> missed = FreePorts.onLoopback(300);
+        var announcements = new AtomicInteger();
+        try (var cluster = new InProcessCluster(root, 1);
+                Transport founder = Transport.listen(cluster.config, missed.getFirst(), 1, false)) {
+            new Calls(founder).serve(_ -> {
+                announcements.incrementAndGet();
+                return CompletableFuture.completedFuture(new Reply.Done());
+            });
+
+            InProcessCluster.await(() -> cluster.ask(new Request.Unanswered(missed)) instanceof Reply.Done);
+
+            InProcessCluster.await(() -> announcements.get() >= 3);
         }
     }
 
