@@ -119,6 +119,23 @@ public final class DiskMark {
         }
     }
 
+    /**
+     * Moves the growth before a node joins the voters, since the new ones may commit before {@link #noteVoters} has heard of them.
+     * It blocks. A write that fails is left to that method, which tries again.
+     */
+    public void expectVoter(LogPosition committed) {
+        synchronized (noting) {
+            growth = new Growth(growth.voters(), LogPosition.max(growth.at(), committed));
+            try {
+                disk.keepMemo(new Memo(growth));
+                disk.keepGrowth(growth);
+                keptGrowth = growth;
+            } catch (IOException e) {
+                log.report("could not note a new voter in the cluster's folder: " + e);
+            }
+        }
+    }
+
     synchronized Mark sync() throws IOException {
         Mark now = get();
         if (!now.equals(synced)) {

@@ -1,6 +1,7 @@
 package idem.cluster.consensus;
 
 import idem.cluster.protocol.Calls;
+import idem.cluster.protocol.LogPosition;
 import idem.cluster.protocol.NodeReport;
 import idem.cluster.protocol.Reply;
 import idem.cluster.protocol.Request;
@@ -28,6 +29,7 @@ final class Reopening {
     private final Calls calls;
     private final Loop loop;
     private final Map<Address, Long> askedAtNs = new LinkedHashMap<>();
+    private final Map<Address, LogPosition> claimedMarks = new LinkedHashMap<>();
 
     Reopening(Address self, Calls calls, Loop loop) {
         this.self = self;
@@ -38,6 +40,11 @@ final class Reopening {
     /** Takes note of a node whose log may count on a vote from here, though no log here names it. */
     synchronized void askedBy(Address node) {
         askedAtNs.put(node, loop.nanoTime());
+    }
+
+    synchronized void heardOf(Address node, LogPosition committed) {
+        askedBy(node);
+        claimedMarks.put(node, committed);
     }
 
     synchronized List<Address> acquaintances() {
@@ -56,11 +63,17 @@ final class Reopening {
                 .toList();
         return askTheRest(survey, first, new HashSet<>(Set.of(self)))
                 .thenCompose(_ -> askThroughOthers(survey))
-                .thenApply(_ -> survey);
+                .thenApply(_ -> withClaims(survey));
     }
 
     CompletableFuture<Reply> passOn(Request.SurveyNode request) {
         return calls.send(request.node(), request, ANSWER_TIMEOUT);
+    }
+
+    private synchronized Survey withClaims(Survey survey) {
+        claimedMarks.keySet().retainAll(Set.copyOf(acquaintances()));
+        claimedMarks.forEach(survey::claim);
+        return survey;
     }
 
     /** An answer may name a later configuration, whose nodes must then be asked too. */

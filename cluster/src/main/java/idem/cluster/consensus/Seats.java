@@ -2,6 +2,7 @@ package idem.cluster.consensus;
 
 import idem.cluster.protocol.Calls;
 import idem.cluster.protocol.Leader;
+import idem.cluster.protocol.LogPosition;
 import idem.cluster.protocol.Mark;
 import idem.cluster.protocol.NodeReport;
 import idem.cluster.protocol.Reply;
@@ -140,6 +141,11 @@ public final class Seats implements AutoCloseable {
         ledAtNs = loop.nanoTime();
         everLed = true;
         retired.stream().map(held::get).filter(Objects::nonNull).forEach(HeldSeat::retire);
+    }
+
+    /** Takes note of the mark of a node that is looking for the leader, and may be too newly started to answer a survey. */
+    public void heardOf(Address seated, LogPosition committed) {
+        reopening.heardOf(seated, committed);
     }
 
     /** Takes note that a node has failed. If it led, the voters stand for election in turn. */

@@ -32,6 +32,7 @@ final class Survey {
     private final Map<Seat, NodeReport.Held> reports = new LinkedHashMap<>();
 
     private final Map<Address, LogPosition> marks = new LinkedHashMap<>();
+    private final Map<Address, LogPosition> claims = new LinkedHashMap<>();
 
     /** @param partner see {@link SeatDisk#partner} */
     Survey(Address self, NodeReport own, @Nullable Address partner) {
@@ -51,6 +52,11 @@ final class Survey {
                 report.seats().forEach(held -> reports.put(new Seat(held.id(), at), held));
             }
         });
+    }
+
+    /** Takes the mark that a node has shown unasked. That is no answer, and counts only against a floor, and only in place of one. */
+    void claim(Address node, LogPosition committed) {
+        claims.put(node, committed);
     }
 
     /** Lists the seats that count, which are those named by the most advanced log so far. */
@@ -146,7 +152,9 @@ final class Survey {
     /** Lists the nodes that know of a committed entry which no voter has shown. */
     List<Address> ahead() {
         LogPosition floor = floorLog();
-        return marks.entrySet().stream()
+        Map<Address, LogPosition> known = new LinkedHashMap<>(claims);
+        known.putAll(marks);
+        return known.entrySet().stream()
                 .filter(mark -> floor.isBefore(mark.getValue()))
                 .map(Map.Entry::getKey)
                 .sorted(Comparator.comparing(Address::toString))

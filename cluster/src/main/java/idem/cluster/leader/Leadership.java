@@ -1,5 +1,6 @@
 package idem.cluster.leader;
 
+import idem.cluster.consensus.DiskMark;
 import idem.cluster.consensus.Quorum;
 import idem.cluster.consensus.Replica;
 import idem.cluster.consensus.SeatDisk;
@@ -52,6 +53,7 @@ public final class Leadership implements Catalogue {
             Replica voter,
             Map<Address, NodeReport> foreignDisks,
             SeatDisk disk,
+            DiskMark mark,
             Calls calls,
             RunPorts ports,
             Membership membership,
@@ -68,7 +70,7 @@ public final class Leadership implements Catalogue {
             }
         });
         this.clock = new AwakeClock(loop.nanoTime());
-        this.seats = new SeatKeeper(term, disk, calls, clock);
+        this.seats = new SeatKeeper(term, disk, mark, calls, clock);
         this.health = membership.health();
 
         this.registrar = new Registrar(term, calls, seats, membership::publish);

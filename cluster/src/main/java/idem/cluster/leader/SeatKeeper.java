@@ -1,5 +1,6 @@
 package idem.cluster.leader;
 
+import idem.cluster.consensus.DiskMark;
 import idem.cluster.consensus.Quorum;
 import idem.cluster.consensus.SeatDisk;
 import idem.cluster.ledger.Entry;
@@ -58,6 +59,7 @@ final class SeatKeeper {
 
     private final Term term;
     private final SeatDisk disk;
+    private final DiskMark mark;
     private final Calls calls;
     private final AwakeClock clock;
     /** What each seat's node last said of it. */
@@ -78,8 +80,9 @@ final class SeatKeeper {
     private long offeredServedAtMs;
     private long retryAtMs;
 
-    SeatKeeper(Term term, SeatDisk disk, Calls calls, AwakeClock clock) {
+    SeatKeeper(Term term, SeatDisk disk, DiskMark mark, Calls calls, AwakeClock clock) {
         this.disk = disk;
+        this.mark = mark;
         this.term = term;
         this.calls = calls;
         this.clock = clock;
@@ -352,7 +355,11 @@ final class SeatKeeper {
     private CompletableFuture<?> offer(Seat seat) {
         CompletableFuture<?> noted =
                 seats.size() == 1 ? keepPartner(seat.address()) : CompletableFuture.completedFuture(null);
-        return noted.thenCompose(_ -> calls.send(seat.address(), new Request.TakeSeat(seat), Timeouts.SLOW_ANSWER));
+        CompletableFuture<?> taken =
+                noted.thenCompose(_ -> calls.send(seat.address(), new Request.TakeSeat(seat), Timeouts.SLOW_ANSWER));
+        return addresses().contains(seat.address())
+                ? taken
+                : taken.thenRunAsync(() -> mark.expectVoter(term.voter().applied()), disk.io());
     }
 
     private void forgetPartner() {

@@ -24,6 +24,8 @@ final class Joiner {
 
     /** The node that joins. It is called on the loop. */
     interface Candidate {
+        Request.WhoLeads question();
+
         Request.Join application();
 
         /** Says whether the reply ends the search. */
@@ -63,7 +65,7 @@ final class Joiner {
             seeking = true;
             lastTried = null;
             pauseMs = FIRST_PAUSE_MS;
-            attempt(search.find());
+            attempt(search.find(applicant.question()));
         }
     }
 
@@ -107,7 +109,7 @@ final class Joiner {
         loop.after(Duration.ofMillis(pauseMs + turnMs / 2 + loop.random().nextLong(turnMs + 1)), () -> {
             if (attempt == attempts) {
                 hintedTerm = -1;
-                attempt(search.find());
+                attempt(search.find(applicant.question()));
             }
         });
         pauseMs = Math.min(pauseMs * 3 / 2, LONGEST_PAUSE_MS);

@@ -2,6 +2,7 @@ package idem.cluster.membership;
 
 import idem.cluster.protocol.Calls;
 import idem.cluster.protocol.Leader;
+import idem.cluster.protocol.Request;
 import idem.cluster.protocol.Seat;
 import idem.cluster.store.Disk;
 import idem.cluster.time.Loop;
@@ -61,6 +62,10 @@ public final class LeaderSearch {
     }
 
     public CompletableFuture<Optional<Leader>> find() {
+        return find(new Request.WhoLeads());
+    }
+
+    CompletableFuture<Optional<Leader>> find(Request.WhoLeads question) {
         Set<Address> asked = new LinkedHashSet<>(voters);
         List<Address> known = contacts;
         if (!known.isEmpty()) {
@@ -74,7 +79,7 @@ public final class LeaderSearch {
         if (search >= 0) {
             asked.addAll(others(search));
         }
-        return calls.findLeader(asked, TIMEOUT);
+        return calls.findLeader(asked, question, TIMEOUT);
     }
 
     /** Draws a node that may be able to reach the leader for a node that can't. */

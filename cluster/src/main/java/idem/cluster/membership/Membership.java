@@ -242,6 +242,13 @@ public final class Membership {
     /** Connects the parts, which know this class only by these interfaces. */
     private final class Events implements Joiner.Candidate, Gossip.Holder, Health.Listener {
         @Override
+        public Request.WhoLeads question() {
+            return new Request.WhoLeads(
+                    seats.held().isEmpty() ? null : who.address(),
+                    seats.mark().get().log());
+        }
+
+        @Override
         public Request.Join application() {
             Mark mark = seats.mark().get();
             return new Request.Join(

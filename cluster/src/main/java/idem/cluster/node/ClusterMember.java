@@ -10,6 +10,7 @@ import idem.cluster.membership.Directory;
 import idem.cluster.membership.Membership;
 import idem.cluster.protocol.Calls;
 import idem.cluster.protocol.IndexSummary;
+import idem.cluster.protocol.LogPosition;
 import idem.cluster.protocol.Reply;
 import idem.cluster.protocol.Request;
 import idem.cluster.protocol.View;
@@ -140,6 +141,9 @@ public final class ClusterMember implements AutoCloseable {
     }
 
     private CompletableFuture<Reply> answer(Request request) {
+        if (request instanceof Request.WhoLeads(Address seated, LogPosition committed) && seated != null) {
+            seats().heardOf(seated, committed);
+        }
         Leadership leadership = control.leadership();
         return switch (request) {
             case Request.ForLeader asked when leadership != null -> control.answer(leadership, asked);

@@ -172,6 +172,7 @@ final class ControlLoop implements AutoCloseable {
                     voter,
                     seats.foreignDisks(),
                     disk,
+                    seats.mark(),
                     calls,
                     ports,
                     membership.get(),

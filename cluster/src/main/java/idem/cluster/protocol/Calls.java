@@ -67,9 +67,14 @@ public final class Calls {
      * with nothing if none does. The leader named may have fallen since.
      */
     public CompletableFuture<Optional<Leader>> findLeader(Collection<Address> nodes, Duration timeout) {
+        return findLeader(nodes, new Request.WhoLeads(), timeout);
+    }
+
+    public CompletableFuture<Optional<Leader>> findLeader(
+            Collection<Address> nodes, Request.WhoLeads question, Duration timeout) {
         CompletableFuture<Optional<Leader>> found = new CompletableFuture<>();
         CompletableFuture<?>[] answers = nodes.stream()
-                .map(node -> send(node, new Request.WhoLeads(), timeout).thenAccept(reply -> {
+                .map(node -> send(node, question, timeout).thenAccept(reply -> {
                     if (reply instanceof Reply.Redirect(Leader leader) && leader != null) {
                         found.complete(Optional.of(leader));
                     }

@@ -58,7 +58,17 @@ public sealed interface Request {
     /** Asks any node to put a request to join to the leader, for an applicant that can't reach that one. */
     record JoinThrough(Address leader, Join join) implements Request {}
 
-    record WhoLeads() implements Request {}
+    /**
+     * Asks for the leader.
+     *
+     * @param seated the asker's address, if it has a seat, of which the voters of an older time may know nothing
+     * @param committed where its mark is
+     */
+    record WhoLeads(@Nullable Address seated, LogPosition committed) implements Request {
+        public WhoLeads() {
+            this(null, LogPosition.EMPTY);
+        }
+    }
 
     /** Is answered with {@link Reply.NotYet} by a node that knows what the control group is waiting for. */
     record WhyNoLeader() implements Request {}

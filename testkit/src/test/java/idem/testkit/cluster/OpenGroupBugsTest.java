@@ -48,11 +48,50 @@ class OpenGroupBugsTest {
         scene.pass(15);
     }
 
+    @Test
+    void oldDisksDoNotReviveThreeVotersThoughThePowerFailsJustAsAFourthComesIn() {
+        Scene scene = idle(3);
+        World world = scene.world;
+        List<Server> founders = List.copyOf(world.servers);
+        List<Server> stale = List.of(world.leader(), scene.followers().getFirst());
+        List<ModelDisk> backups =
+                stale.stream().map(server -> server.disk.copy()).toList();
+        world.kill(scene.followers().getLast(), false);
+        Server later = world.addServer();
+        world.boot(later);
+        stepUntil(world, () -> scene.voters().contains(later));
+
+        scene.cutPower();
+        stale.getFirst().disk = backups.getFirst();
+        stale.getLast().disk = backups.getLast();
+        founders.forEach(world::boot);
+
+        scene.pass(15);
+    }
+
     /** The three founders' machines hold just what they would if the group had never grown. */
     @Test
     @OpenBug(name = "two-machines-go-back-whole", symptom = "was committed, and the leader of term")
     void twoMachinesThatGoBackWholeDoNotReviveTheirThreeVoters() {
         Scene scene = idle(3);
+        var _ = startTheFoundersOfAGrownGroupWithTwoMachinesGoneBack(scene);
+
+        scene.pass(15);
+    }
+
+    @Test
+    void norDoTheyIfALaterVoterAsksThemForTheLeaderBeforeTheyHaveReopened() {
+        Scene scene = idle(3);
+        List<Server> later = startTheFoundersOfAGrownGroupWithTwoMachinesGoneBack(scene);
+        scene.pass(0.3);
+
+        later.forEach(scene.world::boot);
+
+        assertCommits(scene);
+    }
+
+    /** Returns the later voters, which are down. */
+    private static List<Server> startTheFoundersOfAGrownGroupWithTwoMachinesGoneBack(Scene scene) {
         World world = scene.world;
         List<Server> founders = List.copyOf(world.servers);
         List<Server> stale = List.of(world.leader(), scene.followers().getFirst());
@@ -68,8 +107,7 @@ class OpenGroupBugsTest {
         stale.getLast().disk = backups.getLast();
         stale.forEach(server -> server.growth = Growth.NONE);
         founders.forEach(world::boot);
-
-        scene.pass(15);
+        return later;
     }
 
     /** The seat that is being removed may not stand, and refuses the shorter log of the one that may. */
