@@ -17,3 +17,6 @@ A neighbour: a node that started while the founders were down did not find the c
 `itIsFoundWithACopyOfItsFolderFromBeforeItGrew` is expected to fail.
 
 **Cost.** One more file in the cluster's folder.
+
+**A second reader** agrees, by reasoning, for a client that has never reached the grown cluster, as in the test. Only a scan or a broadcast could find it. The argument does not cover a client that has, but may not write to its folder.
+That one could keep the addresses elsewhere, such as in its user's home. It was not done, since commands write to nothing but the folders that they are given. A node is no worse off for an old folder, if it has joined before: its neighbours keep calling it.

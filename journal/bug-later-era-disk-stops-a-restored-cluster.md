@@ -25,3 +25,7 @@ The tester's script could no longer set its scene, since the restored nodes now 
     +code, out = c.ask("cluster recover", conf=c.other_client(), timeout=150)
 
 **Cost.** A greeting may have one more line. Nodes append to `cluster.properties`. After a restore from before a recovery there is no leader until the next recovery, which ends the runs that were running in the backup.
+
+**A second reader** agrees, by reasoning. In the test the working group has had no recovery, so it is just an old group that meets a node of the new one, and the test can't pass while such a group must end.
+The README's row is wider: there the restored group has been recovered, and could know that. But so has an old group on which somebody ran `idem cluster recover` while it was cut off from the new one. One of the two must yield,
+and nothing on them orders the two recoveries. If the lone node yielded instead, its group might be alive, and both would serve. So the wait stays.
