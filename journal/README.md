@@ -139,9 +139,12 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [deep-value-report-differs](bug-deep-value-report-differs.md): A cyclic value was reported with a line on a cluster, and without one on the reference.
 - [default-method-opens-the-jdk](bug-default-method-opens-the-jdk.md): A default method gave a program the JDK's forbidden methods.
 - [dismissal-becomes-the-programs-exception](bug-dismissal-becomes-the-programs-exception.md): A dismissal or a lack of memory became the program's own exception.
+- [disputed-result-holds-up-every-drain](bug-disputed-result-holds-up-every-drain.md): A result that no recovery could add held up every drain, and all collection, for good.
 - [drain-returns-with-one-copy](bug-drain-returns-with-one-copy.md): A drain ended with one copy on the nodes that stay, if another was down.
 - [drained-node-and-bad-disk-stop-saves](bug-drained-node-and-bad-disk-stop-saves.md): With one of three nodes drained, an unwritable disk stopped all saves in silence.
 - [empty-seat-never-votes](bug-empty-seat-never-votes.md): A new seat with an empty log refused every candidate.
+- [failed-add-leaves-its-address](bug-failed-add-leaves-its-address.md): A failed `cluster add` left its address on the roll, and killed the nodes that had started.
+- [failed-download-is-never-tried-again](bug-failed-download-is-never-tried-again.md): After one outage, `submit --out` never asked again for results whose listed holders were down.
 - [failed-initializer-disables-the-node](bug-failed-initializer-disables-the-node.md): An overflow in one of the JDK's initializers failed all later runs.
 - [failed-run-leaves-frames-on-the-worker](bug-failed-run-leaves-frames-on-the-worker.md): A run that failed while it was being suspended left its frames on the worker.
 - [failed-run-shown-as-finished](bug-failed-run-shown-as-finished.md): A run that failed was listed as `finished`.
@@ -153,6 +156,7 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [full-heap-taken-for-a-lost-checkpoint](bug-full-heap-taken-for-a-lost-checkpoint.md): A fetch that ran out of memory was taken for a lost checkpoint.
 - [full-out-folder-destroys-saved-results](bug-full-out-folder-destroys-saved-results.md): With `--out` full, `idem run` deleted the only copies of the other results.
 - [grown-cluster-unreachable-without-founder](bug-grown-cluster-unreachable-without-founder.md): No command reached a grown cluster whose founder was down (open in part).
+- [growth-is-noted-too-late](bug-growth-is-noted-too-late.md): A group that had only just grown could be revived by two old disks.
 - [handler-guard-names-a-hidden-class](bug-handler-guard-names-a-hidden-class.md): A multi-catch crashed only the reference.
 - [hashmap-subclass-gains-callbacks](bug-hashmap-subclass-gains-callbacks.md): A subclass of HashMap had callbacks that the check did not know.
 - [hashmap-subclass-sequenced-views](bug-hashmap-subclass-sequenced-views.md): A HashMap subclass's own `sequencedKeySet` became its `keySet`.
@@ -169,6 +173,7 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [large-task-holds-its-shard](bug-large-task-holds-its-shard.md): One task with a large argument stopped every object of its shard.
 - [large-value-before-the-first-view](bug-large-value-before-the-first-view.md): A large value that came before a host's first view threw.
 - [large-value-never-arrives](bug-large-value-never-arrives.md): A large value that held a future was sent again in every epoch.
+- [last-result-of-a-restored-run-is-left-out](bug-last-result-of-a-restored-run-is-left-out.md): A result of the last second was dropped if its restored run was cancelled or failed (open in part).
 - [last-seed-runs-nothing](bug-last-seed-runs-nothing.md): `idem simulate` reported success for schedules that it had not run.
 - [latecomer-is-fenced-but-never-joins](bug-latecomer-is-fenced-but-never-joins.md): A node that was told of a recovery never joined.
 - [later-era-disk-stops-a-restored-cluster](bug-later-era-disk-stops-a-restored-cluster.md): A disk of a later era stopped a restored cluster (open in part).
@@ -281,6 +286,7 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [small-shared-parts-are-copied](bug-small-shared-parts-are-copied.md): Small parts of a shared value count as each holder's own.
 - [spawn-rules-skipped](bug-spawn-rules-skipped.md): The rules on a child's interface were skipped when reflection threw.
 - [stack-overflow-pins-the-worker](bug-stack-overflow-pins-the-worker.md): A stack overflow left the worker pinned.
+- [stale-answers-beside-a-disk-that-knows-better](bug-stale-answers-beside-a-disk-that-knows-better.md): Commands gave stale answers, with a warning, though a live disk knew better.
 - [stall-unbounds-every-queue](bug-stall-unbounds-every-queue.md): One deep queue loosened every other for good.
 - [status-drops-queued-requests](bug-status-drops-queued-requests.md): `idem status` could delete queued requests.
 - [status-fails-without-the-receipt](bug-status-fails-without-the-receipt.md): `status RUN` showed nothing if the run's receipt was lost.

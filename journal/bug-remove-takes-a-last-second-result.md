@@ -15,5 +15,5 @@ not know. The disk is ahead if the ledger lacks one of them in a run that was cu
 **Test.** `LeavingDisksTest.aDiskWithAResultOfTheLastSecondStaysUntilThatHasBeenRecovered`, which fails without the fix.
 
 **Cost.** An index's requests carry those names, and it looks for a file for each. Not measured. A result that was stored but never
-saved holds up drains too, until a recovery has added it. So does one that no recovery can add, since its only copy can't be read or
+saved holds up [its disks' drains](bug-disputed-result-holds-up-every-drain.md) too, until a recovery has added it. So does one that no recovery can add, since its only copy can't be read or
 the disks dispute it, until that node is stopped and removed with `--lost`.

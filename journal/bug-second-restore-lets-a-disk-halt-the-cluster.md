@@ -8,7 +8,7 @@
 
 **Fix.** What counts is whether the disk's history has the ledger's latest recovery. It has not if its own is at no higher a version. Otherwise the draws tell: every disk, voter or not, now keeps those of all the leaders up to its mark,
 and shows them when it joins or is surveyed. A disk that has lost that file, or has yet to join under this format, still halts the group in that case, which is the safe side.
-If both histories have been recovered since they parted, the one that has a leader goes on, and `status` warns of the runs that only the other knows.
+If both histories have been recovered since they parted, the one that has a leader goes on, and [commands refuse to answer](bug-stale-answers-beside-a-disk-that-knows-better.md) for the runs of which the other knows more.
 
 **Test.** `ReturningDiskTest.aDiskWithARecoveryOfItsOwnHaltsTheGroupOnlyIfThatHasHadNoneSince`.
 

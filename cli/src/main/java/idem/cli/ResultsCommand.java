@@ -8,6 +8,7 @@ import idem.cluster.client.ClusterClient;
 import idem.cluster.ledger.InputHashes;
 import idem.cluster.ledger.Origin;
 import idem.cluster.ledger.RunListing;
+import idem.cluster.protocol.ClusterStatus;
 import idem.cluster.protocol.Reply;
 import idem.cluster.protocol.RunStatus;
 import idem.cluster.recovery.FoundRun;
@@ -69,7 +70,8 @@ final class ResultsCommand extends Subcommand {
     }
 
     private int fetchFrom(ClusterClient client) throws IOException {
-        RunStatus named = run.find(cluster.checkedStatus(client, run, stderr()));
+        ClusterStatus known = cluster.checkedStatus(client, run, stderr());
+        RunStatus named = run.find(known);
         Reply.Watched listing = client.listing(named.id());
         RunStatus status = listing.status();
         if (!status.identity().equals(named.identity())) {
@@ -82,7 +84,7 @@ final class ResultsCommand extends Subcommand {
         Map<String, String> remarks = new HashMap<>();
         status.unconfirmed().forEach(name -> remarks.put(name, ResultsReport.UNCONFIRMED));
         missing.forEach(name -> remarks.put(name, ResultsReport.MISSING));
-        return print(
+        int exitCode = print(
                 new ResultsReport(
                         status.id(),
                         status.identity(),
@@ -91,6 +93,11 @@ final class ResultsCommand extends Subcommand {
                         results,
                         remarks),
                 "on the cluster's disks; start a node on any other disk that survives, or run the program again");
+        if (exitCode == ExitCode.DONE && known.behind().contains(named.identity())) {
+            Errors.say(stderr(), "a disk knows more of run " + named.id() + " than this; run `idem cluster recover`");
+            return ExitCode.RUN_FAILED;
+        }
+        return exitCode;
     }
 
     private int readFrom(DataFolders folders) throws IOException {
@@ -99,7 +106,11 @@ final class ResultsCommand extends Subcommand {
         if (!run.isGiven() && runs.size() > 1) {
             runs.forEach(other -> stderr().println(RecoveryReport.line(other)));
         }
-        RunListing listing = found.listing();
+        RunListing sure = found.listing();
+        RunListing listing = sure.withResults(
+                sure.confirmed(),
+                Stream.concat(sure.unconfirmed().stream(), found.strandedBeyond(sure).stream())
+                        .toList());
         manifest.prepare(out);
         Map<String, String> remarks = new HashMap<>();
         listing.unconfirmed().forEach(result -> remarks.put(result.name(), ResultsReport.UNCONFIRMED));

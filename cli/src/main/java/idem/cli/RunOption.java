@@ -7,6 +7,7 @@ import idem.cluster.protocol.RunStatus;
 import idem.cluster.recovery.FoundRun;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Parameters;
 
@@ -27,19 +28,27 @@ final class RunOption {
         return find(client.status());
     }
 
+    /** Refuses a name that may mean a run which only a disk knows. */
     RunStatus find(ClusterStatus cluster) {
-        return cluster.runs().stream()
+        Optional<RunStatus> found = cluster.runs().stream()
                 .filter(run -> matches(run.id(), run.identity()))
-                .max(Comparator.comparingLong(RunStatus::id))
-                .orElseThrow(() -> CommandException.badUsage(
-                        name == null
-                                ? "this cluster has no runs yet; start one with `idem submit`"
-                                : "this cluster has no run " + name + "; `idem status` lists those that it has"));
+                .max(Comparator.comparingLong(RunStatus::id));
+        long number = found.map(RunStatus::id).orElse(RunListing.NO_NUMBER);
+        for (ClusterStatus.Forgotten other : cluster.forgottenRuns()) {
+            if (matches(other.number(), other.identity()) && other.number() >= number) {
+                throw CommandException.runFailed("that may mean run " + other.identity() + ", which a disk knows and"
+                        + " the cluster has forgotten; run `idem cluster recover`");
+            }
+        }
+        return found.orElseThrow(() -> CommandException.badUsage(
+                name == null
+                        ? "this cluster has no runs yet; start one with `idem submit`"
+                        : "this cluster has no run " + name + "; `idem status` lists those that it has"));
     }
 
     /** Refuses a name that the cluster's folder knows for a run that has since been forgotten or renumbered. */
     void checkAgainst(SubmissionLog submitted, ClusterStatus cluster) {
-        if (name == null) {
+        if (name == null || cluster.forgottenRuns().stream().anyMatch(run -> matches(run.number(), run.identity()))) {
             return;
         }
         List<String> ours = submitted.all().stream()

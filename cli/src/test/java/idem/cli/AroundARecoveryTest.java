@@ -8,15 +8,18 @@ import idem.cluster.ledger.RunListing;
 import idem.cluster.node.Node;
 import idem.cluster.node.NodeRunner;
 import idem.cluster.node.NodeSettings;
+import idem.cluster.protocol.RunStatus;
 import idem.cluster.transport.Address;
 import idem.cluster.transport.ClusterConfig;
 import idem.cluster.transport.FreePorts;
+import idem.engine.run.SavedResult;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.UUID;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -86,6 +89,62 @@ class AroundARecoveryTest {
         assertThat(read.exitCode()).as(read.err()).isOne();
         assertThat(read.err()).contains("may not be all of its results");
         assertThat(Invocation.of("results", 1, "--data", data).exitCode()).isZero();
+    }
+
+    /** The disk missed a recovery, or both it and the voters have had one since they parted. */
+    @Test
+    void noCommandAnswersForARunOfWhichALiveDiskKnowsBetter() throws Exception {
+        ClusterConfig config = found(FreePorts.onLoopback(1));
+        Path elsewhere = Files.createDirectory(folder.resolve("elsewhere"));
+        Files.copy(cluster().resolve("cluster.properties"), elsewhere.resolve("cluster.properties"));
+        for (int run = 1; run <= 3; run++) {
+            assertThat(Invocation.of("submit", "hello", "--cluster", elsewhere).exitCode())
+                    .isZero();
+        }
+        try (ClusterClient client = ClusterClient.connect(config)) {
+            List<RunStatus> runs = client.status().runs();
+            List<SavedResult> more = new ArrayList<>(client.results(2));
+            more.add(new SavedResult("later", more.getFirst().blob()));
+            Address address = FreePorts.onLoopback(1).getFirst();
+            Path data = folder.resolve("returned");
+            Node.format(config, address, data);
+            new ResultIndex(data.resolve("index"))
+                    .keep(List.of(
+                            new RunListing(1, "first", null, null, List.of(), List.of()),
+                            new RunListing(2, runs.get(1).identity(), null, null, more, List.of()),
+                            new RunListing(4, "last", null, null, List.of(), List.of())));
+            nodes.add(NodeRunner.start(new NodeSettings(config, address, "returned", data, 1, false, false)));
+            while (client.status().forgotten().isEmpty()) {
+                Thread.sleep(50);
+            }
+
+            for (List<String> name :
+                    List.of(List.of("1"), List.of("2"), List.of("4"), List.of("last"), List.<String>of())) {
+                Invocation refused =
+                        Invocation.of(Stream.concat(Stream.of("results", "--cluster", cluster()), name.stream())
+                                .toArray());
+                assertThat(refused.exitCode()).as("results of %s", name).isOne();
+                assertThat(refused.err().lines().toList().getLast())
+                        .startsWith("idem: ")
+                        .contains("idem cluster recover");
+            }
+            for (String name : List.of("3", runs.getFirst().identity())) {
+                assertThat(Invocation.of("results", name, "--cluster", cluster())
+                                .exitCode())
+                        .isZero();
+            }
+            assertThat(Invocation.of("cancel", 1, "--cluster", cluster()).exitCode())
+                    .isOne();
+            assertThat(Invocation.of("status", "--cluster", cluster()).exitCode())
+                    .isZero();
+            assertThat(Invocation.of("cluster", "recover", "--cluster", cluster())
+                            .exitCode())
+                    .isZero();
+            assertThat(Invocation.of("results", 2, "--cluster", cluster()).out())
+                    .contains("later");
+            assertThat(Invocation.of("results", "last", "--cluster", cluster()).exitCode())
+                    .isZero();
+        }
     }
 
     private ClusterConfig found(List<Address> addresses) throws Exception {

@@ -40,6 +40,9 @@ public final class ResultIndex implements ResultNames {
     /** The identity in a record that only says how high runs' numbers have got. */
     private static final String NO_RUN = "";
 
+    /** Stands for both positions in a record of results that are {@linkplain #strand stranded}. No run is ever at it. */
+    private static final IndexUpdate.Position STRANDED = new IndexUpdate.Position(-1, 0, false);
+
     private static final DistinctLog ERRORS = new DistinctLog();
 
     private final RecordLog file;
@@ -58,17 +61,21 @@ public final class ResultIndex implements ResultNames {
     private static final class Knowledge {
         private final Set<String> results = new HashSet<>();
         private final Map<String, String> unconfirmedHashes = new HashMap<>();
+        private final Map<String, String> strandedHashes = new HashMap<>();
+        private long number;
         private int resultsAtStop = Integer.MAX_VALUE;
 
-        synchronized void add(RunListing listing) {
+        synchronized void add(RunListing listing, boolean stranded) {
+            number = Math.max(number, listing.number());
             for (SavedResult result : listing.confirmed()) {
                 results.add(result.name());
                 unconfirmedHashes.remove(result.name());
+                strandedHashes.remove(result.name());
             }
+            Map<String, String> doubtful = stranded ? strandedHashes : unconfirmedHashes;
             listing.unconfirmed().stream()
                     .filter(result -> !results.contains(result.name()))
-                    .forEach(result ->
-                            unconfirmedHashes.put(result.name(), result.blob().sha256()));
+                    .forEach(result -> doubtful.put(result.name(), result.blob().sha256()));
             RunListing.Stop stop = listing.stop();
             if (stop != null && stop.isConfirmed()) {
                 resultsAtStop =
@@ -79,12 +86,18 @@ public final class ResultIndex implements ResultNames {
         synchronized Extent extent(Predicate<String> hasCopy) {
             boolean stopped = results.size() >= resultsAtStop;
             return new Extent(
+                    number,
                     results.size(),
                     stopped,
-                    unconfirmedHashes.entrySet().stream()
-                            .filter(result -> !stopped && hasCopy.test(result.getValue()))
-                            .map(Map.Entry::getKey)
-                            .collect(Collectors.toSet()));
+                    stopped ? Set.of() : namesWithCopies(unconfirmedHashes, hasCopy),
+                    namesWithCopies(strandedHashes, hasCopy));
+        }
+
+        private static Set<String> namesWithCopies(Map<String, String> hashes, Predicate<String> hasCopy) {
+            return hashes.entrySet().stream()
+                    .filter(result -> hasCopy.test(result.getValue()))
+                    .map(Map.Entry::getKey)
+                    .collect(Collectors.toSet());
         }
     }
 
@@ -123,18 +136,20 @@ public final class ResultIndex implements ResultNames {
 
     /** Reads an index without changing it, even one that a node has open. A run may be listed in many parts. */
     public static Stream<RunListing> read(Path path) {
-        return read(path, _ -> {});
+        return read(path, _ -> {}, _ -> {});
     }
 
-    /** Does the same, and says so if some of it is damaged or gave an error. */
-    public static Stream<RunListing> read(Path path, Consumer<String> onLoss) {
+    /** Does the same, says so if some of it is damaged or gave an error, and hands over the parts that are stranded. */
+    public static Stream<RunListing> read(Path path, Consumer<String> onLoss, Consumer<RunListing> onStranded) {
         Reading reading = Reading.of(new RecordFile(path));
         if (!reading.isWhole()) {
             onLoss.accept(path.toString());
         }
-        return reading.updates().stream()
+        reading.updates().stream()
+                .filter(ResultIndex::isStranded)
                 .map(IndexUpdate::listing)
-                .filter(listing -> !listing.identity().equals(NO_RUN));
+                .forEach(onStranded);
+        return reading.runs();
     }
 
     /** Says whether there is an index, all of whose sound records this build can decode. */
@@ -168,6 +183,17 @@ public final class ResultIndex implements ResultNames {
         add(runs.stream().map(ResultIndex::aside).toList());
     }
 
+    /**
+     * Notes durably that the disk is leaving one of two histories. The results that are unconfirmed now may have been saved in
+     * that one, so no end that their run has in the other shows that they were not.
+     */
+    public void strand() throws IOException {
+        add(RunListing.byRun(Reading.of(file).runs()).stream()
+                .filter(run -> !run.unconfirmed().isEmpty())
+                .map(run -> new IndexUpdate(run.only(List.of(), run.unconfirmed()), STRANDED, STRANDED))
+                .toList());
+    }
+
     /** Returns the highest number that a run is known to have had, or that a recovery is known to have skipped. */
     public long lastRun() {
         return lastRun.get();
@@ -193,7 +219,7 @@ public final class ResultIndex implements ResultNames {
     Request.UpdateIndex request(int node) {
         if (unreadable) {
             Reading reading = Reading.of(file);
-            reading.updates().forEach(update -> learn(update.listing()));
+            reading.updates().forEach(this::learn);
             unreadable = reading.unreadable();
         }
         IndexSummary summary = summary();
@@ -226,7 +252,7 @@ public final class ResultIndex implements ResultNames {
 
     /** An update that follows a damaged one does not count towards the position, so the leader sends both again. */
     private void absorb(IndexUpdate update) {
-        learn(update.listing());
+        learn(update);
         if (update.listing().identity().equals(NO_RUN)) {
             return;
         }
@@ -239,11 +265,12 @@ public final class ResultIndex implements ResultNames {
         });
     }
 
-    private void learn(RunListing listing) {
+    private void learn(IndexUpdate update) {
+        RunListing listing = update.listing();
         lastRun.accumulateAndGet(listing.number(), Math::max);
         if (!listing.identity().equals(NO_RUN)) {
             listing.blobs().forEach(blob -> hashes.add(blob.sha256()));
-            knowledge.computeIfAbsent(listing.identity(), _ -> new Knowledge()).add(listing);
+            knowledge.computeIfAbsent(listing.identity(), _ -> new Knowledge()).add(listing, isStranded(update));
         }
     }
 
@@ -259,6 +286,10 @@ public final class ResultIndex implements ResultNames {
 
     private static IndexUpdate aside(RunListing listing) {
         return new IndexUpdate(listing, IndexUpdate.Position.START, IndexUpdate.Position.START);
+    }
+
+    private static boolean isStranded(IndexUpdate update) {
+        return update.from().equals(STRANDED);
     }
 
     /** All that can be had from a file. A record that can't be decoded costs only itself, as a damaged one does. */
@@ -280,6 +311,12 @@ public final class ResultIndex implements ResultNames {
                 ERRORS.report(file + " can't be read; check this node's disk: " + e);
                 return new Reading(List.of(), false, true);
             }
+        }
+
+        Stream<RunListing> runs() {
+            return updates.stream()
+                    .map(IndexUpdate::listing)
+                    .filter(listing -> !listing.identity().equals(NO_RUN));
         }
 
         boolean isWhole() {

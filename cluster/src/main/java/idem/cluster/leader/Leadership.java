@@ -7,7 +7,6 @@ import idem.cluster.consensus.SeatDisk;
 import idem.cluster.health.Health;
 import idem.cluster.ledger.Entry;
 import idem.cluster.ledger.Ledger;
-import idem.cluster.ledger.NodeRecord;
 import idem.cluster.ledger.Roster;
 import idem.cluster.ledger.RunRecord;
 import idem.cluster.membership.Membership;
@@ -24,6 +23,7 @@ import idem.cluster.transport.Address;
 import idem.cluster.transport.Era;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
@@ -166,8 +166,8 @@ public final class Leadership implements Catalogue {
                         _ -> {
                             // Both are taken at one moment, so that no blob slips between being spared and being named.
                             Ledger ledger = term.ledger();
-                            Disposal disposal = custody.disposal(!recovery.forgottenOn(ledger, NodeRecord::isLive)
-                                    .isEmpty());
+                            Disposal disposal = custody.disposal(
+                                    recovery.surelyForgotten(ledger).isPresent());
                             return term.loop()
                                     .offload(() -> new Wanted(
                                             ledger.lastingBlobs(),
@@ -214,7 +214,7 @@ public final class Leadership implements Catalogue {
     }
 
     private Reply status(Ledger ledger) {
-        List<String> lacking = recovery.forgottenOn(ledger, _ -> true);
+        Map<String, Long> lacking = recovery.forgottenOn(ledger, _ -> true);
         return new Reply.Status(new ClusterStatus(
                 ledger.era(),
                 term.leader(),
@@ -223,10 +223,11 @@ public final class Leadership implements Catalogue {
                 seats.isSettled(ledger.roster()),
                 ledger.runs().stream().map(run -> runs.status(run, ledger)).toList(),
                 ledger.lastRun(),
-                lacking.stream()
+                lacking.keySet().stream()
                         .filter(run -> ledger.runWithIdentity(run).isEmpty())
+                        .map(run -> new ClusterStatus.Forgotten(Objects.requireNonNull(lacking.get(run)), run))
                         .toList(),
-                lacking.stream()
+                lacking.keySet().stream()
                         .filter(run -> ledger.runWithIdentity(run).isPresent())
                         .toList()));
     }

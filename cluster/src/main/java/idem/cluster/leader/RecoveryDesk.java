@@ -2,9 +2,11 @@ package idem.cluster.leader;
 
 import idem.cluster.ledger.Account;
 import idem.cluster.ledger.Entry;
+import idem.cluster.ledger.Extent;
 import idem.cluster.ledger.IndexUpdate;
 import idem.cluster.ledger.Ledger;
 import idem.cluster.ledger.NodeRecord;
+import idem.cluster.ledger.RunRecord;
 import idem.cluster.protocol.IndexSummary;
 import idem.cluster.protocol.Mark;
 import idem.cluster.protocol.NodeReport;
@@ -12,12 +14,15 @@ import idem.cluster.protocol.Reply;
 import idem.cluster.protocol.Request;
 import idem.cluster.transport.Address;
 import idem.cluster.transport.Era;
-import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.SortedMap;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.BiPredicate;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -99,20 +104,21 @@ final class RecoveryDesk {
         });
     }
 
-    /** Lists the runs of which some nodes' disks know more than the ledger, as after the voters were restored from a backup. */
-    List<String> forgottenOn(Ledger ledger, Predicate<NodeRecord> which) {
-        return ledger.roster().disks().stream()
-                .filter(which)
-                .flatMap(node ->
-                        Stream.ofNullable(reportsByNode.getOrDefault(node.node(), reportsByNode.get(node.former()))))
-                .flatMap(report -> report.known().entrySet().stream())
-                .filter(known -> ledger.runWithIdentity(known.getKey())
-                        .map(run -> known.getValue().exceeds(run))
-                        .orElse(true))
-                .map(Map.Entry::getKey)
-                .distinct()
-                .sorted()
-                .toList();
+    /**
+     * Lists the runs of which some nodes' disks may know more than the ledger, as after the voters were restored from a backup.
+     * Each comes with the highest number that they give it.
+     */
+    SortedMap<String, Long> forgottenOn(Ledger ledger, Predicate<NodeRecord> which) {
+        return runsOn(ledger, which, Extent::exceeds);
+    }
+
+    /**
+     * Names a run of which any disk may have results that nothing there names, if there is one. An unconfirmed result is no cause
+     * for that, since each copy of it is labelled. It holds up only its own disks, for a recovery may be unable to add it.
+     */
+    Optional<String> surelyForgotten(Ledger ledger) {
+        return runsOn(ledger, NodeRecord::isLive, Extent::surelyExceeds).keySet().stream()
+                .findFirst();
     }
 
     /** Says how a disk's index compares with the ledger, as far as this leader has heard. */
@@ -134,10 +140,14 @@ final class RecoveryDesk {
             return Optional.of(
                     "its index can't be read, so it may hold results that the cluster has forgotten; if that lasts, stop it, remove it with --lost, and keep its folder");
         }
-        return forgottenOn(ledger, node -> node.isLive() || node.disk() == leaving.disk()).stream()
-                .findFirst()
+        return surelyForgotten(ledger)
                 .map(run -> "a disk knows more of run " + run
-                        + " than the cluster does, so first run `idem cluster recover`");
+                        + " than the cluster does, so first run `idem cluster recover`")
+                .or(() -> forgottenOn(ledger, node -> node.disk() == leaving.disk()).keySet().stream()
+                        .findFirst()
+                        .map(run -> "its disk knows more of run " + run + " than the cluster does, so first run"
+                                + " `idem cluster recover`; if that leaves a result out, stop the node, remove it with"
+                                + " --lost, and keep its folder"));
     }
 
     CompletableFuture<Reply> list(Request.Listing request) {
@@ -154,6 +164,20 @@ final class RecoveryDesk {
 
     CompletableFuture<Reply> commit(Entry entry) {
         return term.commitLarge(entry).thenApply(_ -> new Reply.Done());
+    }
+
+    private SortedMap<String, Long> runsOn(
+            Ledger ledger, Predicate<NodeRecord> which, BiPredicate<Extent, RunRecord> exceeds) {
+        return ledger.roster().disks().stream()
+                .filter(which)
+                .flatMap(node ->
+                        Stream.ofNullable(reportsByNode.getOrDefault(node.node(), reportsByNode.get(node.former()))))
+                .flatMap(report -> report.known().entrySet().stream())
+                .filter(known -> ledger.runWithIdentity(known.getKey())
+                        .map(run -> exceeds.test(known.getValue(), run))
+                        .orElse(true))
+                .collect(Collectors.toMap(
+                        Map.Entry::getKey, known -> known.getValue().number(), Math::max, TreeMap::new));
     }
 
     private @Nullable Address forkedAt() {

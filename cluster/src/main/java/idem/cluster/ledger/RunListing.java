@@ -115,6 +115,11 @@ public record RunListing(
         return new RunListing(number, identity, origin, stop, nextConfirmed, nextUnconfirmed);
     }
 
+    /** Returns a part that lists these results, and says nothing of how the run began or ended. */
+    public RunListing only(List<SavedResult> sure, List<SavedResult> doubtful) {
+        return new RunListing(number, identity, null, null, sure, doubtful);
+    }
+
     public RunListing withBlobs(UnaryOperator<BlobRef> change) {
         UnaryOperator<SavedResult> result = old -> new SavedResult(old.name(), change.apply(old.blob()));
         return new RunListing(

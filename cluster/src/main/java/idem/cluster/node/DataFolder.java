@@ -96,12 +96,16 @@ final class DataFolder implements AutoCloseable {
         return root.resolve("index");
     }
 
+    static Path markIn(Path root) {
+        return root.resolve("mark");
+    }
+
     Path control() {
         return controlIn(root);
     }
 
     Path mark() {
-        return root.resolve("mark");
+        return markIn(root);
     }
 
     Path probe() {
@@ -139,6 +143,12 @@ final class DataFolder implements AutoCloseable {
         SeatFolders.clearMark(mark());
         joined(0);
         MirroredFile.write(root.resolve("era"), ERAS.encode(later));
+    }
+
+    /** Comes before {@link #enter} if the history that is left is one of two. See {@link ResultIndex#strand}. */
+    void strandResults() throws IOException {
+        SeatFolders.giveUpReserve(control());
+        openIndex().strand();
     }
 
     /** Parts from a copy of this folder. The seats go first, since the copy has seats of the same names. */

@@ -1,6 +1,7 @@
 package idem.cluster.node;
 
 import idem.cluster.consensus.ratis.SeatArchive;
+import idem.cluster.consensus.ratis.SeatFolders;
 import idem.cluster.index.ResultIndex;
 import idem.cluster.ledger.RunListing;
 import idem.cluster.protocol.DiskContents;
@@ -33,14 +34,19 @@ public record DiskReader(Path root) {
         List<SeatArchive> seats = known ? SeatArchive.readAll(DataFolder.controlIn(root)) : List.of();
         List<String> unreadable = new ArrayList<>();
         seats.forEach(seat -> unreadable.addAll(seat.unreadable()));
+        List<RunListing> stranded = new ArrayList<>();
         return new DiskContents(
                 RunListing.byRun(Stream.concat(
                         seats.stream().flatMap(seat -> seat.runs().stream()),
-                        ResultIndex.read(DataFolder.indexIn(root), unreadable::add))),
+                        ResultIndex.read(DataFolder.indexIn(root), unreadable::add, stranded::add))),
                 hashes(unreadable),
                 seats.stream().flatMap(seat -> seat.nodes().stream()).distinct().toList(),
                 seats.stream().mapToLong(SeatArchive::lastRun).max().orElse(0),
-                unreadable);
+                unreadable,
+                stranded,
+                new DiskContents.History(
+                        known ? SeatFolders.drawsUpTo(DataFolder.markIn(root)) : Set.of(),
+                        seats.stream().anyMatch(SeatArchive::halted)));
     }
 
     /** Returns those of some hashes for which the folder has a copy with the right bytes. */

@@ -58,6 +58,7 @@ public final class Node implements AutoCloseable {
     private final CompletableFuture<Era> laterEra = new CompletableFuture<>();
     private final CompletableFuture<Void> copied = new CompletableFuture<>();
     private volatile @Nullable String disabledClass;
+    private volatile boolean ofTwoHistories;
 
     /**
      * Prepares the data folder of one of a new cluster's founders. The cluster begins once its first voters have all been
@@ -159,6 +160,11 @@ public final class Node implements AutoCloseable {
         return laterEra;
     }
 
+    /** Says whether the history that the node is to leave has parted from another. */
+    boolean isOfTwoHistories() {
+        return ofTwoHistories;
+    }
+
     /** Completes when the node is to join as a new disk, beside a copy of its folder. It should then be closed. */
     CompletableFuture<Void> copied() {
         return copied;
@@ -207,7 +213,9 @@ public final class Node implements AutoCloseable {
                             onDisk.copies(),
                             members,
                             Math.max(onDisk.lastRun(), index.lastRun()),
-                            onDisk.unreadable()));
+                            onDisk.unreadable(),
+                            onDisk.stranded(),
+                            onDisk.history()));
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
@@ -277,6 +285,7 @@ public final class Node implements AutoCloseable {
 
         @Override
         public void leaveHistory() {
+            ofTwoHistories = true;
             var _ = transport.loop().offload(() -> laterEra.complete(transport.era()));
         }
 
@@ -324,6 +333,9 @@ public final class Node implements AutoCloseable {
                 case Request.Counters counters ->
                     CompletableFuture.completedFuture(new Reply.Counters(counters(counters.run())));
                 case Request.EnterEra enter -> {
+                    if (enter.fromTwoHistories() && enter.era().isAfter(transport.era())) {
+                        ofTwoHistories = true;
+                    }
                     met(enter.era());
                     yield CompletableFuture.completedFuture(new Reply.Whereabouts(transport.era(), member.disk()));
                 }

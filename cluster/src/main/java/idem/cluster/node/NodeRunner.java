@@ -78,7 +78,7 @@ public final class NodeRunner implements AutoCloseable {
                 .thenAccept(era -> restart(
                         started,
                         "the cluster has been recovered, so this node joins its era " + era,
-                        data -> enter(era, data)));
+                        data -> enter(era, started.isOfTwoHistories(), data)));
         var _ = started.copied()
                 .thenRun(() -> restart(
                         started,
@@ -102,7 +102,10 @@ public final class NodeRunner implements AutoCloseable {
         }
     }
 
-    private void enter(Era era, DataFolder data) throws IOException {
+    private void enter(Era era, boolean ofTwoHistories, DataFolder data) throws IOException {
+        if (ofTwoHistories) {
+            data.strandResults();
+        }
         // The era may be the one that it was in, if the recovery kept a group that had been restored.
         new GrowthFile(NodeSettings.clusterFolder(settings.config(), settings.data()), settings.address(), era)
                 .delete();

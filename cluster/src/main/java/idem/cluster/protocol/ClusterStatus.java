@@ -12,7 +12,7 @@ import java.util.List;
  * @param voters where the control group's seats are
  * @param settled whether every one of those seats is serving, with no change under way
  * @param lastRun the highest number that a run has had
- * @param forgotten the identities of runs that some disk knows, and the control group does not
+ * @param forgottenRuns the runs that some disk knows, and the control group does not
  * @param behind the identities of runs that the control group knows, but with fewer results than a disk, or without their end
  */
 public record ClusterStatus(
@@ -23,8 +23,16 @@ public record ClusterStatus(
         boolean settled,
         List<RunStatus> runs,
         long lastRun,
-        List<String> forgotten,
+        List<Forgotten> forgottenRuns,
         List<String> behind) {
+    /** A run as a disk knows it. Another may have been given its number since. */
+    public record Forgotten(long number, String identity) {}
+
+    /** Lists the identities of the forgotten runs. */
+    public List<String> forgotten() {
+        return forgottenRuns.stream().map(Forgotten::identity).toList();
+    }
+
     public List<NodeRecord> live() {
         return nodes.stream().filter(NodeRecord::isLive).toList();
     }

@@ -95,7 +95,11 @@ public sealed interface Request {
     record ReadBack(List<String> hashes) implements ForMachine {}
 
     /** Has a node leave its era for this one, if this is later. It answers with where it is so far. */
-    record EnterEra(Era era) implements ForMachine {}
+    record EnterEra(Era era, boolean fromTwoHistories) implements ForMachine {
+        public EnterEra(Era era) {
+            this(era, false);
+        }
+    }
 
     /** Has a node of a new era begin its control group. */
     record FoundGroup(Era era) implements Request {}

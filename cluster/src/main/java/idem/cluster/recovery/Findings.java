@@ -6,9 +6,11 @@ import idem.engine.ports.BlobRef;
 import idem.engine.run.SavedResult;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -17,6 +19,12 @@ import java.util.stream.Stream;
 public final class Findings {
     private final Map<String, List<Integer>> holders = new HashMap<>();
     private List<RunListing> runs = List.of();
+    private final Set<DiskContents.History> histories = new HashSet<>();
+    private boolean twoHistories;
+    private List<RunListing> stranded = List.of();
+
+    /** The results that some disk can neither confirm nor rule out by itself. */
+    private List<RunListing> unconfirmed = List.of();
 
     /** Takes in one disk, which the results will name by the given number. */
     public void add(int disk, DiskContents contents) {
@@ -24,12 +32,22 @@ public final class Findings {
                 .forEach(sha256 ->
                         holders.computeIfAbsent(sha256, _ -> new ArrayList<>()).add(disk));
         runs = RunListing.byRun(Stream.concat(runs.stream(), contents.runs().stream()));
+        stranded = RunListing.byRun(Stream.concat(stranded.stream(), contents.stranded().stream()));
+        unconfirmed = RunListing.byRun(Stream.concat(
+                unconfirmed.stream(), contents.runs().stream().map(run -> run.only(List.of(), run.unconfirmed()))));
+        twoHistories |= contents.history().halted() || histories.stream().anyMatch(contents.history()::hasPartedFrom);
+        histories.add(contents.history());
+    }
+
+    /** Says whether the disks are sure to be of more than one history, as after some were restored from a backup. */
+    boolean showTwoHistories() {
+        return twoHistories;
     }
 
     /** Lists the blobs that some run names, and for which a disk has a file. */
     List<BlobRef> namedIn(DiskContents disk) {
         Map<String, BlobRef> named = new LinkedHashMap<>();
-        runs.stream()
+        Stream.concat(runs.stream(), allStranded())
                 .flatMap(RunListing::blobs)
                 .filter(blob -> disk.copies().contains(blob.sha256()))
                 .forEach(blob -> named.putIfAbsent(blob.sha256(), blob));
@@ -43,24 +61,40 @@ public final class Findings {
 
     /** Lists the runs by number. */
     public List<FoundRun> runs() {
-        return runs.stream().map(run -> judge(run.withBlobs(this::locate))).toList();
+        Map<String, List<SavedResult>> strandedByRun = RunListing.byRun(allStranded()).stream()
+                .collect(Collectors.toMap(
+                        RunListing::identity, run -> run.withBlobs(this::locate).unconfirmed()));
+        return runs.stream()
+                .map(run -> judge(run.withBlobs(this::locate), strandedByRun.getOrDefault(run.identity(), List.of())))
+                .toList();
     }
 
     private BlobRef locate(BlobRef blob) {
         return new BlobRef(blob.sha256(), blob.size(), List.copyOf(holders.getOrDefault(blob.sha256(), List.of())));
     }
 
-    private static FoundRun judge(RunListing run) {
+    private Stream<RunListing> allStranded() {
+        return Stream.concat(stranded.stream(), twoHistories ? unconfirmed.stream() : Stream.empty());
+    }
+
+    private static FoundRun judge(RunListing run, List<SavedResult> stranded) {
+        Set<String> confirmed = run.confirmed().stream().map(SavedResult::name).collect(Collectors.toSet());
+        List<SavedResult> unsettled = stranded.stream()
+                .filter(result -> !confirmed.contains(result.name()))
+                .toList();
+        List<SavedResult> all = Stream.concat(run.results().stream(), unsettled.stream())
+                .distinct()
+                .toList();
         Map<String, Long> hashes =
-                run.results().stream().collect(Collectors.groupingBy(SavedResult::name, Collectors.counting()));
+                all.stream().collect(Collectors.groupingBy(SavedResult::name, Collectors.counting()));
         Predicate<SavedResult> agreed = result -> hashes.getOrDefault(result.name(), 0L) == 1;
+        Predicate<SavedResult> atHand =
+                agreed.and(result -> !result.blob().holders().isEmpty());
         return new FoundRun(
                 run.withResults(
                         run.confirmed().stream().filter(agreed).toList(),
-                        run.unconfirmed().stream()
-                                .filter(agreed.and(
-                                        result -> !result.blob().holders().isEmpty()))
-                                .toList()),
-                run.results().stream().filter(agreed.negate()).toList());
+                        run.unconfirmed().stream().filter(atHand).toList()),
+                all.stream().filter(agreed.negate()).toList(),
+                unsettled.stream().filter(atHand).toList());
     }
 }

@@ -13,6 +13,7 @@ import idem.cluster.transport.ClusterConfig;
 import idem.cluster.transport.Era;
 import idem.cluster.transport.Reach;
 import idem.cluster.transport.Transport;
+import idem.engine.run.SavedResult;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -112,13 +113,13 @@ public final class Recovery implements AutoCloseable {
     /** Recovers, given the highest number that the caller knows a run to have had, or 0. */
     public Report carryOut(long lastKnownRun) throws IOException, InterruptedException {
         try {
-            return attempt(lastKnownRun);
+            return attempt(lastKnownRun, survivors.ofTwoHistories());
         } catch (IOException e) {
             if (!hasHalted()) {
                 throw e;
             }
             workingLeader = null;
-            return attempt(lastKnownRun);
+            return attempt(lastKnownRun, true);
         }
     }
 
@@ -141,11 +142,14 @@ public final class Recovery implements AutoCloseable {
                         .orElse(false);
     }
 
-    private Report attempt(long lastKnownRun) throws IOException, InterruptedException {
+    private Report attempt(long lastKnownRun, boolean twoHistories) throws IOException, InterruptedException {
         Era era = needsNewGroup() ? latestEra.next() : latestEra;
         List<Address> nodes = survivors.nodes();
         awaitEach(
-                nodes, List.of(new Request.EnterEra(era)), where -> where.era().equals(era), "enter the new era");
+                nodes,
+                List.of(new Request.EnterEra(era, twoHistories)),
+                where -> where.era().equals(era),
+                "enter the new era");
         Leader leader = workingLeader != null ? workingLeader : found(nodes, era);
         // A node looks for its leader among the founders, of which none may be left.
         List<Request> invitation = List.of(new Request.Announce(leader), new Request.EnterEra(era));
@@ -165,6 +169,7 @@ public final class Recovery implements AutoCloseable {
         commit(nodes, new Request.SkipRuns(lastRun));
         for (FoundRun run : found.runs()) {
             restore(nodes, run.listing());
+            saveStranded(nodes, run);
         }
         commit(nodes, new Request.EndRecovery());
         List<FoundRun> kept = new ArrayList<>();
@@ -220,6 +225,17 @@ public final class Recovery implements AutoCloseable {
         for (int first = 0; first == 0 || first < results; first += IndexUpdate.MOST_RESULTS) {
 
             commit(nodes, new Request.Restore(run.slice(first, IndexUpdate.MOST_RESULTS)));
+        }
+    }
+
+    /** The ledger lists no unconfirmed result in a run that is running, or whose end it knows. So these are saved now. */
+    private void saveStranded(List<Address> nodes, FoundRun run) throws IOException, InterruptedException {
+        if (!run.stranded().isEmpty()) {
+            List<SavedResult> lacking =
+                    run.strandedBeyond(listing(nodes, run.listing().identity()));
+            if (!lacking.isEmpty()) {
+                restore(nodes, run.listing().only(lacking, List.of()));
+            }
         }
     }
 

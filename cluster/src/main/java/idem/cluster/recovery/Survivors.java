@@ -32,9 +32,15 @@ import java.util.stream.Stream;
  * @param silent the other addresses that the cluster's folder, the operator or any disk names
  * @param lastRun the highest number that any disk knows to have been given out or skipped
  * @param unreadable the files that could not be read whole, each with its node
+ * @param ofTwoHistories see {@link Findings#showTwoHistories}
  */
 public record Survivors(
-        Map<Address, Era> eras, List<Address> silent, List<FoundRun> runs, long lastRun, List<String> unreadable) {
+        Map<Address, Era> eras,
+        List<Address> silent,
+        List<FoundRun> runs,
+        long lastRun,
+        List<String> unreadable,
+        boolean ofTwoHistories) {
     private static final int AT_ONCE = 32;
     private static final Duration READING_TIMEOUT = Duration.ofMinutes(2);
 
@@ -71,7 +77,7 @@ public record Survivors(
                 .mapToLong(inventory -> inventory.contents().lastRun())
                 .max()
                 .orElse(0);
-        return new Survivors(eras, silent, findings.runs(), lastRun, unreadable);
+        return new Survivors(eras, silent, findings.runs(), lastRun, unreadable, findings.showTwoHistories());
     }
 
     /** Takes the copies that are corrupt or can't be read out of the findings, and names the disks that did not say. */
@@ -120,11 +126,12 @@ public record Survivors(
                 lastRun,
                 Stream.concat(earlier.unreadable.stream(), unreadable.stream())
                         .distinct()
-                        .toList());
+                        .toList(),
+                ofTwoHistories);
     }
 
     Survivors withRuns(List<FoundRun> nextRuns) {
-        return new Survivors(eras, silent, nextRuns, lastRun, unreadable);
+        return new Survivors(eras, silent, nextRuns, lastRun, unreadable, ofTwoHistories);
     }
 
     public List<Address> nodes() {

@@ -178,6 +178,29 @@ class LeavingDisksTest {
     }
 
     @Test
+    void aDisputedResultHoldsUpNoDiskButItsOwn() throws Exception {
+        try (var cluster = new InProcessCluster(root, 1)) {
+            var other = new SavedResult(ONLY.name(), new BlobRef(Sha256.of(new byte[0]), 0, List.of()));
+            Address holder =
+                    diskWithTheOnlyCopy(cluster, new RunListing(1, "cut", null, null, List.of(), List.of(other, ONLY)));
+            Address bystander = cluster.newAddress();
+            cluster.start(List.of(holder, bystander));
+            cluster.awaitSettled(3);
+            try (Recovery recovery = Recovery.survey(cluster.config, List.of())) {
+                assertThat(recovery.carryOut(0).kept().runs().getFirst().disputed())
+                        .hasSize(2);
+            }
+            cluster.awaitStatus(status -> status.behind().contains("cut"));
+
+            cluster.client.drain(bystander, true);
+            cluster.client.awaitDrained(bystander);
+
+            cluster.client.drain(holder, true);
+            awaitObstacle(cluster, holder, "--lost");
+        }
+    }
+
+    @Test
     void aStoppedDiskWithAForgottenRunStaysThoughTheLeaderHasChanged() throws IOException {
         try (var cluster = new InProcessCluster(root, 5)) {
             List<Address> voters = cluster.addresses();
@@ -327,7 +350,7 @@ class LeavingDisksTest {
         return node;
     }
 
-    private static void awaitObstacle(InProcessCluster cluster, Address leaving, String words) {
+    static void awaitObstacle(InProcessCluster cluster, Address leaving, String words) {
         InProcessCluster.await(() -> {
             Reply reply = cluster.ask(new Request.Drained(leaving));
             assertThat(reply).isNotEqualTo(new Reply.Done());

@@ -41,6 +41,17 @@ class FindingsTest {
     }
 
     @Test
+    void anEndRulesOutNoResultOfAnotherHistory() {
+        add(0, Set.of(1L, 2L), run("a", CANCELLED, List.of(result("saved", "1")), List.of()), "1");
+        add(1, Set.of(1L), run("a", null, List.of(), List.of(result("late", "2"), result("gone", "3"))), "2");
+        assertThat(findings.runs().getFirst().stranded()).isEmpty();
+
+        add(2, Set.of(1L, 3L), run("a", null, List.of(), List.of(result("saved", "4"))), "4");
+        assertThat(findings.runs().getFirst().stranded()).containsExactly(result("late", "2", 1));
+        assertThat(findings.runs().getFirst().listing().results()).containsExactly(result("saved", "1", 0));
+    }
+
+    @Test
     void aSavedResultWithNoCopyIsMissing() {
         add(0, run("a", CANCELLED, List.of(result("saved", "1")), List.of()));
 
@@ -61,6 +72,11 @@ class FindingsTest {
 
     private void add(int disk, RunListing run, String... copies) {
         findings.add(disk, new DiskContents(List.of(run), Set.of(copies), List.of()));
+    }
+
+    private void add(int disk, Set<Long> leaders, RunListing run, String... copies) {
+        var history = new DiskContents.History(leaders, false);
+        findings.add(disk, new DiskContents(List.of(run), Set.of(copies), List.of(), 0, List.of(), List.of(), history));
     }
 
     private static RunListing run(

@@ -35,8 +35,10 @@ import org.slf4j.LoggerFactory;
  * @param nodes the addresses of the cluster's members
  * @param lastRun the highest number that it has given out or skipped, perhaps without a commit
  * @param unreadable the files that could not be read to their ends
+ * @param halted whether its group has met another history
  */
-public record SeatArchive(List<RunListing> runs, List<Address> nodes, long lastRun, List<String> unreadable) {
+public record SeatArchive(
+        List<RunListing> runs, List<Address> nodes, long lastRun, List<String> unreadable, boolean halted) {
     private static final Pattern SNAPSHOT = Pattern.compile("snapshot\\.\\d+_(\\d{1,18})");
     private static final Pattern SEGMENT = Pattern.compile("log_(?:inprogress_)?(\\d{1,18})(?:-\\d+)?");
     private static final SizeInBytes LARGEST_ENTRY = SizeInBytes.valueOf("32MB");
@@ -78,7 +80,8 @@ public record SeatArchive(List<RunListing> runs, List<Address> nodes, long lastR
                                 replay.ledger.roster().missed().stream())
                         .toList(),
                 replay.ledger.lastRun(),
-                replay.unreadable);
+                replay.unreadable,
+                replay.ledger.roster().lineage().forkedAt() != null);
     }
 
     /**

@@ -109,6 +109,16 @@ public final class SeatFolders implements SeatDisk {
         }
     }
 
+    /** Reads the draws of all the leaders up to a disk's mark, or none if they are not known. It changes nothing. */
+    public static Set<Long> drawsUpTo(Path markFile) {
+        Mark mark = MirroredFile.read(markFile).map(MARKS::decode).orElse(Mark.NONE);
+        return MirroredFile.read(leadersBeside(markFile))
+                .map(LEADERS::decode)
+                .map(Leaders::draws)
+                .filter(draws -> draws.contains(mark.draw()))
+                .orElse(Set.of());
+    }
+
     @Override
     public Executor io() {
         return threads;
@@ -195,7 +205,7 @@ public final class SeatFolders implements SeatDisk {
 
     @Override
     public Set<Long> draws() {
-        return MirroredFile.readAndMend(leadersFile())
+        return MirroredFile.readAndMend(leadersBeside(markFile))
                 .map(LEADERS::decode)
                 .map(Leaders::draws)
                 .orElse(Set.of());
@@ -204,7 +214,7 @@ public final class SeatFolders implements SeatDisk {
     @Override
     public synchronized void keepDraws(Set<Long> draws) throws IOException {
         requireOpen();
-        MirroredFile.write(leadersFile(), LEADERS.encode(new Leaders(draws)));
+        MirroredFile.write(leadersBeside(markFile), LEADERS.encode(new Leaders(draws)));
     }
 
     @Override
@@ -303,7 +313,7 @@ public final class SeatFolders implements SeatDisk {
         SealedFile.sync(folder.resolve("../.."));
     }
 
-    private Path leadersFile() {
+    private static Path leadersBeside(Path markFile) {
         return markFile.resolveSibling("leaders");
     }
 }

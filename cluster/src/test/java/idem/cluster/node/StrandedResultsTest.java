@@ -1,0 +1,185 @@
+package idem.cluster.node;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import idem.bugs.OpenBug;
+import idem.cluster.consensus.ratis.MirroredFile;
+import idem.cluster.index.ResultIndex;
+import idem.cluster.local.Folders;
+import idem.cluster.protocol.Mark;
+import idem.cluster.protocol.Reply;
+import idem.cluster.protocol.Request;
+import idem.cluster.protocol.RunStatus;
+import idem.cluster.recovery.Recovery;
+import idem.cluster.store.ResultLabel;
+import idem.cluster.store.Sha256;
+import idem.cluster.transport.Address;
+import idem.engine.ports.BlobRef;
+import idem.engine.run.Phase;
+import idem.engine.run.SavedResult;
+import idem.engine.wire.RecordCodec;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.api.parallel.Execution;
+import org.junit.jupiter.api.parallel.ExecutionMode;
+
+/**
+ * A result was saved so late that no index heard of it. The voter then goes back to a backup in which the run is running,
+ * and one other disk has the result.
+ */
+@Execution(ExecutionMode.CONCURRENT)
+class StrandedResultsTest {
+    private static final byte[] CONTENT = {4};
+    private static final SavedResult LAST = new SavedResult("last", new BlobRef(Sha256.of(CONTENT), 1, List.of()));
+
+    @TempDir
+    Path root;
+
+    @Test
+    void itOutlastsACancellationOfTheRestoredRun() throws Exception {
+        try (var cluster = new InProcessCluster(root, 1)) {
+            Address holder = restoreBesideAHolder(cluster, true);
+            cluster.client.cancel(1);
+            awaitTheEndInTheIndex(cluster);
+            cluster.start(List.of(holder));
+            InProcessCluster.await(() -> cluster.ask(new Request.Status()) instanceof Reply.NotYet);
+
+            recover(cluster, holder);
+
+            assertKept(cluster, Phase.CANCELLED);
+            recover(cluster, holder);
+            assertKept(cluster, Phase.CANCELLED);
+        }
+    }
+
+    @Test
+    void itsDiskStaysIfItReturnsOnlyAfterTheRecovery() throws Exception {
+        try (var cluster = new InProcessCluster(root, 1)) {
+            Address holder = restoreBesideAHolder(cluster, true);
+            cluster.client.cancel(1);
+            recover(cluster, holder);
+            cluster.start(List.of(holder));
+            cluster.awaitSettled(2);
+
+            cluster.client.drain(holder, true);
+            LeavingDisksTest.awaitObstacle(cluster, holder, "idem cluster recover");
+            recover(cluster, holder);
+            cluster.client.awaitDrained(holder);
+
+            assertKept(cluster, Phase.CANCELLED);
+        }
+    }
+
+    @Test
+    void aRunThatIsStillRunningGetsItToo() throws Exception {
+        try (var cluster = new InProcessCluster(root, 1)) {
+            Address holder = restoreBesideAHolder(cluster, true);
+            recover(cluster, holder);
+            cluster.start(List.of(holder));
+            cluster.awaitSettled(2);
+
+            recover(cluster, holder);
+
+            assertKept(cluster, Phase.RUNNING);
+        }
+    }
+
+    /** The same bytes are on the disks if the result was never saved, and the voter has only restarted. */
+    @Test
+    @OpenBug(name = "last-result-of-a-restored-run-is-left-out", symptom = "the run's results")
+    void itIsKeptThoughItsDiskKnowsNothingThatTheBackupLacks() throws Exception {
+        try (var cluster = new InProcessCluster(root, 1)) {
+            Address holder = restoreBesideAHolder(cluster, false);
+            cluster.client.cancel(1);
+            cluster.start(List.of(holder));
+            cluster.awaitSettled(2);
+
+            recover(cluster, holder);
+
+            assertKept(cluster, Phase.CANCELLED);
+        }
+    }
+
+    @Test
+    void aNewGroupAddsNothingToARunThatWasCancelledInTheOnlyHistory() throws Exception {
+        try (var cluster = new InProcessCluster(root, 1)) {
+            List<Address> founder = cluster.addresses();
+            Address holder = restoreBesideAHolder(cluster, false);
+            cluster.client.cancel(1);
+            awaitTheEndInTheIndex(cluster);
+            cluster.kill(founder);
+            Folders.delete(DataFolder.controlIn(cluster.data(founder.getFirst())));
+            cluster.start(cluster.addresses());
+
+            recover(cluster, holder);
+
+            assertThat(cluster.client.results(1)).hasSize(3);
+            assertThat(cluster.client.status().behind()).isEmpty();
+        }
+    }
+
+    /**
+     * Returns the holder, which is down, and has no seat.
+     *
+     * @param ahead whether its mark is from after the backup
+     */
+    private static Address restoreBesideAHolder(InProcessCluster cluster, boolean ahead) throws IOException {
+        List<Address> founder = cluster.addresses();
+        long run = RunsTest.submit(cluster, LostGroupTest.SquaresAndThenNoEnd.class);
+        InProcessCluster.await(() -> cluster.client.results(run).size() == 3);
+        String identity = cluster.client.status().runs().getFirst().identity();
+        cluster.kill(founder);
+        Path backup = cluster.backUp(founder.getFirst());
+        if (ahead) {
+            cluster.start(founder);
+            InProcessCluster.await(() -> leaderOfTheMark(cluster.data(founder.getFirst())) != leaderOfTheMark(backup));
+            cluster.kill(founder);
+        }
+        Address holder = cluster.newAddress();
+        Path data = cluster.data(holder);
+        cluster.restore(holder, cluster.data(founder.getFirst()));
+        Files.delete(data.resolve("identity"));
+        Files.delete(data.resolve("identity.mirror"));
+        Folders.delete(DataFolder.controlIn(data));
+        Files.write(LeavingDisksTest.copyOf(LAST, cluster, holder), CONTENT);
+        new ResultIndex(DataFolder.indexIn(data)).label(new ResultLabel(run, identity, LAST.name()), LAST.blob());
+        cluster.restore(founder.getFirst(), backup);
+        cluster.start(founder);
+        cluster.awaitSettled(1);
+        return holder;
+    }
+
+    private static long leaderOfTheMark(Path data) {
+        return MirroredFile.read(data.resolve("mark"))
+                .map(RecordCodec.of(Mark.class)::decode)
+                .orElseThrow()
+                .draw();
+    }
+
+    private static void awaitTheEndInTheIndex(InProcessCluster cluster) {
+        Path index = DataFolder.indexIn(cluster.data(cluster.addresses().getFirst()));
+        InProcessCluster.await(() -> ResultIndex.read(index).anyMatch(run -> run.stop() != null));
+    }
+
+    private static void assertKept(InProcessCluster cluster, Phase phase) {
+        List<SavedResult> results = cluster.client.results(1);
+        assertThat(results)
+                .as("the run's results")
+                .hasSize(4)
+                .last()
+                .matches(last -> last.name().equals(LAST.name()));
+        assertThat(cluster.client.fetch(results.getLast().blob())).isEqualTo(CONTENT);
+        assertThat(cluster.client.status().runs()).extracting(RunStatus::phase).containsExactly(phase);
+        assertThat(cluster.client.status().behind()).isEmpty();
+    }
+
+    private static void recover(InProcessCluster cluster, Address holder) throws IOException, InterruptedException {
+        try (Recovery recovery = Recovery.survey(cluster.config, List.of(holder))) {
+            recovery.carryOut(0);
+        }
+    }
+}

@@ -1,0 +1,26 @@
+# A result of the last second was dropped if its restored run was cancelled or failed (open in part)
+
+**Found by** a tester of the store, by reading.
+
+**How it showed.** A result was saved so late that no index heard of it, and the voter went back to a backup in which the run was running. The run was cancelled there.
+The result's disk returned, `idem cluster recover` left the result out, and a drain of that disk passed. A run that was still running did not get the result either, so a later cancellation would have done the same.
+
+**Cause.** A run's end says how many results it has, so what else was stored was never saved. That holds only within one history.
+
+**Fix.** A disk that leaves one of two histories notes which of its results are unconfirmed (`ResultIndex.strand`). It knows that from a leader that gives its history up, or from the recovery,
+which sees a halt in a log, or two disks that each know a leader that the other lacks. Such a result makes its disk count as ahead, and no end rules it out, unless the run has finished.
+The ledger has no place for an unconfirmed result in a run that is running or whose end it knows, so there the recovery saves it. That takes an intact copy, and a name that has no other hash. `results --data` lists it as unconfirmed.
+
+We weighed keeping every unconfirmed result of a cancelled run. But a run that is cancelled while it publishes always has some, so a recovery would change runs that had stopped in the only history there was.
+
+**What is left** is a disk that shows no second history.
+- Its mark is no later than the backup, which was then made within about a second of the save. Every byte is as if the result had never been saved and the voters had only restarted, in which case it must not be added. No fix is possible.
+- It returns only after a recovery has made a new group, or no leader had met it and it knows none that the others lack. The old ledger is not there to compare its mark with. A fix would keep each run's leaders with its end, in a new format. That was not tried.
+
+The bytes stay on that disk, and `results --data` on its folder alone lists them until its node has joined.
+
+**Test.** `StrandedResultsTest`, of which three cases fail without the fix, and one shows that nothing is added in a single history. `itIsKeptThoughItsDiskKnowsNothingThatTheBackupLacks` is expected to fail.
+`FindingsTest.anEndRulesOutNoResultOfAnotherHistory` has the disks that know different leaders.
+
+**Cost.** An index may have a new kind of record, in the old shape: a build without this fix reads it as unconfirmed results. Inventories and indexes' requests are longer.
+After a restore, a result that was stored but never saved may be saved by the recovery, with as many copies as were found until repair has made more.
