@@ -62,6 +62,7 @@ public final class Seats implements AutoCloseable {
     private final Map<Address, NodeReport> foreignDisks =
             new ConcurrentSkipListMap<>(Comparator.comparing(Address::toString));
     private final List<Address> firstVoters;
+    private final LeaseKeeper lease;
     private final DiskMark mark;
     private final Reopening reopening;
     private final Stalemate stalemate;
@@ -82,6 +83,7 @@ public final class Seats implements AutoCloseable {
         this.loop = loop;
         this.onChange = onChange;
         firstVoters = Seat.founding(config).stream().map(Seat::address).toList();
+        lease = new LeaseKeeper(disk);
         mark = new DiskMark(disk, loop);
         reopening = new Reopening(address, calls, loop);
         stalemate = new Stalemate(address, PATIENCE, loop);
@@ -236,7 +238,9 @@ public final class Seats implements AutoCloseable {
             });
             return;
         }
+        long dueNs = loop.nanoTime() + ROUND.toNanos();
         var _ = loop.pause(ROUND)
+                .thenRun(() -> calls.woke(Duration.ofNanos(loop.nanoTime() - dueNs)))
                 .thenComposeAsync(_ -> review(seat, mandate), disk.io())
                 .thenRunAsync(() -> reopenIfNeeded(seat, founding), disk.io())
                 .whenComplete((_, failure) -> {
@@ -319,6 +323,9 @@ public final class Seats implements AutoCloseable {
         Optional<Fence.Floor> found = survey.floor();
         found.ifPresent(floor -> fences.forEach((seat, fence) -> seat.lower(fence, floor, survey.electorate())));
         boolean overdue = isLeaderlessFor(PATIENCE);
+        if (found.isEmpty() && overdue && survey.showsHistory() && !survey.isContradicted()) {
+            fences.forEach((seat, fence) -> seat.recall(fence, survey.electorate()));
+        }
         if (!held.isEmpty()) {
             stalemate.review(survey, overdue);
         }
@@ -362,6 +369,7 @@ public final class Seats implements AutoCloseable {
         retired.close();
         var _ = mark.sync();
         disk.delete(retired.id());
+        lease.forget(retired.id());
         held.remove(retired.id());
         if (held.isEmpty()) {
             disk.giveUpRoom();
@@ -390,7 +398,7 @@ public final class Seats implements AutoCloseable {
     }
 
     private HeldSeat heldSeat(String id) {
-        return new HeldSeat(new Seat(id, address), disk, config, calls, loop, onChange);
+        return new HeldSeat(new Seat(id, address), disk, lease, config, calls, loop, onChange);
     }
 
     private CompletableFuture<Reply> later(Callable<Reply> work) {

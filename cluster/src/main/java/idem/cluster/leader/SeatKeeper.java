@@ -93,6 +93,14 @@ final class SeatKeeper {
         return seats.stream().map(Seat::address).distinct().toList();
     }
 
+    /** Says whether a node has a seat in a pair, which bears no loss, and neither does a change from or to one. */
+    boolean isNeededAt(Address node) {
+        Seating seating = term.voter().seating();
+        return Stream.of(seating.seats(), seating.outgoing())
+                .anyMatch(list -> list.size() == 2
+                        && list.stream().anyMatch(seat -> seat.address().equals(node)));
+    }
+
     Reply hear(Request.Seated report) {
         heard(report.node(), report.serving());
         refusing.remove(report.node());
@@ -357,9 +365,15 @@ final class SeatKeeper {
                 seats.size() == 1 ? keepPartner(seat.address()) : CompletableFuture.completedFuture(null);
         CompletableFuture<?> taken =
                 noted.thenCompose(_ -> calls.send(seat.address(), new Request.TakeSeat(seat), Timeouts.SLOW_ANSWER));
-        return addresses().contains(seat.address())
-                ? taken
-                : taken.thenRunAsync(() -> mark.expectVoter(term.voter().applied()), disk.io());
+        if (!addresses().contains(seat.address())) {
+            taken = taken.thenRunAsync(() -> mark.expectVoter(term.voter().applied()), disk.io());
+        }
+        // A pair that has lost one meanwhile could not end the change, and in a change no moved folder answers for a
+        // seat.
+        return seats.size() == 2
+                ? taken.thenComposeAsync(
+                        _ -> Quorum.confirmsLeader(term.voter(), term.leader().term(), calls), term.loop())
+                : taken;
     }
 
     private void forgetPartner() {
