@@ -9,11 +9,13 @@ import static org.junit.jupiter.api.Assumptions.assumeTrue;
 import com.example.jam.Jam;
 import idem.cli.dashboard.Lookout;
 import idem.cli.dashboard.LoopbackServer;
+import idem.cluster.client.ClusterClient;
 import java.io.IOException;
 import java.net.Socket;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Optional;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -52,6 +54,21 @@ class DashboardTest {
                 .contains(cluster.nodes.node(2).address().toString())
                 .contains("&lt;img src=x id=injected&gt;")
                 .doesNotContain("id=\"injected\"", "out of touch");
+    }
+
+    @Test
+    void thePollingOutlastsALackOfMemory() throws Exception {
+        var looks = new AtomicInteger();
+        try (ClusterClient client = ClusterClient.connect(cluster.nodes.config())) {
+            client.onStatus(_ -> {
+                if (Thread.currentThread().isVirtual() && looks.incrementAndGet() == 1) {
+                    throw new OutOfMemoryError();
+                }
+            });
+            try (Lookout _ = new Lookout(client, Duration.ofMillis(50))) {
+                eventually(() -> assertThat(looks).hasValueGreaterThan(1));
+            }
+        }
     }
 
     @Test

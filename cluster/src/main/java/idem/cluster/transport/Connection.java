@@ -87,9 +87,19 @@ final class Connection extends ChannelInboundHandlerAdapter {
         if (dueNs == nowNs || queue.fillsBuffer()) {
             writeSoon();
         } else if (queue.bringForward(dueNs)) {
-            onLoop(() -> writeIfDue(dueNs), dueNs - nowNs);
+            writeAt(dueNs, nowNs);
         }
         return true;
+    }
+
+    private void writeAt(long dueNs, long nowNs) {
+        try {
+            onLoop(() -> writeIfDue(dueNs), dueNs - nowNs);
+        } catch (OutOfMemoryError e) {
+            // Later frames would count on this write.
+            queue.beginWrite();
+            throw e;
+        }
     }
 
     /** Has whatever is waiting written, from any thread. */
@@ -219,9 +229,25 @@ final class Connection extends ChannelInboundHandlerAdapter {
     }
 
     void fail(IOException cause) {
-        if (failure != null) {
-            return;
+        if (failure == null) {
+            IOException located = closeEvenOnAFullHeap(cause);
+            links.lost(this, cause, located);
+            calls.fail(located);
         }
+    }
+
+    /** A socket says only once that it has broken, so nobody would try again. */
+    private IOException closeEvenOnAFullHeap(IOException cause) {
+        while (true) {
+            try {
+                return close(cause);
+            } catch (OutOfMemoryError full) {
+                // Each try waits for a collection, and a heap that stays full restarts the node.
+            }
+        }
+    }
+
+    private IOException close(IOException cause) {
         String message = Objects.toString(route, "a caller") + ": " + Sockets.plainly(cause);
         IOException located = cause instanceof TurnedAwayException
                 ? new TurnedAwayException(message)
@@ -231,8 +257,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
         if (channel != null) {
             channel.close();
         }
-        links.lost(this, cause, located);
-        calls.fail(located);
+        return located;
     }
 
     private void failUnlessGreeted() {

@@ -194,6 +194,9 @@ final class TcpLinks implements Links {
         open.remove(connection);
         Route route = connection.route();
         boolean wasEstablished = connection.peer() != null;
+        if (route != null) {
+            free(route, connection, wasEstablished);
+        }
         if (cause instanceof TurnedAwayException || cause instanceof ProtocolException) {
             counters.turnedAway.increment();
             if (self.address() != null) {
@@ -201,21 +204,25 @@ final class TcpLinks implements Links {
                         + cause.getMessage());
             }
         }
-        if (route == null) {
-            return;
-        }
-        if (wasEstablished) {
-            counters.resets.increment();
-        } else {
-            failedDialsNs.put(route, loop.nanoTime());
-        }
-        routes.remove(route, connection);
-        if (closed) {
+        if (route == null || closed) {
             return;
         }
         receiver().broke(route, wasEstablished, located);
         if (Sockets.isRefusal(cause) && !faults.cuts(route.address())) {
             receiver().refused(route.address());
+        }
+    }
+
+    /** Even on a full heap, or the route would keep its broken connection for good. */
+    private void free(Route route, Connection broken, boolean wasEstablished) {
+        try {
+            if (wasEstablished) {
+                counters.resets.increment();
+            } else {
+                failedDialsNs.put(route, loop.nanoTime());
+            }
+        } finally {
+            routes.remove(route, broken);
         }
     }
 
