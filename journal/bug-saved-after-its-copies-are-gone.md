@@ -17,7 +17,8 @@ What is left: copies can be destroyed between the answer and the commit. A resul
 is lost too; an outcome or a program is as lost as if its disks had gone just after the commit.
 
 **Test.** `CustodyTest.whatIsGoneBeforeItIsNamedIsStoredAgain` takes away the first three copies of a plan, a result and an
-outcome in the simulator of whole nodes. All three fail without the fix.
+outcome in the simulator of whole nodes. All three fail without the fix. Two more cases of it send a submission again: one that the ledger has
+stays accepted though its blobs have gone, and one that is still being looked into is proposed once. Each failed with its guard in `RunDesk` taken out.
 
 **Cost.** One more round trip from the leader to the holders for each batch of results, each outcome and each submission. It was
 not measured. New messages between nodes, and from the leader to a client.

@@ -6,6 +6,6 @@
 
 **Fix.** If none has saved a result, the last goes on until it has, for 40 s at most.
 
-**Test.** That one, unchanged. It meets the case only under load.
+**Test.** That one, unchanged, meets the case only under load. `WarmUpTest.oneThatHasNoTimeStillGoesOnToItsFirstResult` always does, and failed without the fix.
 
 **Cost.** Such a node warms up for longer. A run still ends it at once.

@@ -37,6 +37,14 @@ class WarmUpTest {
         }
     }
 
+    /** As on a machine so busy that each rehearsal's time is up before its hosts have started. */
+    @Test
+    void oneThatHasNoTimeStillGoesOnToItsFirstResult() throws Exception {
+        try (Node node = found(ClusterConfig.onLoopback(FreePorts.onLoopback(1)))) {
+            assertThat(node.warmUp(Duration.ZERO).get()).isPositive();
+        }
+    }
+
     @Test
     void itEndsWhenARunComes() throws Exception {
         ClusterConfig config = ClusterConfig.onLoopback(FreePorts.onLoopback(1));

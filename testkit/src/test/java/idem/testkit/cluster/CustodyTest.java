@@ -1,11 +1,16 @@
 package idem.testkit.cluster;
 
+import static idem.testkit.cluster.Scene.seconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import idem.cluster.ledger.Entry;
+import idem.cluster.ledger.RunRecord;
 import idem.cluster.protocol.Reply;
 import idem.cluster.protocol.Request;
+import idem.cluster.store.Sha256;
 import idem.cluster.store.Shelf;
 import idem.cluster.transport.ClusterConfig;
+import idem.engine.ports.BlobRef;
 import idem.engine.run.Phase;
 import idem.engine.run.RunState;
 import idem.examples.hello.Hello;
@@ -15,13 +20,16 @@ import idem.testkit.simulation.Timeline;
 import idem.verifier.MemoryInput;
 import idem.verifier.ProgramSource;
 import idem.verifier.Verifier;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -70,6 +78,41 @@ class CustodyTest {
     }
 
     @Test
+    void aSubmissionThatIsSentAgainStaysAcceptedThoughItsBlobsHaveGone() {
+        var scene = new Scene(HELLO, 3, 1);
+        scene.finish();
+        Request.Submit again = submissionOf(scene);
+        scene.world.servers.forEach(server -> server.disk.blobs.clear());
+
+        var answer = scene.simulation.client.ask(again, Reply.Admission.class);
+        scene.await("the answer", 10, answer::isDone);
+
+        assertThat(answer.join()).isEqualTo(new Reply.Submitted(1));
+    }
+
+    @Test
+    void oneThatIsSentAgainWhileItIsLookedIntoIsProposedOnce() {
+        var first = new Scene(HELLO, 3, 1);
+        first.finish();
+        Request.Submit submit = submissionOf(first);
+        var simulation = new ClusterSimulation(HELLO, Conditions.standard(3), ClusterConfig.USUAL_DIRECT_UP_TO, 1);
+        assertThat(simulation.await("the cluster did not form", seconds(60), simulation::isSettled))
+                .isTrue();
+        simulation.world.servers.forEach(
+                server -> first.world.servers.forEach(holder -> server.disk.blobs.putAll(holder.disk.blobs)));
+        List<Entry> entries = new ArrayList<>();
+        simulation.world.history.observe(entry -> entries.add(entry.change));
+
+        var answers = Stream.generate(() -> simulation.client.ask(submit, Reply.Admission.class))
+                .limit(3)
+                .toList();
+        simulation.holdsWithin(seconds(5), () -> false);
+
+        assertThat(answers).allSatisfy(answer -> assertThat(answer).isCompletedWithValue(new Reply.Submitted(1)));
+        assertThat(entries).filteredOn(Entry.Submit.class::isInstance).hasSize(1);
+    }
+
+    @Test
     void aRunWhoseDisksDenyHavingItsResultsSaysSoForAsLongAsTheyDo() {
         var scene = new Scene(Periods.on(2, 400), 3, 1);
 
@@ -83,6 +126,17 @@ class CustodyTest {
         scene.followers().forEach(server -> server.disk.denying = false);
         scene.pass(5);
         assertThat(holdup(scene)).isEmpty();
+    }
+
+    private static Request.Submit submissionOf(Scene scene) {
+        RunRecord run = scene.world.history.ledger().run(1).orElseThrow();
+        RunState state = RunState.submitted(
+                run.state().plan(),
+                scene.world.layout.submission().packsAndOriginals().stream()
+                        .map(pack -> new BlobRef(Sha256.of(pack), pack.length, List.of(0, 1, 2)))
+                        .toList(),
+                scene.world.layout.submission().shards());
+        return new Request.Submit(run.identity(), run.origin(), state);
     }
 
     private static String holdup(Scene scene) {
