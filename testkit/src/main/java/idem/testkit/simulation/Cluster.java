@@ -1,10 +1,10 @@
 package idem.testkit.simulation;
 
 import java.util.ArrayList;
-import java.util.HashSet;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -28,8 +28,8 @@ final class Cluster {
     final List<Node> nodes = new ArrayList<>();
     /** Healthy nodes that the failure detector is for now wrong about. */
     final List<Node> slandered = new ArrayList<>();
-    /** The numbers of the nodes that any leader has ever given up. */
-    final Set<Integer> suspected = new HashSet<>();
+    /** When any leader last held a node to be lost, by its number. */
+    final Map<Integer, Long> suspectedNs = new HashMap<>();
 
     /** Whether a worker that is woken gets the core at once, before whoever woke it goes on. */
     boolean eager;

@@ -29,7 +29,7 @@ final class Detector {
         List<Member> members = new ArrayList<>();
         heardNs.forEach((node, lastNs) -> {
             if (nowNs - lastNs > cluster.conditions.suspicionNs() || cluster.slandered.contains(node)) {
-                cluster.suspected.add(node.number);
+                cluster.suspectedNs.put(node.number, nowNs);
             } else {
                 members.add(memberOf(node));
             }

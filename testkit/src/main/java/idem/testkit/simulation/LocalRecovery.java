@@ -9,7 +9,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Checks that a shard rolls back only when its node, a wire of that or a checkpoint is lost, and that no disk deletes one too soon. */
 record LocalRecovery(Cluster cluster) implements Checker {
-    private static final long BROKEN_NS = 5 * Timeline.SECOND;
+    /** A decision may commit well after its cause has passed, as when its leader was paused. */
+    private static final long LATELY_NS = 10 * Timeline.SECOND;
 
     @Override
     public void committed(RunState before, @Nullable RunCommand command, RunState after, Consumer<String> breach) {
@@ -31,9 +32,10 @@ record LocalRecovery(Cluster cluster) implements Checker {
         }
         for (RunCommand.Move move : reassign.moves()) {
             Node owner = cluster.nodes.get(before.ownerOf(move.shard()));
-            boolean lost = owner.isDead() || cluster.suspected.contains(owner.number);
+            boolean lost = owner.isDead() || isRecent(cluster.suspectedNs.getOrDefault(owner.number, Long.MIN_VALUE));
             if (!lost && (move.cause() == RunCommand.Cause.LOST_NODE || !hadBrokenWire(owner.machine))) {
-                breach.accept("shard " + move.shard() + " was rolled back, though its node was never suspected");
+                breach.accept(
+                        "shard " + move.shard() + " was rolled back, though its node has not lately been suspected");
             }
         }
     }
@@ -41,7 +43,11 @@ record LocalRecovery(Cluster cluster) implements Checker {
     /** Only that is a reason to set a node aside. The network is asked, since the coordinator's word would prove nothing. */
     private boolean hadBrokenWire(Machine machine) {
         return cluster.machines.stream()
-                .anyMatch(other -> cluster.wires.longestCutNs(machine, other) > BROKEN_NS
-                        || cluster.wires.longestCutNs(other, machine) > BROKEN_NS);
+                .anyMatch(other -> isRecent(cluster.wires.lastLongCutNs(machine, other))
+                        || isRecent(cluster.wires.lastLongCutNs(other, machine)));
+    }
+
+    private boolean isRecent(long atNs) {
+        return atNs > cluster.timeline.nowNs() - LATELY_NS;
     }
 }

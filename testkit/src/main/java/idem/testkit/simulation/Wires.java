@@ -6,6 +6,7 @@ import java.util.Map;
 /** A model of the network. Packets keep their order and all arrive, except while a fault says otherwise. */
 final class Wires {
     private static final int STRAGGLER_FACTOR = 40;
+    private static final long LONG_CUT_NS = 5 * Timeline.SECOND;
 
     private final Timeline timeline;
     private final Dice dice;
@@ -24,7 +25,7 @@ final class Wires {
         long lastDueNs;
         long extraNs;
         long cutAtNs;
-        long longestCutNs;
+        long longCutEndedNs = Long.MIN_VALUE;
     }
 
     Wires(Timeline timeline, Dice dice, long latencyNs) {
@@ -73,14 +74,15 @@ final class Wires {
 
     void mend(Machine from, Machine to) {
         Wire wire = wire(from, to);
-        wire.longestCutNs = longestCutNs(from, to);
+        wire.longCutEndedNs = lastLongCutNs(from, to);
         wire.cuts--;
     }
 
-    /** Returns the longest time for which a wire has been cut without a break. */
-    long longestCutNs(Machine from, Machine to) {
+    /** Returns the last moment at which a wire had been cut for seconds without a break, or {@link Long#MIN_VALUE}. */
+    long lastLongCutNs(Machine from, Machine to) {
         Wire wire = wire(from, to);
-        return Math.max(wire.longestCutNs, wire.cuts > 0 ? timeline.nowNs() - wire.cutAtNs : 0);
+        long nowNs = timeline.nowNs();
+        return wire.cuts > 0 && nowNs - wire.cutAtNs > LONG_CUT_NS ? nowNs : wire.longCutEndedNs;
     }
 
     void slowDown(Machine from, Machine to, long extraNs) {

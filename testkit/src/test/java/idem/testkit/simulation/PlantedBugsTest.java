@@ -81,7 +81,7 @@ class PlantedBugsTest {
                 load(2),
                 hook("withoutFirst"),
                 new VarInsnNode(Opcodes.ASTORE, 2));
-        assertCaught("stencil", "LOCAL_RECOVERY", "its node was never suspected", shuns);
+        assertCaught("stencil", "LOCAL_RECOVERY", "its node has not lately been suspected", shuns);
     }
 
     @Test
