@@ -5,12 +5,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import idem.bugs.OpenBug;
 import idem.cluster.consensus.Growth;
+import idem.cluster.consensus.Lease;
 import idem.cluster.consensus.Memo;
 import idem.cluster.protocol.LogPosition;
 import idem.cluster.protocol.Reply;
 import idem.cluster.protocol.Request;
 import idem.cluster.protocol.Seating;
 import java.util.List;
+import java.util.Set;
 import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
 import org.junit.jupiter.api.Test;
@@ -133,6 +135,46 @@ class OpenGroupBugsTest {
     /** The four can't tell that the fifth has not been recovered without them. */
     @Test
     @OpenBug(name = "a-majority-waits-for-one-dead-voter", symptom = COMMITTED)
+    void fourOfFiveVotersGoOnAfterAMinutesStop() {
+        Scene scene = idle(5);
+        List<Server> returning = scene.followers();
+
+        scene.voters().forEach(voter -> scene.world.kill(voter, true));
+        scene.pass(60);
+        returning.forEach(scene.world::boot);
+
+        assertCommits(scene);
+    }
+
+    @Test
+    void threeOfFiveVotersGoOnIfOneKeptRunningAndTwoRestarted() {
+        Scene scene = idle(5);
+        List<Server> followers = scene.followers();
+
+        followers.forEach(voter -> scene.world.kill(voter, true));
+        followers.subList(0, 2).forEach(scene.world::boot);
+
+        assertCommits(scene);
+    }
+
+    /** By then the third may have been recovered without them. */
+    @Test
+    void aVoterThatStayedDownForItsLeaseWaitsForTheSilentOne() {
+        Scene scene = idle(3);
+        List<Server> followers = scene.followers();
+        followers.forEach(voter -> scene.world.kill(voter, true));
+        scene.pass(Lease.LENGTH.toSeconds());
+
+        scene.world.boot(followers.getFirst());
+        var committed = scene.simulation.client.ask(new Request.SkipRuns(0), Reply.Done.class);
+        scene.pass(30);
+        assertThat(committed).isNotDone();
+
+        scene.world.boot(followers.getLast());
+        assertCommits(scene);
+    }
+
+    @Test
     void fourOfFiveVotersGoOnIfTheirMachinesStayedUp() {
         Scene scene = idle(5);
         List<Server> returning = scene.followers();
@@ -144,7 +186,6 @@ class OpenGroupBugsTest {
     }
 
     @Test
-    @OpenBug(name = "a-majority-waits-for-one-dead-voter", symptom = COMMITTED)
     void oneOfThreeVotersMayRestartJustAfterAnotherHasFallenSilent() {
         Scene scene = idle(3);
         Server restarted = scene.followers().getLast();
@@ -190,7 +231,6 @@ class OpenGroupBugsTest {
     }
 
     @Test
-    @OpenBug(name = "copy-keeps-the-seat-of-a-pair", symptom = COMMITTED)
     void oneOfTwoVotersMayTakeItsPlaceBackFromACopy() {
         Scene scene = idle(2);
         World world = scene.world;
@@ -203,6 +243,56 @@ class OpenGroupBugsTest {
 
         world.kill(copy, false);
         world.boot(original);
+
+        assertCommits(scene);
+    }
+
+    @Test
+    void itMayDoSoThoughTheOtherHasRestartedAndTheCopyHadNotJoined() {
+        Scene scene = idle(2);
+        World world = scene.world;
+        Server staying = world.servers.getFirst();
+        Server original = world.servers.getLast();
+        Server copy = seatACopyOf(original, scene);
+
+        scene.cutPower();
+        world.others(List.of(copy)).forEach(world::boot);
+
+        assertCommits(scene);
+        scene.await("its seat", 60, () -> Set.copyOf(scene.voters()).equals(Set.of(staying, original)));
+    }
+
+    @Test
+    void aCopyIsNotTurnedAwayWhileThePairNeedsItsSeat() {
+        Scene scene = idle(2);
+        World world = scene.world;
+        Server original = world.servers.getLast();
+        Server copy = seatACopyOf(original, scene);
+
+        world.boot(original);
+        stepUntil(world, () -> !world.violations.isEmpty());
+
+        assertThat(world.violations).singleElement().asString().contains(copy.address + " was turned away");
+        assertThat(scene.voters()).doesNotContain(copy);
+        world.violations.clear();
+        world.kill(copy, true);
+        assertCommits(scene);
+    }
+
+    /** The two that are left are a majority of the three, but the pair may have committed, and it bears no loss. */
+    @Test
+    @OpenBug(name = "dropped-voter-cannot-stand-in", symptom = COMMITTED)
+    void aVoterThatIsBeingDroppedStandsInForOneThatDies() {
+        Scene scene = idle(3);
+        World world = scene.world;
+        Server leader = world.leader();
+        Server dropped = scene.followers().getFirst();
+        Server dying = scene.followers().getLast();
+        world.kill(dropped, true);
+        stepUntil(world, () -> hasLogged(leader, seating -> seating.all().size() == 2));
+
+        world.kill(dying, false);
+        world.boot(dropped);
 
         assertCommits(scene);
     }
@@ -234,6 +324,22 @@ class OpenGroupBugsTest {
         world.servers.forEach(world::boot);
 
         assertCommits(scene);
+    }
+
+    /** Stops one of a pair, and returns as soon as the other has logged a seat for a copy of its folder. */
+    private static Server seatACopyOf(Server original, Scene scene) {
+        World world = scene.world;
+        world.kill(original, false);
+        Server copy = world.addServer();
+        copy.disk = original.disk.copy();
+        world.boot(copy);
+        stepUntil(
+                world,
+                () -> hasLogged(
+                        world.servers.getFirst(),
+                        seating -> seating.seats().stream()
+                                .anyMatch(seat -> seat.address().equals(copy.address))));
+        return copy;
     }
 
     private static boolean hasLogged(Server server, Predicate<Seating> seating) {
