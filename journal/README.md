@@ -94,6 +94,7 @@ describes the code as it was then. For how it is now, read [ARCHITECTURE.md](../
 ## Testing
 - [simulated-schedules](simulated-schedules.md): the seeded simulator, and the bugs that it found.
 - [whole-nodes-simulated](whole-nodes-simulated.md): the cluster's own protocols in the simulator, and what that found.
+- [ten-thousand-schedules](ten-thousand-schedules.md): a long search on whole nodes, with wider faults than the usual ones.
 - [what-earns-its-place](what-earns-its-place.md): which doubtful mechanisms could show their worth when they were switched off.
 - [the-price-of-a-loop](the-price-of-a-loop.md): why some schedules of a long method were stuck, and three wrong remedies.
 - [vectors-without-a-width](vectors-without-a-width.md): why programs write one lane in plain Java, and never see the Vector API.
@@ -156,6 +157,7 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [full-heap-ends-a-timer](bug-full-heap-ends-a-timer.md): A moment without memory could end a node's periodic work for good.
 - [full-heap-taken-for-a-lost-checkpoint](bug-full-heap-taken-for-a-lost-checkpoint.md): A fetch that ran out of memory was taken for a lost checkpoint.
 - [full-out-folder-destroys-saved-results](bug-full-out-folder-destroys-saved-results.md): With `--out` full, `idem run` deleted the only copies of the other results.
+- [gathered-ring-is-spread-again](bug-gathered-ring-is-spread-again.md): A ring that has been gathered is spread again.
 - [grown-cluster-unreachable-without-founder](bug-grown-cluster-unreachable-without-founder.md): No command reached a grown cluster whose founder was down (open in part).
 - [handler-guard-names-a-hidden-class](bug-handler-guard-names-a-hidden-class.md): A multi-catch crashed only the reference.
 - [hashmap-subclass-gains-callbacks](bug-hashmap-subclass-gains-callbacks.md): A subclass of HashMap had callbacks that the check did not know.
@@ -194,6 +196,7 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [many-halts-starve-the-leader](bug-many-halts-starve-the-leader.md): Many halted objects kept each leader out of memory.
 - [members-resolved-unlike-the-jvm](bug-members-resolved-unlike-the-jvm.md): The check linked fields and methods otherwise than the JVM.
 - [method-named-like-a-resume-copy](bug-method-named-like-a-resume-copy.md): A method whose name ends in $resumed gave a wrong result on a cluster.
+- [move-drops-work-done-ahead](bug-move-drops-work-done-ahead.md): A move drops the tasks that a shard has run ahead.
 - [moved-object-waits-for-a-dropped-array](bug-moved-object-waits-for-a-dropped-array.md): A moved object waited for ever for an array that it had dropped.
 - [moved-voter-leaves-a-ghost-seat](bug-moved-voter-leaves-a-ghost-seat.md): A voter that moved left a seat that nothing removed.
 - [multi-release-library-runs-old-code](bug-multi-release-library-runs-old-code.md): A multi-release library ran its oldest classes.
@@ -223,6 +226,7 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [overload-keeps-restarting-seats](bug-overload-keeps-restarting-seats.md): A starved control group could be without a leader for over a minute.
 - [oversized-entry-hangs-the-run](bug-oversized-entry-hangs-the-run.md): A long name kept a run from ever saving.
 - [own-code-taken-for-a-library](bug-own-code-taken-for-a-library.md): A program's own call of Math.random was accepted in another root package.
+- [pair-with-a-broken-link-waits](bug-pair-with-a-broken-link-waits.md): One broken link stops three nodes, if it breaks while the third restarts.
 - [pause-ends-a-healthy-run](bug-pause-ends-a-healthy-run.md): A pause of a minute made `idem run` destroy its own run.
 - [power-cut-while-founding](bug-power-cut-while-founding.md): A power cut just after the first election left no leader for good.
 - [queued-arrays-fill-the-heap](bug-queued-arrays-fill-the-heap.md): Arrays in requests took several times their size.

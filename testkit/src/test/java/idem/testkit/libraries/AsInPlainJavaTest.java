@@ -37,6 +37,7 @@ class AsInPlainJavaTest {
                 "return MessageFormat.format(\"{0} {1} {2}\", new AtomicInteger(12345), new AtomicLong(54321), new Half());",
                 "return MessageFormat.format(\"{0,number,percent} {1,number}\", new Half(), new AtomicInteger(12345));",
                 "return MessageFormat.format(\"{0,list} {1,list}\", List.of(1, 2, 3), new String[] {\"a\", \"b\"});",
+                "class Zones { static final java.time.format.DateTimeFormatter NAMED = java.time.format.DateTimeFormatter.ofPattern(\"uuuu-MM-dd HH:mm zzzz\", Locale.US); } var own = Zones.NAMED.withLocale(Locale.UK); var text = \"2020-01-02 03:04 Japan Standard Time\"; return ZonedDateTime.parse(text, own) + \" \" + pause(1) + ZonedDateTime.parse(text, Zones.NAMED) + pause(2) + ZonedDateTime.parse(text, own);",
                 "Object lock = tree().get(9); synchronized (lock) { return 1; }",
                 "record Usd$Cents(int v) {} return new Usd$Cents(1);",
                 "return String.format(\"%2$s\", (Object[]) null);",

@@ -8,6 +8,7 @@ import idem.api.Idem;
 import idem.api.Program;
 import idem.api.Publisher;
 import idem.api.Wiring;
+import idem.bugs.OpenBug;
 import idem.engine.protocol.Direction;
 import idem.engine.run.Phase;
 import idem.engine.shard.Tuning;
@@ -28,40 +29,54 @@ class TasksTest {
     private static final int STEPS = 60;
     private static final int LAST_STEPS = 15;
     private static final long STALL_NS = SECOND * 3 / 4;
+    private static final String LOST = "the time after a stall";
 
     /** How much later the last results came: the median of them, and the very last, which ends the user's wait. */
     private record Loss(long medianNs, long lastNs) {}
 
     @ParameterizedTest
-    @ValueSource(booleans = {true, false})
-    void aNodeWorksAheadWhileWhatItWaitsForIsStalled(boolean lending) {
-        Loss inStep = timeLostToAStall(0, lending);
-        Loss ahead = timeLostToAStall(STEPS / 2, lending);
+    @CsvSource({"true, false", "false, false", "false, true"})
+    void aNodeWorksAheadWhileWhatItWaitsForIsStalled(boolean lending, boolean shortcuts) {
+        Loss inStep = timeLostToAStall(0, lending, shortcuts);
+        Loss ahead = timeLostToAStall(STEPS / 2, lending, shortcuts);
         assertThat(Math.min(inStep.medianNs(), inStep.lastNs())).isGreaterThan(SECOND / 2);
-        assertThat(ahead.medianNs()).isLessThan(inStep.medianNs() / 4);
-        assertThat(ahead.lastNs()).isLessThan(inStep.lastNs() / 4);
+        assertThat(ahead.medianNs()).as(LOST).isLessThan(inStep.medianNs() / 4);
+        assertThat(ahead.lastNs()).as(LOST).isLessThan(inStep.lastNs() / 4);
+    }
+
+    @Test
+    @OpenBug(name = "move-drops-work-done-ahead", symptom = LOST, sometimes = true)
+    void soDoesOneThatLendsAndTakesShortcuts() {
+        aNodeWorksAheadWhileWhatItWaitsForIsStalled(true, true);
     }
 
     @Test
     void lendingDoesNotSlowARunWhoseBorrowerStalls() {
-        long[] withNs = timesOfLastResults(STEPS / 2, STALL_NS, true);
-        long[] withoutNs = timesOfLastResults(STEPS / 2, STALL_NS, false);
-        assertThat(withNs[LAST_STEPS - 1]).isLessThanOrEqualTo(withoutNs[LAST_STEPS - 1]);
+        assertLendingDoesNotSlowIt(false);
     }
 
     @Test
-    void waitingArgumentsAndResultsAreStoredOnlyOnce() {
+    @OpenBug(name = "move-drops-work-done-ahead", symptom = LOST, sometimes = true)
+    void norOneThatTakesShortcuts() {
+        assertLendingDoesNotSlowIt(true);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void waitingArgumentsAndResultsAreStoredOnlyOnce(boolean shortcuts) {
         int words = 10_000;
-        var script = paced(Workload.sized(Paced.class, "lag=" + STEPS / 2, "words=" + words, "work=20000"), 3, 2);
+        var script =
+                paced(Workload.sized(Paced.class, "lag=" + STEPS / 2, "words=" + words, "work=20000"), 3, 2, shortcuts);
         assertThat(script.finish().violations()).isEmpty();
         long allArgumentsBytes = (long) STEPS * words * Long.BYTES;
         assertThat(script.state().committedEpoch()).isGreaterThan(12);
         assertThat(script.count("checkpoint_image_bytes")).isLessThan(2 * allArgumentsBytes);
     }
 
-    @Test
-    void aLongTaskGoesOnFromItsCheckpoint() {
-        var script = paced(Workload.sized(Paced.class, "steps=2", "work=400000"), 3, 2);
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aLongTaskGoesOnFromItsCheckpoint(boolean shortcuts) {
+        var script = paced(Workload.sized(Paced.class, "steps=2", "work=400000"), 3, 2, shortcuts);
         script.runUntilSaved(1);
         long firstNs = script.cluster.timeline.nowNs();
         script.runUntil(() -> script.cluster.timeline.nowNs() > firstNs * 19 / 10);
@@ -72,9 +87,10 @@ class TasksTest {
         assertThat(script.state().phase()).isEqualTo(Phase.FINISHED);
     }
 
-    @Test
-    void veryLongTasksHoldUpNoOtherThatIsAwaited() {
-        var script = paced(Workload.sized(Hogged.class), 1, 1);
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void veryLongTasksHoldUpNoOtherThatIsAwaited(boolean shortcuts) {
+        var script = paced(Workload.sized(Hogged.class), 1, 1, shortcuts);
         script.runUntilSaved(1);
         long quickNs = script.cluster.timeline.nowNs();
         assertThat(script.state().results().getFirst().name()).isEqualTo("quick");
@@ -93,13 +109,25 @@ class TasksTest {
     }
 
     /** Virtual time passes as the clock is read, so these programs take as long as is meant only at a fixed quantum. */
-    private static Script paced(Workload workload, int machines, int shards) {
-        return new Script(workload, Conditions.calm(machines, shards, new Tuning(Timeline.MS, 8, 1 << 20, false)));
+    private static Script paced(Workload workload, int machines, int shards, boolean shortcuts) {
+        var tuning = new Tuning(Timeline.MS, 8, 1 << 20, false);
+        return new Script(
+                workload,
+                Conditions.calm(
+                        machines,
+                        shards,
+                        shortcuts ? tuning.withBriefTurnNs(Script.WITH_SHORTCUTS.briefTurnNs()) : tuning));
     }
 
-    private static Loss timeLostToAStall(int lag, boolean lending) {
-        long[] stalledNs = timesOfLastResults(lag, STALL_NS, lending);
-        long[] calmNs = timesOfLastResults(lag, 0, lending);
+    private static void assertLendingDoesNotSlowIt(boolean shortcuts) {
+        long[] withNs = timesOfLastResults(STEPS / 2, STALL_NS, true, shortcuts);
+        long[] withoutNs = timesOfLastResults(STEPS / 2, STALL_NS, false, shortcuts);
+        assertThat(withNs[LAST_STEPS - 1]).as(LOST).isLessThanOrEqualTo(withoutNs[LAST_STEPS - 1]);
+    }
+
+    private static Loss timeLostToAStall(int lag, boolean lending, boolean shortcuts) {
+        long[] stalledNs = timesOfLastResults(lag, STALL_NS, lending, shortcuts);
+        long[] calmNs = timesOfLastResults(lag, 0, lending, shortcuts);
         long[] lostNs = IntStream.range(0, LAST_STEPS)
                 .mapToLong(i -> stalledNs[i] - calmNs[i])
                 .toArray();
@@ -107,8 +135,8 @@ class TasksTest {
     }
 
     /** With {@code lending}, idle nodes speed the calm run up, so that less work is left to fill a stall with. */
-    private static long[] timesOfLastResults(int lag, long stallNs, boolean lending) {
-        var script = paced(Workload.sized(Paced.class, "lag=" + lag), 3, 3);
+    private static long[] timesOfLastResults(int lag, long stallNs, boolean lending, boolean shortcuts) {
+        var script = paced(Workload.sized(Paced.class, "lag=" + lag), 3, 3, shortcuts);
         script.cluster.lost = packet -> !lending
                 && PacketKind.of(packet) == PacketKind.DIRECTION
                 && Direction.CODEC.decode(PacketKind.body(packet)) instanceof Direction.Lend;
