@@ -3,10 +3,11 @@ package idem.engine.futures;
 import idem.engine.calls.SharedParts.Part;
 import idem.engine.calls.SharedParts.Source;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.Map;
-import java.util.Set;
+import java.util.Objects;
+import java.util.SequencedSet;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -22,12 +23,19 @@ import org.jspecify.annotations.Nullable;
 public final class BorrowedParts {
     private final FutureTable table;
     private final Map<FutureName, Blanks> blanks = new LinkedHashMap<>();
+    private final Map<Long, Awaited> byHolder = new HashMap<>();
 
     /**
-     * The blank parts of one value, and the ids of the objects that hold any of them. Another shard may fill them sooner, but
+     * The blank parts of one value. Another shard may fill them sooner, but
      * this one does not look, since what it does would then depend on the collector.
      */
-    private record Blanks(Cell cell, Map<Source, Object> parts, Set<Long> holders) {}
+    private record Blanks(Cell cell, Map<Source, Object> parts) {}
+
+    /** The values of which one object holds blank parts. Another holder may have filled them since. */
+    private static final class Awaited {
+        final SequencedSet<FutureName> names = new LinkedHashSet<>();
+        boolean asked;
+    }
 
     BorrowedParts(FutureTable table) {
         this.table = table;
@@ -35,19 +43,19 @@ public final class BorrowedParts {
 
     /** Says whether an object may run. If not, it asks for the values, and runs {@code waiter} when one has come. */
     public boolean areFilled(long holder, Runnable waiter) {
-        return blanks.isEmpty() || fill(holder, waiter);
+        return byHolder.isEmpty() || fill(holder, waiter);
     }
 
     /** Says whether an object has yet to be given the values that it had before a restore. */
     public boolean holdsBlanks(long holder) {
-        return blanks.values().stream().anyMatch(ofValue -> ofValue.holders.contains(holder));
+        Awaited awaited = byHolder.get(holder);
+        return awaited != null && awaited.names.stream().anyMatch(blanks::containsKey);
     }
 
     /** Returns the node's object for a borrowed part, which may be blank, and holds its holder back until the value has come. */
     Object blank(long holder, Source source, Supplier<Object> maker) {
-        Blanks ofValue = blanks.computeIfAbsent(
-                nameOf(source), name -> new Blanks(table.named(name), new HashMap<>(), new HashSet<>()));
-        ofValue.holders.add(holder);
+        Blanks ofValue = blanks.computeIfAbsent(nameOf(source), name -> new Blanks(table.named(name), new HashMap<>()));
+        byHolder.computeIfAbsent(holder, _ -> new Awaited()).names.add(nameOf(source));
         return ofValue.parts.computeIfAbsent(source, _ -> table.sharedParts().findOrBlank(source, maker));
     }
 
@@ -73,25 +81,31 @@ public final class BorrowedParts {
         blanks.values().forEach(ofValue -> held.add(ofValue.cell));
     }
 
+    /** Looks only at the holder's own values, and past the first that is missing only once. */
     private boolean fill(long holder, Runnable waiter) {
-        blanks.values().removeIf(this::tryToFill);
-        for (Blanks ofValue : blanks.values()) {
-            if (ofValue.holders.contains(holder)) {
-                ofValue.cell.whenChanged(waiter);
-                return false;
+        Awaited awaited = byHolder.get(holder);
+        if (awaited == null) {
+            return true;
+        }
+        if (!awaited.asked) {
+            awaited.asked = true;
+            awaited.names.stream().map(blanks::get).filter(Objects::nonNull).forEach(each -> table.fetch(each.cell));
+        }
+        for (; !awaited.names.isEmpty(); awaited.names.removeFirst()) {
+            Blanks ofValue = blanks.get(awaited.names.getFirst());
+            if (ofValue != null) {
+                if (!ofValue.cell.hasValue()) {
+                    table.fetch(ofValue.cell);
+                    ofValue.cell.whenChanged(waiter);
+                    return false;
+                }
+                for (Source source : ofValue.parts.keySet()) {
+                    table.sharedParts().fill(table.values(), source, ofValue.cell.reply());
+                }
+                blanks.remove(awaited.names.getFirst());
             }
         }
-        return true;
-    }
-
-    private boolean tryToFill(Blanks ofValue) {
-        if (!ofValue.cell.hasValue()) {
-            table.fetch(ofValue.cell);
-            return false;
-        }
-        for (Source source : ofValue.parts.keySet()) {
-            table.sharedParts().fill(table.values(), source, ofValue.cell.reply());
-        }
+        byHolder.remove(holder);
         return true;
     }
 

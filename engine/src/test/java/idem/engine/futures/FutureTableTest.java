@@ -17,7 +17,9 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 
 class FutureTableTest {
     private static final FutureName NAME = new FutureName(7, 0);
@@ -210,6 +212,21 @@ class FutureTableTest {
         home.values().write(value, reply);
         home.keepForOthers(NAME, Arrays.copyOf(reply.array(), reply.size()));
         return requireNonNull(home.settled(NAME));
+    }
+
+    /** It takes under a second. Looking at every value in every turn would take many minutes. */
+    @Test
+    @Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+    void aRestoredObjectLooksOnlyForTheValuesThatItBorrowed() {
+        int holders = 200_000;
+        BorrowedParts borrowed = table(false).borrowed();
+        for (int holder = 0; holder < holders; holder++) {
+            var _ = borrowed.blank(holder, new SharedParts.Source(7, holder, 0), () -> new int[1]);
+        }
+
+        assertThat(LongStream.range(0, holders).filter(holder -> borrowed.areFilled(holder, () -> {})))
+                .isEmpty();
+        assertThat(borrowed.areFilled(holders, () -> {})).isTrue();
     }
 
     private static Cell take(FutureTable table, Cell large) {
