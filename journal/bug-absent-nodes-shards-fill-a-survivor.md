@@ -20,6 +20,7 @@ whichever run was growing, and that run failed if it had few shards there.
 Left as it was: the first shards of a run are not sheltered, nor those of a drained or removed node, since there is nobody to wait for.
 
 **Test.** `OpenMemoryBugsTest.theNodesThatAreLeftAreGivenNoMoreThanFits`, and `ShelterTest`. A simulated node had no heap to weigh; it now has one, if its test gives it a size.
+Once, seven of ten real nodes were paused in turn under a run of 450 MiB and a small one. The large one gave up the three that were left, the small one went on, and both ran again on all ten.
 
 **Cost.** While a node is away, a run that fits nowhere and shares a node waits until the other run has gone, and fails only then. Another's greed can cost a run that shelters shards
 a new deal. Views and one report have a new field. Speed was not measured.

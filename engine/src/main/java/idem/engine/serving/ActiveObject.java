@@ -94,6 +94,12 @@ final class ActiveObject extends Traced implements Caller, Runnable {
     @Nullable
     Outbox heldBy;
 
+    /** For {@link ChildMemory}: the turns that have ended between requests, and the most that it has been seen to hold. */
+    long rests;
+
+    long weighedAgainAt;
+    long weighedBytes;
+
     boolean queued;
 
     /** Whether it must stop serving a run after this request. */

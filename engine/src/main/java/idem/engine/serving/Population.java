@@ -10,7 +10,9 @@ import idem.engine.channels.Merge;
 import idem.engine.channels.Post;
 import idem.engine.futures.FutureName;
 import idem.engine.futures.FutureTable;
+import idem.engine.futures.PartImages;
 import idem.engine.plan.LoadedProgram;
+import idem.engine.snapshot.Scale;
 import idem.engine.trace.Tracer;
 import idem.verifier.outcome.Children;
 import idem.verifier.outcome.Thrown;
@@ -27,8 +29,6 @@ import org.jspecify.annotations.Nullable;
 /** The objects of one shard, and the queue of those that may be able to move. */
 public final class Population implements Post.Nursery {
     private static final int OBJECTS_ASKED_FOR_PHASE = 4;
-
-    private static final int CHILD_BYTES = 1500;
 
     private final LoadedProgram program;
     private final Post post;
@@ -51,18 +51,21 @@ public final class Population implements Post.Nursery {
 
     Children retired = Children.NONE;
     Thrown thrown = Thrown.NONE;
-    private long newChildren;
+    final ChildMemory childMemory;
 
-    public Population(LoadedProgram program, Post post, FutureTable futures, Tracer tracer) {
+    public Population(LoadedProgram program, Post post, FutureTable futures, Tracer tracer, long queueBytes) {
         this.program = program;
         this.post = post;
         this.futures = futures;
         this.tracer = tracer;
+        var parts = new PartImages(futures);
+        var scale = new Scale(program.statics(), ObjectHeap::isExternal, object -> parts.partOf(object) != null);
+        childMemory = new ChildMemory(scale, queueBytes);
     }
 
     @Override
     public void conceive(long child, Inbox fromParent) {
-        newChildren++;
+        childMemory.conceived();
         var object = new ActiveObject(child, new Inbox[] {fromParent}, this);
         objects.put(child, object);
         tracer.woke(object);
@@ -127,11 +130,15 @@ public final class Population implements Post.Nursery {
 
     /** Estimates the memory taken by children since the last commit, since only commits can collect them. */
     public long backlogBytes() {
-        return newChildren * CHILD_BYTES;
+        return childMemory.backlogBytes();
+    }
+
+    public void checkpoint() {
+        childMemory.checkpoint();
     }
 
     public void commit() {
-        newChildren = 0;
+        childMemory.commit();
     }
 
     Map<String, Long> requestsByMethod() {

@@ -17,6 +17,7 @@ import idem.engine.frames.Strand;
 import idem.verifier.heap.RawFields;
 import idem.verifier.outcome.Failure;
 import idem.verifier.outcome.Thrown;
+import idem.verifier.program.ObjectIds;
 import idem.verifier.runtime.Exceptions;
 import idem.verifier.runtime.Unavailable;
 import java.util.function.BooleanSupplier;
@@ -94,6 +95,9 @@ public final class Server {
                 turn(object);
                 object.runnerId = 0;
                 post.endTurn();
+                if (ObjectIds.isChild(object.id) && object.suspended == null) {
+                    population.childMemory.rested(object);
+                }
                 lookIfClassMayChange(object);
             }
         } finally {

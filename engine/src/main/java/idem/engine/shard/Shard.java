@@ -146,7 +146,8 @@ public final class Shard {
                 index, program::shardOf, futures, dispatch, world.tuning().queueBytes(), world.nanoClock());
         arrivals = new Arrivals(post, dispatch, subscriptions, links, tracer);
         sweeper = new Sweeper(post, links);
-        population = new Population(program, post, futures, tracer);
+        population =
+                new Population(program, post, futures, tracer, world.tuning().queueBytes());
         post.tell(population);
         int incarnation = outlook.owners().get(index).incarnation();
         results = new Results(index, incarnation, world, driver, tracer, post.catchUp());
@@ -616,6 +617,7 @@ public final class Shard {
         links.checkpoint(epoch);
         links.flush();
         sweeper.checkpoint(population::isAlive);
+        population.checkpoint();
 
         var census = new Census(
                 activity(),

@@ -122,6 +122,32 @@ class OpenMemoryBugsTest {
         assertThat(peakBytes(script, MS)).as(FULLEST).isLessThan(Floods.OfTasks.TASKS * Floods.BLOCK_BYTES / 2);
     }
 
+    @ParameterizedTest
+    @EnumSource(names = {"ARRAY", "SMALL_OBJECTS", "LATE_ARRAY"})
+    void whatChildrenKeptIsCountedUntilTheyAreCollected(Litters.Kept kept) {
+        var script = onSmallNode(Litters.workload(kept, 100));
+
+        assertThat(peakBytes(script, 10 * MS)).as(FULLEST).isLessThan(30L * Litters.TABLE_BYTES);
+    }
+
+    @Test
+    void whatTheyOnlyShareIsNot() {
+        var script = onSmallNode(Litters.workload(Litters.Kept.SHARED_ARRAY, 200));
+
+        GatheringTest.assertFinishes(script);
+
+        assertThat(script.state().committedEpoch()).isLessThan(15);
+    }
+
+    /** Only 31 children are in use at a time. The backlog's limit is 2 MiB. */
+    @Test
+    @OpenBug(name = "kept-children-go-one-level-a-commit", symptom = FULLEST)
+    void childrenThatDeadChildrenKeptAreCountedToo() {
+        var script = onSmallNode(Litters.workload(Litters.Kept.CHAIN, 600));
+
+        assertThat(peakBytes(script, SECOND)).as(FULLEST).isLessThan(6 * MIB);
+    }
+
     /** The state takes an eighth of all the heaps. A real node would stop whichever run was growing when it filled. */
     @Test
     void theNodesThatAreLeftAreGivenNoMoreThanFits() {
