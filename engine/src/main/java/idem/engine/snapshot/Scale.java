@@ -15,7 +15,7 @@ public final class Scale {
     private final Predicate<Class<?>> isExternal;
     private final Predicate<Object> isShared;
 
-    /** @param references how many were followed, which is what the weighing cost */
+    /** What was found, and how many references had to be followed for that. */
     public record Weight(long bytes, long references) {}
 
     /** Makes a scale that leaves out what {@link Externals} would, and constants. */
