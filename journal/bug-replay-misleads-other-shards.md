@@ -21,7 +21,7 @@ fenced off is no longer taken, even from a node's cache, since it could bring th
 
 It can't deadlock a sound run, since no object is ever held for it. Holding a replay's messages would deadlock two shards that need each other's, and pausing
 a shard with many results would stop a replay that needs it, so neither was built. It needs no quiet run and no commit. While results wait, no new round of moves begins.
-A replay that never catches up fails at the audit of the end. If that audit finds all in balance, it opens the gate.
+A replay that never catches up fails at the audit of the end. If that audit finds all in balance and no doubt, it opens the gate without the rounds of reports.
 
 What is left:
 
@@ -30,7 +30,7 @@ What is left:
 - If a replay never catches up and the program never ends, the run saves nothing more, and does not fail.
 - If the store loses every copy of a result that waits, or gives none for five minutes, the run starts afresh.
 
-**Test.** `DivergenceTest.norDoTheObjectsThatItGoesOnToCall` and the six cases of `nothingIsSavedOfAReplayThatDiffers`, and a case of `RelayTest`.
+**Test.** `DivergenceTest.norDoTheObjectsThatItGoesOnToCall` and the seven cases of `nothingIsSavedOfAReplayThatDiffers`, and a case of `RelayTest`.
 `WithheldResultsTest` has the costs on sound machines: memory, a run that stays busy, a second crash, and lost copies.
 
 **Cost.** After a move or a recovery, every result of the run waits for the slowest replay, and then for two rounds of reports. That includes the wait for a checkpoint whose

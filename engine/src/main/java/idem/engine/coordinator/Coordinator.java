@@ -409,7 +409,9 @@ public final class Coordinator {
         if (withheld.savedThen() != saved) {
             return true;
         }
-        if (census.imbalance() == 0 && census.published().count() == saved + withheld.count()) {
+        if (census.imbalance() == 0
+                && census.doubts() == 0
+                && census.published().count() == saved + withheld.count()) {
             gate.open();
         }
         return gate.isOpen();

@@ -10,11 +10,18 @@ package idem.engine.protocol;
  *     every pair agrees on its count and hash.
  * @param published all that objects have published since the run began, whether or not it is saved
  * @param withheld those that wait for replays, and that keep no shard busy
+ * @param doubts how many shards have something that a replay has yet to agree with
  */
 public record Census(
-        long activity, long busy, long held, long imbalance, Publications published, Withholding withheld) {
-    public static final Census NOTHING = new Census(0, 0, 0, 0, Publications.NONE, Withholding.NONE);
-    public static final Census IN_FLIGHT = new Census(0, 1, 0, 0, Publications.NONE, Withholding.NONE);
+        long activity,
+        long busy,
+        long held,
+        long imbalance,
+        Publications published,
+        Withholding withheld,
+        long doubts) {
+    public static final Census NOTHING = new Census(0, 0, 0, 0, Publications.NONE, Withholding.NONE, 0);
+    public static final Census IN_FLIGHT = new Census(0, 1, 0, 0, Publications.NONE, Withholding.NONE, 0);
 
     public Census plus(Census other) {
         return new Census(
@@ -23,6 +30,7 @@ public record Census(
                 held + other.held,
                 imbalance + other.imbalance,
                 published.plus(other.published),
-                withheld.plus(other.withheld));
+                withheld.plus(other.withheld),
+                doubts + other.doubts);
     }
 }

@@ -643,7 +643,8 @@ public final class Shard {
                 population.held(),
                 post.imbalance(),
                 results.published(),
-                results.withholding());
+                results.withholding(),
+                hasAgreed() ? 0 : 1);
         long endNs = world.nanoClock().getAsLong();
         Report.Usage usage = meter.checkpoint(endNs, endNs - startNs, image.heapBytes(), remotePackets());
         enteredNs = endNs;
@@ -729,11 +730,14 @@ public final class Shard {
         return owners.get(shard).incarnation() != Course.FIRST_INCARNATION;
     }
 
-    private void reviewAgreement() {
-        boolean agreed = futures.hasComparedSightings(population::isYetToMake)
+    private boolean hasAgreed() {
+        return futures.hasComparedSightings(population::isYetToMake)
                 && post.catchUp().isDone();
+    }
+
+    private void reviewAgreement() {
         var next = new Agreement(
-                agreed ? ownersEpoch : 0,
+                hasAgreed() ? ownersEpoch : 0,
                 results.savedCount(),
                 futures.sightings().everExpected());
         if (!next.equals(agreement)) {

@@ -81,7 +81,8 @@ public class DivergenceTest {
                 "towardsASlowNode",
                 "towardsALostNode",
                 "withLargeResults",
-                "ofASlowValue"
+                "ofASlowValue",
+                "withoutAValue"
             })
     void nothingIsSavedOfAReplayThatDiffers(String way) throws Exception {
         assertThat(PatchedIdem.<String>run(List.of(), DivergenceTest.class, way))
@@ -125,6 +126,10 @@ public class DivergenceTest {
 
     public static String ofASlowValue() {
         return replay(new Script(Workload.sized(Ponderer.class), 5, 2).withoutCheckpoints(), 1);
+    }
+
+    public static String withoutAValue() {
+        return replay(new Script(Workload.sized(Defaulter.class), 5, 2), 1);
     }
 
     public static String replay() {
@@ -267,6 +272,51 @@ public class DivergenceTest {
                         own.publish("own-late", number + " " + reader.read(slow).get());
                     })
                     .run();
+        }
+    }
+
+    /** A source shows a reader the future of a call to itself, which it fills only if its number is right. */
+    public static final class Defaulter implements Program {
+        public interface Source {
+            void run();
+
+            Future<Long> fill(long number);
+
+            Future<Long> finish(long number);
+        }
+
+        @Override
+        public void wire(Wiring wiring) {
+            Publisher read = wiring.publisher("read-early");
+            Mirror.Reader reader = wiring.create(
+                    "reader", Mirror.Reader.class, number -> read.publish("read-early", "" + number.get()));
+            wiring.create("source", Source.class, new Debtor(reader, wiring.publisher("own-late")))
+                    .run();
+        }
+
+        private record Debtor(Mirror.Reader reader, Publisher own) implements Source {
+            @Override
+            public void run() {
+                long number = Mirror.fragileNumber();
+                Source self = Idem.self(Source.class);
+                reader.read(self.fill(number));
+                var _ = self.finish(number);
+            }
+
+            @Override
+            public Future<Long> fill(long number) {
+                if (number != Hooks.MARK) {
+                    own.publish("own-late", "defaulted");
+                    var _ = Idem.self(Source.class).finish(0).get();
+                }
+                return Future.of(1L);
+            }
+
+            @Override
+            public Future<Long> finish(long number) {
+                own.publish("own-late", "" + Mirror.grind());
+                return Future.of(number);
+            }
         }
     }
 
