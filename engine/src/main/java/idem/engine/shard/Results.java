@@ -191,7 +191,6 @@ final class Results {
         if (unsaved() == 0) {
             return;
         }
-        long nowNs = world.nanoClock().getAsLong();
         List<SavedResult> stored = new ArrayList<>();
         int seen = 0;
         for (Result result : offered) {
@@ -202,12 +201,13 @@ final class Results {
             } else if (result.content != null && result.storing == null) {
                 store(result, result.content);
             } else if (result.content == null && seen == 0) {
-                fetch(result, nowNs);
+                fetch(result);
             }
             if (++seen == MOST_IN_FLIGHT) {
                 break;
             }
         }
+        long nowNs = world.nanoClock().getAsLong();
         boolean overdue = nowNs - reportedNs >= RETRY_NS;
         if (!stored.isEmpty() && (!reported || overdue)) {
             if (reported) {
@@ -311,7 +311,8 @@ final class Results {
     }
 
     /** Gets the bytes back to store them again. If they are lost, only a run from the start can compute them. */
-    private void fetch(Result result, long nowNs) {
+    private void fetch(Result result) {
+        long nowNs = world.nanoClock().getAsLong();
         if (result.fetching == null) {
             result.fetchedSinceNs = nowNs;
             result.fetching = world.blobs().get(Objects.requireNonNull(result.blob));
