@@ -103,8 +103,8 @@ public final class Shard {
 
     private volatile Occupation.Stage stage = Occupation.Stage.MESSAGES;
     private volatile long moveStallNs;
-    private volatile Agreement agreement = Agreement.NONE;
     private volatile long stateBytes;
+    private volatile Agreement agreement = Agreement.NONE;
     private Direction.Standing standing;
     private List<Owner> owners;
     private int ownersEpoch;
@@ -422,10 +422,10 @@ public final class Shard {
         links.endTurn();
         flushSubscriptions();
         store();
+        tasks.press();
         if (ownersEpoch != Course.FIRST_INCARNATION) {
             reviewAgreement();
         }
-        tasks.press();
         long leftNs = world.nanoClock().getAsLong();
         receivingNs += sliced ? 0 : leftNs - enteredNs;
         sliced = false;
