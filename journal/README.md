@@ -95,6 +95,7 @@ describes the code as it was then. For how it is now, read [ARCHITECTURE.md](../
 ## Testing
 - [simulated-schedules](simulated-schedules.md): the seeded simulator, and the bugs that it found.
 - [whole-nodes-simulated](whole-nodes-simulated.md): the cluster's own protocols in the simulator, and what that found.
+- [ten-thousand-schedules](ten-thousand-schedules.md): a long search on whole nodes, with wider faults than the usual ones.
 - [what-earns-its-place](what-earns-its-place.md): which doubtful mechanisms could show their worth when they were switched off.
 - [the-price-of-a-loop](the-price-of-a-loop.md): why some schedules of a long method were stuck, and three wrong remedies.
 - [vectors-without-a-width](vectors-without-a-width.md): why programs write one lane in plain Java, and never see the Vector API.
@@ -138,16 +139,20 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [dashboard-shows-another-runs-receipt](bug-dashboard-shows-another-runs-receipt.md): A dashboard that stayed open showed one run with another run's receipt.
 - [data-folders-readable-by-all](bug-data-folders-readable-by-all.md): Every user of a machine could read the results, programs and state.
 - [dead-arrays-fill-the-heap](bug-dead-arrays-fill-the-heap.md): A paged state kept its dead arrays.
+- [dead-childrens-state-fills-the-heap](bug-dead-childrens-state-fills-the-heap.md): Children that had been let go filled the heap.
 - [deep-operand-stack-fails-on-a-cluster](bug-deep-operand-stack-fails-on-a-cluster.md): The check accepted code that no node could load.
 - [deep-value-report-differs](bug-deep-value-report-differs.md): A cyclic value was reported with a line on a cluster, and without one on the reference.
 - [default-method-opens-the-jdk](bug-default-method-opens-the-jdk.md): A default method gave a program the JDK's forbidden methods.
 - [detached-run-hides-what-threw](bug-detached-run-hides-what-threw.md): No command said what had thrown in a run that was not waited for.
 - [dismissal-becomes-the-programs-exception](bug-dismissal-becomes-the-programs-exception.md): A dismissal or a lack of memory became the program's own exception.
+- [disputed-result-holds-up-every-drain](bug-disputed-result-holds-up-every-drain.md): A result that no recovery could add held up every drain, and all collection, for good.
 - [drain-returns-with-one-copy](bug-drain-returns-with-one-copy.md): A drain ended with one copy on the nodes that stay, if another was down.
 - [drained-node-and-bad-disk-stop-saves](bug-drained-node-and-bad-disk-stop-saves.md): With one of three nodes drained, an unwritable disk stopped all saves in silence.
 - [draws-lag-behind-a-snapshot](bug-draws-lag-behind-a-snapshot.md): A seat that was taking in a snapshot could pass for one of another history.
 - [dropped-voter-cannot-stand-in](bug-dropped-voter-cannot-stand-in.md): A voter that was dropped can't stand in for one that dies.
 - [empty-seat-never-votes](bug-empty-seat-never-votes.md): A new seat with an empty log refused every candidate.
+- [failed-add-leaves-its-address](bug-failed-add-leaves-its-address.md): A failed `cluster add` left its address on the roll, and killed the nodes that had started.
+- [failed-download-is-never-tried-again](bug-failed-download-is-never-tried-again.md): After one outage, `submit --out` never asked again for results whose listed holders were down.
 - [failed-initializer-disables-the-node](bug-failed-initializer-disables-the-node.md): An overflow in one of the JDK's initializers failed all later runs.
 - [failed-run-leaves-frames-on-the-worker](bug-failed-run-leaves-frames-on-the-worker.md): A run that failed while it was being suspended left its frames on the worker.
 - [failed-run-shown-as-finished](bug-failed-run-shown-as-finished.md): A run that failed was listed as `finished`.
@@ -158,7 +163,9 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [full-heap-ends-a-timer](bug-full-heap-ends-a-timer.md): A moment without memory could end a node's periodic work for good.
 - [full-heap-taken-for-a-lost-checkpoint](bug-full-heap-taken-for-a-lost-checkpoint.md): A fetch that ran out of memory was taken for a lost checkpoint.
 - [full-out-folder-destroys-saved-results](bug-full-out-folder-destroys-saved-results.md): With `--out` full, `idem run` deleted the only copies of the other results.
+- [gathered-ring-is-spread-again](bug-gathered-ring-is-spread-again.md): A ring that has been gathered is spread again.
 - [grown-cluster-unreachable-without-founder](bug-grown-cluster-unreachable-without-founder.md): No command reached a grown cluster whose founder was down (open in part).
+- [growth-is-noted-too-late](bug-growth-is-noted-too-late.md): A group that had only just grown could be revived by two old disks.
 - [handler-guard-names-a-hidden-class](bug-handler-guard-names-a-hidden-class.md): A multi-catch crashed only the reference.
 - [hashmap-subclass-gains-callbacks](bug-hashmap-subclass-gains-callbacks.md): A subclass of HashMap had callbacks that the check did not know.
 - [hashmap-subclass-sequenced-views](bug-hashmap-subclass-sequenced-views.md): A HashMap subclass's own `sequencedKeySet` became its `keySet`.
@@ -175,6 +182,7 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [large-task-holds-its-shard](bug-large-task-holds-its-shard.md): One task with a large argument stopped every object of its shard.
 - [large-value-before-the-first-view](bug-large-value-before-the-first-view.md): A large value that came before a host's first view threw.
 - [large-value-never-arrives](bug-large-value-never-arrives.md): A large value that held a future was sent again in every epoch.
+- [last-result-of-a-restored-run-is-left-out](bug-last-result-of-a-restored-run-is-left-out.md): A result of the last second was dropped if its restored run was cancelled or failed (open in part).
 - [last-seed-runs-nothing](bug-last-seed-runs-nothing.md): `idem simulate` reported success for schedules that it had not run.
 - [latecomer-is-fenced-but-never-joins](bug-latecomer-is-fenced-but-never-joins.md): A node that was told of a recovery never joined.
 - [later-era-disk-stops-a-restored-cluster](bug-later-era-disk-stops-a-restored-cluster.md): A disk of a later era stopped a restored cluster (open in part).
@@ -196,6 +204,7 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [many-halts-starve-the-leader](bug-many-halts-starve-the-leader.md): Many halted objects kept each leader out of memory.
 - [members-resolved-unlike-the-jvm](bug-members-resolved-unlike-the-jvm.md): The check linked fields and methods otherwise than the JVM.
 - [method-named-like-a-resume-copy](bug-method-named-like-a-resume-copy.md): A method whose name ends in $resumed gave a wrong result on a cluster.
+- [move-drops-work-done-ahead](bug-move-drops-work-done-ahead.md): A move drops the tasks that a shard has run ahead.
 - [moved-object-waits-for-a-dropped-array](bug-moved-object-waits-for-a-dropped-array.md): A moved object waited for ever for an array that it had dropped.
 - [moved-voter-leaves-a-ghost-seat](bug-moved-voter-leaves-a-ghost-seat.md): A voter that moved left a seat that nothing removed.
 - [multi-release-library-runs-old-code](bug-multi-release-library-runs-old-code.md): A multi-release library ran its oldest classes.
@@ -227,6 +236,7 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [overload-keeps-restarting-seats](bug-overload-keeps-restarting-seats.md): A starved control group could be without a leader for over a minute.
 - [oversized-entry-hangs-the-run](bug-oversized-entry-hangs-the-run.md): A long name kept a run from ever saving.
 - [own-code-taken-for-a-library](bug-own-code-taken-for-a-library.md): A program's own call of Math.random was accepted in another root package.
+- [pair-with-a-broken-link-waits](bug-pair-with-a-broken-link-waits.md): One broken link stops three nodes, if it breaks while the third restarts.
 - [pause-ends-a-healthy-run](bug-pause-ends-a-healthy-run.md): A pause of a minute made `idem run` destroy its own run.
 - [power-cut-while-founding](bug-power-cut-while-founding.md): A power cut just after the first election left no leader for good.
 - [queued-arrays-fill-the-heap](bug-queued-arrays-fill-the-heap.md): Arrays in requests took several times their size.
@@ -268,6 +278,7 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [request-over-frame-limit-hangs](bug-request-over-frame-limit-hangs.md): A request of over half its receiver's heap was sent for ever.
 - [restore-changes-decoded-text](bug-restore-changes-decoded-text.md): A restored reader of Shift_JIS decoded the same bytes to other text.
 - [restore-copies-shared-value](bug-restore-copies-shared-value.md): A restore copied a shared value for each holder.
+- [restored-objects-look-at-every-borrowed-value](bug-restored-objects-look-at-every-borrowed-value.md): After a restore, each object looked at every borrowed value.
 - [result-name-escapes-out](bug-result-name-escapes-out.md): A result's name could make the client write outside `--out`.
 - [results-data-exits-0-for-a-failed-run](bug-results-data-exits-0-for-a-failed-run.md): `results --data --out` exited with 0 for a run that a recovery had failed.
 - [results-data-needs-the-key](bug-results-data-needs-the-key.md): `results --data` needed the key of a local cluster.
@@ -291,6 +302,7 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [small-shared-parts-are-copied](bug-small-shared-parts-are-copied.md): Small parts of a shared value count as each holder's own.
 - [spawn-rules-skipped](bug-spawn-rules-skipped.md): The rules on a child's interface were skipped when reflection threw.
 - [stack-overflow-pins-the-worker](bug-stack-overflow-pins-the-worker.md): A stack overflow left the worker pinned.
+- [stale-answers-beside-a-disk-that-knows-better](bug-stale-answers-beside-a-disk-that-knows-better.md): Commands gave stale answers, with a warning, though a live disk knew better.
 - [stall-unbounds-every-queue](bug-stall-unbounds-every-queue.md): One deep queue loosened every other for good.
 - [status-drops-queued-requests](bug-status-drops-queued-requests.md): `idem status` could delete queued requests.
 - [status-fails-without-the-receipt](bug-status-fails-without-the-receipt.md): `status RUN` showed nothing if the run's receipt was lost.
