@@ -16,6 +16,7 @@ import java.util.concurrent.ThreadFactory;
  */
 final class VirtualThreads {
     private static final int MOST_CARRIERS = 8192;
+    private static final int CALLERS = 4;
     private static final ForkJoinPool CARRIERS =
             new ForkJoinPool(Runtime.getRuntime().availableProcessors(), VirtualThreads::newCarrier, null, true);
     private static final MethodHandle PIN = ofContinuation("pin");
@@ -59,7 +60,10 @@ final class VirtualThreads {
     static void doubleCarriers() {
         int count = CARRIERS.getParallelism();
         addCarriers(Math.clamp(MOST_CARRIERS - count, 0, count));
-        CARRIERS.execute(() -> {});
+        // The pool starts threads when one of its empty queues is given work, and each caller draws a queue.
+        for (int i = 0; i < CALLERS; i++) {
+            Thread.ofPlatform().start(() -> CARRIERS.execute(() -> {}));
+        }
     }
 
     private static synchronized void addCarriers(int count) {

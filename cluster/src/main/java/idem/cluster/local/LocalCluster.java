@@ -181,7 +181,11 @@ public final class LocalCluster implements AutoCloseable {
     /** Says whether a folder has started nodes of its own, rather than only describing some that were started by hand. */
     public static boolean hasBeenUp(Path folder) {
         // A client's copy may have the mark too.
-        return Files.exists(folder.resolve(FOUNDED)) && NodeFiles.anyAreIn(folder);
+        return isMarkedAsFounded(folder) && NodeFiles.anyAreIn(folder);
+    }
+
+    static boolean isMarkedAsFounded(Path folder) {
+        return Files.exists(folder.resolve(FOUNDED));
     }
 
     /** Kills the nodes that were started from a folder, by any process, and returns how many there were. */

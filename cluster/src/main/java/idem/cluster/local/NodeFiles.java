@@ -15,7 +15,7 @@ record NodeFiles(Path data, Path log, Path process, Path listening) {
     /** A node's folder has its log too, and so outlasts its data. */
     static boolean anyAreIn(Path cluster) {
         String[] names = cluster.toFile().list();
-        return names != null && Arrays.stream(names).anyMatch(name -> name.startsWith(PREFIX));
+        return names != null && Arrays.stream(names).anyMatch(name -> name.matches(PREFIX + "\\d+"));
     }
 
     static NodeFiles of(Path cluster, int index) {
