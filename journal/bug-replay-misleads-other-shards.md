@@ -31,8 +31,9 @@ What is left:
 - If the store loses every copy of a result that waits, or gives none for five minutes, the run starts afresh.
 
 **Test.** `DivergenceTest.norDoTheObjectsThatItGoesOnToCall` and the seven cases of `nothingIsSavedOfAReplayThatDiffers`, and a case of `RelayTest`.
-`WithheldResultsTest` has the costs on sound machines: memory, a run that stays busy, a second crash, and lost copies.
+`WithheldResultsTest` has the costs on sound machines: memory, a run that stays busy, a second crash, lost copies, and a kill every three seconds.
 
 **Cost.** After a move or a recovery, every result of the run waits for the slowest replay, and then for two rounds of reports. That includes the wait for a checkpoint whose
-holders are away. A value that was on its way from a lost or moved home is fetched again. Packets and checkpoints changed, and no stored format did.
+holders are away. An endless object holds results up only until it has sent again what it had sent. But faults that each come before the last one's replay has caught up
+now stop all of a run's results for as long as they last, where they stopped only those that depended on the replay. A value that was on its way from a lost or moved home is fetched again. Packets and checkpoints changed, and no stored format did.
 A run with no fault or move sends no more packets than before.

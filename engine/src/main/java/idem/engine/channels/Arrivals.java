@@ -80,6 +80,7 @@ public final class Arrivals {
         while (in.hasMore()) {
             switch (in.getInt()) {
                 case Dispatch.CREDIT -> post.credited(Channel.read(in), in.getLong());
+                case Dispatch.HALT -> post.hearHalt(Channel.read(in), in.getLong());
                 case Dispatch.FORGET -> post.hearEnd(CatchUp.Mark.read(in));
                 case Dispatch.PIN -> pin(fromShard, in);
                 case Dispatch.SIGHTING -> post.futures().hear(Sightings.Sighting.read(in));

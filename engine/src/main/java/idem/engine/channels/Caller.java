@@ -4,8 +4,8 @@ import idem.engine.futures.Cell;
 
 /** The object that sends through an outbox. */
 public interface Caller {
-    /** Makes the future of the request that it is sending. */
-    Cell newFuture(String callee, String method);
+    /** Makes the future of the request that it is sending, whose receiver may be known to have {@code halted} before it. */
+    Cell newFuture(String callee, String method, boolean halted);
 
     /** Says whether it is the calling thread that is running this object. */
     boolean isRunningHere();

@@ -26,6 +26,7 @@ import org.jspecify.annotations.Nullable;
  * LEVEL    channel, position, hash
  * SIGN     epoch
  * RECEIPT  epoch
+ * HALT     channel, position
  * </pre>
  *
  * {@link Arrivals} applies them. Applying any item twice is harmless.
@@ -39,6 +40,7 @@ public final class Dispatch {
     static final int LEVEL = 6;
     static final int SIGN = 7;
     static final int RECEIPT = 8;
+    static final int HALT = 9;
 
     private static final int BATCH_BYTES = 128 << 10;
 
@@ -195,6 +197,12 @@ public final class Dispatch {
         WordBuffer note = bundle.note(CREDIT);
         channel.write(note);
         note.putLong(limit);
+    }
+
+    void halt(int senderShard, Channel channel, long position) {
+        WordBuffer note = to(senderShard).note(HALT);
+        channel.write(note);
+        note.putLong(position);
     }
 
     void mark(int senderShard, CatchUp.Mark mark) {

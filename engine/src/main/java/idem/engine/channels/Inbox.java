@@ -449,6 +449,9 @@ public final class Inbox extends WordQueue {
         }
         if (consumed >= creditAt) {
             creditAt = consumed + post.credit(this, consumed);
+            if (discarding) {
+                post.tellOfHalt(this);
+            }
         }
     }
 

@@ -39,6 +39,9 @@ public final class Outbox extends Outlet {
     /** How far past its credit it was when that was last charged to its sender's {@link Overdraft}. */
     private long chargedWords;
 
+    /** The receiver has halted before this position. A replay still gets replies to the requests before it. */
+    long unservedFrom = Long.MAX_VALUE;
+
     long lastKey = Long.MIN_VALUE;
     boolean closed;
 
@@ -174,7 +177,8 @@ public final class Outbox extends Outlet {
     @Override
     public Future<?> call() {
         admit();
-        Cell future = requireNonNull(caller).newFuture(receiverName, protocol().methodName(words[entryStart]));
+        boolean halted = position + entryStart - framing >= unservedFrom;
+        Cell future = requireNonNull(caller).newFuture(receiverName, protocol().methodName(words[entryStart]), halted);
         putLong(future.number());
         finish();
         return future;

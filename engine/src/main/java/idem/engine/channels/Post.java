@@ -273,6 +273,25 @@ public final class Post {
         }
     }
 
+    /** Tells a halted object's sender that nothing more will be served. No checkpoint has that, so it goes with each credit. */
+    void tellOfHalt(Inbox inbox) {
+        if (!inbox.channel.isSorted()) {
+            int senderShard = shardOf.applyAsInt(inbox.sender());
+            if (senderShard == shard) {
+                hearHalt(inbox.channel, inbox.received);
+            } else {
+                dispatch.halt(senderShard, inbox.channel, inbox.received);
+            }
+        }
+    }
+
+    void hearHalt(Channel channel, long position) {
+        Outbox outbox = outboxes.get(channel);
+        if (outbox != null) {
+            outbox.unservedFrom = Math.min(outbox.unservedFrom, position);
+        }
+    }
+
     /** Invites a window of words past {@code consumed}, and returns after how many more that is due again. */
     long credit(Inbox inbox, long consumed) {
         // Half of the budget is shared evenly and half by traffic, since a busy channel uses its window up soonest.

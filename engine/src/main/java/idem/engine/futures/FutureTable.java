@@ -90,6 +90,14 @@ public final class FutureTable {
         return cell;
     }
 
+    /** Returns the future of a request that will never be served. No reply will look for it, so the table need not keep it. */
+    public Cell callInVain(FutureName name, String callee, String method) {
+        Cell known = cells.get(name);
+        Cell cell = known == null ? new Cell(this, name) : known;
+        learnOrigin(cell, callee, method);
+        return cell;
+    }
+
     /** Takes the reply to a request, which a replay may not have sent again yet. */
     public void reply(FutureName name, int[] words, Cell[] nested) {
         Cell cell = named(name);

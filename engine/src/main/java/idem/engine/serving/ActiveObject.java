@@ -10,6 +10,7 @@ import idem.engine.channels.Spool;
 import idem.engine.frames.Strand;
 import idem.engine.futures.Cell;
 import idem.engine.futures.FutureName;
+import idem.engine.futures.FutureTable;
 import idem.engine.snapshot.Tracker;
 import idem.engine.trace.Traced;
 import idem.verifier.outcome.Failure;
@@ -128,8 +129,10 @@ final class ActiveObject extends Traced implements Caller, Runnable {
     }
 
     @Override
-    public Cell newFuture(String callee, String method) {
-        return population.futures().call(new FutureName(id, futures++), callee, method);
+    public Cell newFuture(String callee, String method, boolean halted) {
+        var name = new FutureName(id, futures++);
+        FutureTable table = population.futures();
+        return halted ? table.callInVain(name, callee, method) : table.call(name, callee, method);
     }
 
     @Override

@@ -72,6 +72,20 @@ class WithheldResultsTest {
         assertThat(script.state().results()).hasSize(PAGES + 1);
     }
 
+    @Test
+    void resultsGoOnComingWhileABusyShardsNodeIsKilledEveryThreeSeconds() {
+        var ticking = new Script(Workload.sized(Ticker.class), 5, 3);
+        ticking.runUntilSaved(1);
+        for (int kill = 0; kill < 6; kill++) {
+            int before = ticking.state().results().size();
+            long untilNs = ticking.cluster.timeline.nowNs() + 3 * SECOND;
+            ticking.restart(ticking.machineOf("talker"));
+            ticking.runUntil(() -> ticking.cluster.timeline.nowNs() >= untilNs);
+            assertThat(ticking.state().results().size()).isGreaterThan(before);
+        }
+        assertThat(ticking.finish().violations()).isEmpty();
+    }
+
     /** Has the printer publish all its pages while the thinker replays, and returns by how much that filled any node. */
     private long withhold() {
         script.runUntilSaved(1);
@@ -97,6 +111,27 @@ class WithheldResultsTest {
             }
         }
         return value;
+    }
+
+    /** A ticker publishes by itself, while a talker keeps a listener busy. */
+    public static final class Ticker implements Program {
+        @Override
+        public void wire(Wiring wiring) {
+            Publisher ticks = wiring.publisher("tick-*");
+            Press.Printer listener = wiring.create("listener", Press.Printer.class, _ -> {});
+            wiring.create("talker", Floods.Source.class, () -> {
+                        for (int word = 0; word < 300; word++) {
+                            listener.print(spin(word, 100_000));
+                        }
+                    })
+                    .start();
+            wiring.create("ticker", Floods.Source.class, () -> {
+                        for (int tick = 0; tick < 300; tick++) {
+                            ticks.publish("tick-" + tick, "" + spin(tick, 100_000));
+                        }
+                    })
+                    .start();
+        }
     }
 
     public static final class Press implements Program {

@@ -1,0 +1,78 @@
+package idem.testkit.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import idem.api.Future;
+import idem.api.Program;
+import idem.api.Publisher;
+import idem.api.Wiring;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class HaltedReceiverTest {
+    private static final int CALLS = 200_000;
+    private static final int SERVED = 5_000;
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 3})
+    void theFuturesOfCallsToItAreNotKept(int shards) {
+        var script = new Script(Workload.sized(Diarist.class), 3, shards);
+        script.runUntilSaved(1);
+
+        assertThat(Footprint.bytesOnFullestNode(script.cluster)).isLessThan(60L * CALLS);
+        assertThat(script.finish().violations()).isEmpty();
+    }
+
+    @Test
+    void aReplayStillGetsTheRepliesFromBeforeTheHalt() {
+        var script = new Script(Workload.sized(Diarist.class), 5, 3).withoutCheckpoints();
+        script.runUntilSaved(1);
+        assertThat(script.machineOf("diarist")).isNotSameAs(script.machineOf("log"));
+
+        script.restart(script.machineOf("diarist"));
+        script.cluster.lost = _ -> false;
+
+        assertThat(script.finish().violations()).isEmpty();
+    }
+
+    /** Calls a log that soon halts, reads the last reply that it gave, and in the end waits for one that it never gives. */
+    public static final class Diarist implements Program {
+        public interface Log {
+            Future<Long> note(long number);
+
+            void jam();
+        }
+
+        @Override
+        public void wire(Wiring wiring) {
+            Publisher results = wiring.publisher("last");
+            Log log = wiring.create("log", Log.class, new Jamming());
+            wiring.create("diarist", Floods.Source.class, () -> {
+                        Future<Long> last = Future.of(0L);
+                        for (int i = 0; i < SERVED; i++) {
+                            last = log.note(i);
+                        }
+                        log.jam();
+                        for (int i = 0; i < CALLS; i++) {
+                            var _ = log.note(i);
+                        }
+                        results.publish("last", "" + last.get());
+                        var _ = log.note(0).get();
+                    })
+                    .start();
+        }
+
+        private record Jamming() implements Log {
+            @Override
+            public Future<Long> note(long number) {
+                return Future.of(number);
+            }
+
+            @Override
+            public void jam() {
+                throw new IllegalStateException("jammed");
+            }
+        }
+    }
+}
