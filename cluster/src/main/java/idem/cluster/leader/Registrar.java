@@ -115,10 +115,31 @@ final class Registrar {
         if (twin.isPresent()) {
             return copiedOrMoved(twin.get(), ahead || filling);
         }
-        boolean member = roster.at(join.who().address())
+        Entry entry = ahead && !filling ? new Entry.JoinAhead(join.who()) : new Entry.Join(join.who());
+        Optional<NodeRecord> successor = roster.withFolder(join.who().folder())
+                .filter(node ->
+                        node.standing() == Standing.REPLACED && node.who().equals(join.who()))
+                .flatMap(node -> roster.at(node.address()))
+                .filter(NodeRecord::isLive);
+        return successor.isEmpty()
+                ? admit(join, entry, ahead)
+                : answers(successor.get())
+                        .thenComposeAsync(taken -> taken ? displaced() : admit(join, entry, ahead), term.loop());
+    }
+
+    /** Two processes under one name would replace each other for ever, so the one that has been replaced stays out. */
+    private CompletableFuture<Reply> displaced() {
+        return term.read()
+                .thenApply(_ -> new Reply.Refused("another node has joined at its address, and answers there;"
+                        + " stop that one first, or start this one at another address"));
+    }
+
+    private CompletableFuture<Reply> admit(Request.Join join, Entry entry, boolean ahead) {
+        boolean member = term.ledger()
+                .roster()
+                .at(join.who().address())
                 .filter(node -> node.who().equals(join.who()))
                 .isPresent();
-        Entry entry = ahead && !filling ? new Entry.JoinAhead(join.who()) : new Entry.Join(join.who());
         return (member ? term.read() : term.commit(entry)).thenApply(ledger -> {
             NodeRecord node = ledger.roster().withFolder(join.who().folder()).orElseThrow();
             if (node.standing() == Standing.REMOVED) {
@@ -148,14 +169,18 @@ final class Registrar {
 
     /** Two nodes on one folder's identity would evict each other for ever. A folder that moved waits for the verdict. */
     private CompletableFuture<Reply> copiedOrMoved(NodeRecord twin, boolean wanted) {
-        return calls.send(twin.address(), new Request.Identify(), Timeouts.ANSWER)
-                .handle((reply, _) -> reply instanceof Reply.Identified(Applicant there)
-                        && there.folder().equals(twin.who().folder()))
+        return answers(twin)
                 .thenCompose(answers -> answers
                         // The node may give up its seats on this word, so it must be that of a leader in office.
                         ? term.read().thenApply(_ -> new Reply.Copied(twin.address(), wanted))
                         : CompletableFuture.completedFuture(
                                 new Reply.NotYet("its data folder was at " + twin.address() + " a moment ago")));
+    }
+
+    private CompletableFuture<Boolean> answers(NodeRecord node) {
+        return calls.send(node.address(), new Request.Identify(), Timeouts.ANSWER)
+                .handle((reply, _) -> reply instanceof Reply.Identified(Applicant there)
+                        && there.folder().equals(node.who().folder()));
     }
 
     private void review(Ledger ledger) {
