@@ -198,6 +198,7 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [longest-log-on-an-incoming-seat](bug-longest-log-on-an-incoming-seat.md): The longest log was on a seat that was not yet in.
 - [loopback-id-told-to-any-listener](bug-loopback-id-told-to-any-listener.md): A local cluster's only secret was sent to whoever listened on one of its ports.
 - [lost-leaders-log-renumbers-runs](bug-lost-leaders-log-renumbers-runs.md): A dead leader's uncommitted entries renumbered saved runs.
+- [lost-seat-counts-until-replaced](bug-lost-seat-counts-until-replaced.md): A lost seat counts as missing until it has been replaced.
 - [manifest-forges-the-verdict](bug-manifest-forges-the-verdict.md): A manifest could make `verify` display "identical".
 - [manifest-hashes-other-input](bug-manifest-hashes-other-input.md): A manifest could name an input that the results did not come from.
 - [manifest-into-a-pipe-hangs](bug-manifest-into-a-pipe-hangs.md): `--manifest /dev/stdout` into a pipe never returned.
@@ -312,6 +313,7 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [stream-ignores-credit](bug-stream-ignores-credit.md): Requests from a stream were never held back.
 - [stream-of-large-values-is-never-forgotten](bug-stream-of-large-values-is-never-forgotten.md): A stream or history of large values was forgotten at one value a commit.
 - [substitute-skips-an-override](bug-substitute-skips-an-override.md): A rewrite skipped the program's own override of a JDK method.
+- [successor-and-founder-evict-each-other](bug-successor-and-founder-evict-each-other.md): Two nodes under one host name replaced each other without end.
 - [task-cell-never-forgotten](bug-task-cell-never-forgotten.md): A restored task's future was never forgotten.
 - [tasks-have-no-flow-control](bug-tasks-have-no-flow-control.md): Waiting tasks were not bounded.
 - [tasks-pile-up-behind-an-endless-one](bug-tasks-pile-up-behind-an-endless-one.md): Tasks that piled up behind an endless one stopped their shard.

@@ -8,6 +8,7 @@ import idem.cluster.consensus.Growth;
 import idem.cluster.consensus.Lease;
 import idem.cluster.consensus.Memo;
 import idem.cluster.protocol.LogPosition;
+import idem.cluster.protocol.Mark;
 import idem.cluster.protocol.Reply;
 import idem.cluster.protocol.Request;
 import idem.cluster.protocol.Seating;
@@ -331,6 +332,25 @@ class OpenGroupBugsTest {
 
         world.kill(dying, false);
         world.boot(dropped);
+
+        assertCommits(scene);
+    }
+
+    @Test
+    @OpenBug(name = "lost-seat-counts-until-replaced", symptom = COMMITTED)
+    void aVoterThatHasJoinedSinceItLostItsSeatIsNoStaleDisk() {
+        Scene scene = idle(5);
+        World world = scene.world;
+        List<Server> wiped = scene.followers().subList(0, 3);
+        Server first = wiped.getFirst();
+        world.kill(first, false);
+        first.disk = world.newDisk();
+        world.boot(first);
+        stepUntil(world, () -> !first.disk.mark.equals(Mark.NONE));
+
+        scene.cutPower();
+        wiped.subList(1, 3).forEach(server -> server.disk = world.newDisk());
+        world.servers.forEach(world::boot);
 
         assertCommits(scene);
     }
