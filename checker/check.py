@@ -3,6 +3,8 @@ import collections, copy, functools, re
 
 Sight = collections.namedtuple("Sight", "event number identity name phase count saved listed error")
 STATE_GONE = r"every copy of the (program|state that the wiring made from its input) is lost \(.*?\)"
+INPUTS_GONE = "warning: the hashes of the run's input were not found, so the manifest lacks them"
+HARM_TO_CHECKPOINTS = "lost_checkpoints|lost_state|.*_disk|power_cut|damaged_file|lost_machine|restore|lost_majority|drain|remove"
 
 
 def accepted_as(submission):
@@ -29,6 +31,38 @@ def sights(event):
 
 def live_in(status):
     return [node for node in status["json"]["nodes"] if node["standing"] == "live"]
+
+
+def progress_against_checkpoints(statuses, identity):
+    """Yields each answer that saw all of a run, its count of served requests, and a count that a checkpoint is known to hold.
+
+    The first commit after an answer may have begun before it, but the second did not.
+    """
+    views = [(e, run) for e in statuses for run in e["json"]["runs"] if run["identity"] == identity and "served" in run]
+    whole = [(e, run) for e, run in views if run["shards_seen"] == run["shards"]]
+    safe = []
+    for e, run in whole:
+        newest = max(r["checkpoint_epoch"] for other, r in views if other["t0"] <= e["t1"])
+        later = [(other["t1"], r["checkpoint_epoch"]) for other, r in views if r["checkpoint_epoch"] > newest]
+        first = min((epoch for _, epoch in later), default=None)
+        safe += [(t1, run["served"]) for t1, epoch in later if epoch > first][:1]
+    for e, run in whole:
+        if held := max((served for t1, served in safe if t1 < e["t0"]), default=0):
+            yield e, run["served"], held
+
+
+def progress_across(fault, statuses, identity):
+    """Returns the count of requests from before the last commit ahead of a fault, and an estimate from the first answer after it.
+
+    A crowded machine seldom shows every shard in time, so a quarter of them stands for all. It is None if nothing is known.
+    """
+    views = [(e, run) for e in statuses for run in e["json"]["runs"] if run["identity"] == identity and "served" in run]
+    before = [run for e, run in views if e["t1"] < fault["t0"]]
+    after = next((run for e, run in views if e["t0"] > fault["t1"] and 4 * run["shards_seen"] >= run["shards"]), None)
+    last = max((run["checkpoint_epoch"] for run in before), default=0)
+    held = min((run["requests"] for run in before if run["checkpoint_epoch"] == max(
+        (other["checkpoint_epoch"] for other in before if other["checkpoint_epoch"] < last), default=None)), default=0)
+    return (held, after["served"] * after["shards"] // after["shards_seen"]) if held and after else None
 
 
 def told(event):
@@ -91,6 +125,8 @@ def check(events):
                          if reference["files"].get(n) != sha]
                 need(not wrong, "D32" if s.event["rc"] == "killed" else "P1",
                      f"{run} ({name}): {told(s.event)} has {wrong[:3]} unlike the reference")
+                if s.event.get("inputs") is not None and s.event["rc"] != "killed" and INPUTS_GONE not in s.event["err"]:
+                    need(s.event["inputs"] == reference.get("inputs"), "D13", f"{run}: the manifest of {told(s.event)} has other inputs")
                 if doom(name):
                     need(s.phase != "finished", "D24", f"{run} ({name}) finished in spite of its doom")
                 elif s.phase == "finished" and not forgetful(s.event):
@@ -127,6 +163,8 @@ def check(events):
             need(not lost, "D17" if renewed(s) else "P2", f"{run}: {told(s.event)} lacks {len(lost)} saved results, such as {lost[:1]}")
             need(s.count is None or s.count >= count, "D17" if renewed(s) else "P2",
                  f"{run}: {told(s.event)} has {s.count} results after {count}")
+            if end and renewed(s):
+                need(s.phase != "running", "D4", f"{run} was {end.phase}, and runs again after a recovery: {told(s.event)}")
             if end and s.phase and (not renewed(s) or renewed(end)):
                 need((s.phase, s.count) == (end.phase, end.count), "D4",
                      f"{run} was {end.phase} with {end.count} results, and then {s.phase} with {s.count}: {told(s.event)}")
@@ -142,12 +180,18 @@ def check(events):
                 lost = [n for s in seen for n, sha in s.saved.items() if e["files"].get(n) != sha]
                 need(not lost, "D16", f"{run}: the data folders lack {lost[:3]}")
 
+    def state_was_destroyed(e):
+        """Says if a command asked about the one run whose blobs a scenario had deleted from every disk."""
+        number = e["json"].get("run")
+        return any(f["kind"] == "lost_state" and f["t0"] < e["t1"] and s["job"] == "Serving-endless" and s["t1"] < f["t0"]
+                   and s["json"].get("run") == number for f in of("fault") for s in of("submit"))
+
     # Each command's exit code and words.
     for e in of("submit", "status", "results", "cancel", "trace", "cluster drain", "cluster remove", "cluster recover"):
         rc, answer, reference = e["rc"], e["json"], references.get(e.get("job"))
         said = f"{told(e)} gave {rc}: {e['err'].strip()[-250:]}"
         if e.get("job") == "Racing":
-            need(rc in (1, 3, "killed") and " is run " not in e["err"], "P4", said)
+            need(rc in ((3,) if e.get("calm") else (1, 3, "killed")) and " is run " not in e["err"], "P4", said)
             continue
         if e["client"] == "stranger":
             need(rc != 0 and not answer.get("nodes"), "D22", "without the key, " + said)
@@ -158,7 +202,7 @@ def check(events):
         need(rc != 0 or (answer and not answer.get("exit_code")), "D11", said)
         if not any(e["t1"] > g["t0"] for g in of("new_group")):
             need("forgotten" not in e["err"] and not answer.get("forgotten_runs"), "U3", said)
-        words = re.sub(STATE_GONE, "", e["err"]) if any(f["kind"] == "lost_state" for f in of("fault")) else e["err"]
+        words = re.sub(STATE_GONE, "", e["err"]).replace(INPUTS_GONE, "") if state_was_destroyed(e) else e["err"]
         need(forgetful(e) or not re.search("no intact copy|is lost|is gone|not found", words), "P2", said)
         need("not deterministic" not in e["err"], "P1", said)
         if e["op"] == "submit" and rc == 1 and not accepted_as(e) and "~" in e["args"][0]:
@@ -183,7 +227,14 @@ def check(events):
         elif e.get("calm"):
             need(rc == (reference["rc"] if reference else 0), "U1", "in the calm, " + said)
     for e in of("verify"):
-        need(e["rc"] == e["altered"], "D13", f"{told(e)} gave {e['rc']} for {'altered' if e['altered'] else 'sound'} results")
+        need(e["rc"] == e["altered"], "D31" if e.get("stopped") else "D13",
+             f"{told(e)} gave {e['rc']} for {'altered' if e['altered'] else 'sound'} results")
+    for e in of("replays"):
+        first, second = e["outputs"]
+        need(first and first == second, "D28", f"two replays of one schedule gave {e['outputs']}")
+    for e in (e for e in of("fault") if e["kind"] == "other_build"):
+        for s in (s for s in of("status") if s["rc"] == 0):
+            need(all(n["address"] != e["address"] for n in live_in(s)), "D21", f"a node of another build is live in {told(s)}")
     for e in of("dashboard"):
         need(e["served"], "D22", "the dashboard gave no answer on loopback")
         for probe, code in e["probes"].items():
@@ -197,6 +248,15 @@ def check(events):
 
     # What must happen in time.
     listings_of_runs = [e for e in of("status") if e["rc"] == 0 and not e["args"]]
+    if not any(re.fullmatch(HARM_TO_CHECKPOINTS, e["kind"]) for e in of("fault")):
+        for identity, name in {(s.identity, s.name) for s in every if s.identity and s.name in ("catloss", "tally")}:
+            for e, served, held in progress_against_checkpoints(listings_of_runs, identity):
+                need(served >= held, "U6" if name == "tally" else "D8",
+                     f"a checkpoint of {name} held {held} served requests, and {told(e)} has {served}")
+            for fault in (f for f in of("fault") if f["kind"] == "kill_all" and of("options")[0].get("workload") == "large"):
+                if name == "catloss":
+                    across = progress_across(fault, listings_of_runs, identity)
+                    need(across and across[1] >= 0.8 * across[0], "D8", f"catloss's requests before and after all nodes stopped: {across}")
     for e in of("exit"):
         need(False, "U1", f"node {e['node']} exited by itself with {e['rc']} at {e['t0']:.1f} s: {e['log'].strip()[-200:]}")
     for e in of("removed"):
@@ -274,6 +334,8 @@ def plant_mistakes(events):
         ("another report", "D14", lambda r: follow(r)["json"].update(report="x")),
         ("a stack trace", "D11", lambda r: fetch(r).update(err="x\n\tat y")),
         ("a healthy node that is suspected", "D27", lambda r: live_in(last(r, "status"))[0].update(standing="suspected")),
+        ("a manifest without its inputs", "D13", lambda r: fetch(r).update(inputs=0)),
+        ("a warning that something was not found", "P2", lambda r: fetch(r).update(err=INPUTS_GONE)),
         ("data folders without the results", "D16", lambda r: [e.update(files={}) for e in r if e.get("offline")])]
     before = set(check(events)[0])
     for way, promise, spoil in ways:

@@ -19,37 +19,79 @@ def draw_jobs(rng, scale):
     return {"Counting-a": counting(), "Counting-b": counting(), "Counting-halts": counting(halt=1),
             "Passing-a": passing(), "Passing-b": passing(), "Circling-a": circling(), "Circling-b": circling(),
             "Circling-wide": dict(seed=seed(), stations=32, tokens=8, hops=int(2000 * scale), work=1000, ballast=750000),
-            "catloss": None, "fanout": dict(holders=50000, forwarders=pick([100, 1000]), filled=pick([0, 1])),
+            "catloss": "small", "fanout": dict(holders=50000, forwarders=pick([100, 1000]), filled=pick([0, 1])),
             "tally": dict(requests=3000000, reports=30), "tangle": dict(seed=seed(), task_odds=20), "Racing": {},
             "Serving-a": serving(), "Serving-b": serving(), "Serving-memory": serving(), "Serving-stack": serving(),
             ONCE: dict(seed=seed(), senders=3, sinks=1, keys=500, rounds=30, each=100, work=1),
             ENDLESS: serving(), "Formatting": dict(seed=seed(), desks=6, pages=int(12 * scale), work=100000)}
 
 
+def draw_large_jobs(rng, scale):
+    """Long enough for a restart from the beginning to show."""
+    return {**draw_jobs(rng, scale), "catloss": "medium", "tally": dict(requests=int(30000000 * scale), reports=60, state_mib=16)}
+
+
+def draw_examples(rng, scale):
+    """The bundled programs that the usual jobs leave out, and the deepest recursion that is promised."""
+    seed, times = lambda: rng.randrange(1 << 30), lambda count: int(count * scale)
+    return {ONCE: draw_jobs(rng, scale)[ONCE], "Serving-deep": dict(seed=seed(), tills=2, days=times(24), work=1000, depth=29900),
+            "eagercatloss": "small", "lanescatloss": "small", "turnover": dict(sales=times(1000000), customers=100000),
+            "stencil": dict(steps=times(1000)), "tree": dict(below=times(3000000)), "firehose": dict(requests=times(500000)),
+            "rally": dict(rounds=times(50000)), "ring": dict(rounds=times(5000)), "arbiter": dict(rounds=times(3000)),
+            "auction": dict(rounds=times(1000)), "transpose": dict(rows=100, rounds=times(20)), "scenarios": dict(days=times(30)),
+            "braid": dict(seed=seed())}
+
+
+WORKLOADS = {"usual": draw_jobs, "large": draw_large_jobs, "examples": draw_examples}
 # These run to their end on the reference. A cluster is also given their doom, and must fail them having saved nothing else.
 DOOMS = {"Serving-memory": ["--set=doom=1"], "Serving-stack": ["--set=doom=2"], ENDLESS: ["--set=doom=3"]}
+PUBLISHING = """package probe;
+import idem.api.*;
+public final class Publishing implements Program {
+    interface Job { void run(); }
+    static int shared;
+    public void wire(Wiring w) {
+        Publisher results = w.publisher("*");
+        w.create("job", Job.class, () -> results.publish("value", "" + (%s))).run();
+    }
+}
+"""
+UNDETERMINED = ("Math.random()", "System.nanoTime()", "shared++", "new java.util.Random().nextInt()", "Thread.currentThread().getName()",
+                'System.getenv("HOME")', "java.time.Instant.now()", "java.util.UUID.randomUUID()", 'new java.io.File("/").list().length',
+                "Runtime.getRuntime().availableProcessors()", "new Throwable().getStackTrace().length")
 
 
 class Clients:
-    def __init__(self, lab, seed, scale, only):
+    def __init__(self, lab, seed, scale, only, workload):
         self.lab, self.seed, self.stop, self.threads, self.jobs = lab, seed, threading.Event(), [], {}
         self.places, self.cancelling, self.submitting = lambda: [], 0.12, True
-        classes, self.jar = lab.fresh("classes"), f"{lab.dir}/probe.jar"
-        api = glob.glob(f"{lab.app}/cli/target/lib/idem-api-*.jar")[0]
-        sh(f"{lab.jdk}/bin/javac", "-cp", api, "-d", classes, *glob.glob(f"{HERE}/programs/*.java"))
-        sh(f"{lab.jdk}/bin/jar", "cf", self.jar, "-C", classes, ".")
-        for job, settings in draw_jobs(random.Random(seed), scale).items():
+        self.jar = self.build(f"{lab.dir}/probe.jar", *glob.glob(f"{HERE}/programs/*.java"))
+        for job, settings in WORKLOADS[workload](random.Random(seed), scale).items():
             if job != ONCE and not re.search(only, job):
                 continue
-            if settings is None:
-                sh(lab.idem, "generate", "small", seed, f"{lab.dir}/input")
-                self.jobs[job] = ["--input", f"{lab.dir}/input"]
+            if isinstance(settings, str):
+                sh(lab.idem, "generate", settings, seed, folder := lab.fresh("input"))
+                self.jobs[job] = ["--input", folder]
             else:
                 self.jobs[job] = [f"--set={key}={value}" for key, value in settings.items()]
         with concurrent.futures.ThreadPoolExecutor(3) as pool:
             for answer in pool.map(lambda job: lab.ask("reference", *self.program(job), out=True, job=job), self.jobs):
                 if answer["rc"] != 3 if answer["job"] == "Racing" else "receipt" not in answer["json"]:
                     raise RuntimeError(f"the reference gave no answer for {answer['job']}: {answer['err']}")
+
+    def build(self, jar, *sources):
+        classes, api = self.lab.fresh("classes"), glob.glob(f"{self.lab.app}/cli/target/lib/idem-api-*.jar")[0]
+        sh(f"{self.lab.jdk}/bin/javac", "-cp", api, "-d", classes, *sources)
+        sh(f"{self.lab.jdk}/bin/jar", "cf", jar, "-C", classes, ".")
+        return jar
+
+    def submit_expression(self, expression, name):
+        """Submits a program that publishes the value of an expression."""
+        os.makedirs(folder := self.lab.fresh("source"))
+        with open(f"{folder}/Publishing.java", "w") as source:
+            source.write(PUBLISHING % expression)
+        jar = self.build(self.lab.fresh(name + "~") + ".jar", source.name)
+        return self.lab.ask("submit", jar, "--detach", job=name, calm=True, expression=expression)
 
     def program(self, job):
         """Each submission of a jar has a name of its own, so that status shows which runs it made."""

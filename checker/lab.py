@@ -1,5 +1,5 @@
 """Real node processes, each in a network namespace of its own, and a record of all that is done to them or asked of them."""
-import collections, fcntl, glob, hashlib, json, os, shutil, signal, struct, subprocess, sys, threading, time
+import collections, contextlib, fcntl, glob, hashlib, json, os, shutil, signal, struct, subprocess, sys, threading, time, zipfile
 
 HERE = os.path.dirname(os.path.abspath(__file__))
 DELAYS_MS = 20, 100, 350, 900
@@ -28,6 +28,12 @@ def sh(*command, **options):
     return subprocess.run([*map(str, command)], check=True, stdout=subprocess.PIPE, text=True, **options).stdout
 
 
+def favour(process, niceness):
+    """Gives the session of a process a larger share of the cores."""
+    with contextlib.suppress(OSError), open(f"/proc/{process.pid}/autogroup", "w") as group:
+        group.write(str(niceness))
+
+
 def install(folder):
     """Copies the build as docs/operations.md says, so that a rebuild meanwhile changes nothing."""
     sh("./idem", "--version")
@@ -53,6 +59,10 @@ def hashes(folder):
     return {name: hash_of(f"{folder}/{name}") for name in names if not name.startswith(".")}
 
 
+def manifest_inputs(path):
+    return sum(line.startswith("input ") for line in open(path)) if os.path.exists(path) else None
+
+
 def manifest_digest(path):
     """Leaves out the two things that may differ between equal runs here: the identity and the jar's name."""
     if not os.path.exists(path):
@@ -62,8 +72,10 @@ def manifest_digest(path):
 
 
 class Lab:
-    def __init__(self, scratch, heap="500m", cores=1, jit=False, app=None, own_disks=False, open_files=None, unlike=False, hosts=None):
-        self.unlike, self.hosts = unlike, hosts
+    def __init__(self, scratch, heap="500m", cores=1, jit=False, app=None, own_disks=False, open_files=None, unlike=False, hosts=None,
+                 own_folders=False):
+        self.unlike, self.hosts, self.own_folders = unlike, hosts, own_folders
+        self.reference_heap, self.favours_clients = "1g", False
         self.own_disks, self.open_files, self.machines, self.delays = own_disks, open_files, {}, None
         self.dir, self.cores, self.began = scratch, cores, time.monotonic()
         self.node_jvm = f"-Xmx{heap} -XX:ActiveProcessorCount={max(2, cores)} -XX:-UsePerfData {'' if jit else NO_JIT}"
@@ -212,14 +224,31 @@ class Lab:
         """Gives the client `stranger` the folder of another cluster at the same addresses."""
         sh(self.idem, "cluster", "init", "--cluster", f"{self.dir}/conf-stranger", *map(self.address, founders))
 
-    def start(self, node, found=False, warm_up=0):
+    def folder_of(self, user):
+        """Gives a client or a node its own copy of the cluster's folder."""
+        folder = f"{self.dir}/conf-{user}"
+        with self.lock:
+            if os.path.isdir(self.conf) and not os.path.isdir(folder):
+                shutil.copytree(self.conf, folder)
+        return folder
+
+    def other_build(self):
+        """Returns the command of a build that differs by one file, which nothing reads."""
+        app = self.fresh("copy-app")
+        shutil.copytree(self.app, app)
+        with zipfile.ZipFile(glob.glob(f"{app}/cli/target/lib/idem-engine-*.jar")[0], "a") as jar:
+            jar.writestr("idem/engine/other", "other")
+        return f"{app}/idem"
+
+    def start(self, node, found=False, warm_up=0, idem=None):
         self.note("start", node=node)
         self.set_machine(node)
         limit = ["prlimit", f"--nofile={self.open_files}"] if self.open_files else []
         machine = ["--machine", f"host{node % self.hosts}"] if self.hosts else []
         jvm = f"{self.node_jvm} {UNLIKE_JVMS[node % len(UNLIKE_JVMS)]}" if self.unlike else self.node_jvm
+        folder = self.folder_of(f"node{node}") if self.own_folders else self.conf
         self.nodes[node] = subprocess.Popen(
-            [*self.inside(node), *self.with_memory(node), *limit, self.idem, "node", "--cluster", self.conf,
+            [*self.inside(node), *self.with_memory(node), *limit, idem or self.idem, "node", "--cluster", folder,
              "--address", self.address(node), "--data", self.data(node), "--cores", str(self.cores), "--warm-up", str(warm_up),
              *machine, *["--found"] * found],
             stdout=open(f"{self.dir}/node{node}.log", "a"), stderr=subprocess.STDOUT, start_new_session=True,
@@ -282,15 +311,14 @@ class Lab:
         It is killed after `limit` seconds, and `nap` pauses it: after so many seconds, for so many. With `verify`, the words
         that name the program, what it fetched is verified, and then again with one result altered.
         """
-        folder, output = f"{self.dir}/conf-{client}", self.fresh("out")
-        with self.lock:
-            if os.path.isdir(self.conf) and not os.path.isdir(folder):
-                shutil.copytree(self.conf, folder)
+        folder, output = self.folder_of(client), self.fresh("out")
         words = [*op.split(), *map(str, args), "--json", *["--out", output] * out]
-        t0, jvm = self.now(), f"-Xmx1g {QUIET}" if op in ("reference", "verify") else self.client_jvm
+        t0, jvm = self.now(), f"-Xmx{self.reference_heap} {QUIET}" if op in ("reference", "verify") else self.client_jvm
         process = subprocess.Popen([*self.inside(at), self.idem, *words], stdout=subprocess.PIPE, stderr=subprocess.PIPE,
                                    text=True, env={**os.environ, "IDEM_JAVA_OPTS": jvm, "IDEM_CLUSTER": folder},
                                    start_new_session=True)  # Linux shares CPU out by session, and each node has one.
+        if self.favours_clients:  # Beside dozens of busy nodes, an equal share is too little to start a JVM in time.
+            favour(process, -15)
         for seconds, number in zip(nap or (), (signal.SIGSTOP, signal.SIGCONT)):
             time.sleep(seconds)
             process.send_signal(number)
@@ -304,19 +332,22 @@ class Lab:
         except (IndexError, ValueError):
             answer = {}
         for run in answer.get("runs", []) if op == "status" else []:
+            if "classes" in run:
+                run["served"] = sum(kind["served"] for kind in run["classes"])
             for bulky in "classes", "busiest", "deepest", "critical_path":
                 run.pop(bulky, None)
         if op == "trace":
             answer = {"traced": [result["name"] for result in answer.get("traced", [])]}
         if out:
-            fields.update(files=hashes(output), manifest=manifest_digest(output + ".manifest"))
+            fields.update(files=hashes(output), manifest=manifest_digest(output + ".manifest"),
+                          inputs=manifest_inputs(output + ".manifest"))
         event = self.note(op, t0=t0, client=client, at=at, args=[str(a).replace(self.dir + "/", "") for a in args], rc=rc,
                           json=answer, err=shorten(err.replace(self.dir + "/", "")), **fields)
-        if verify and rc == 0:
-            self.ask("verify", *verify, f"--out={output}", altered=False)
+        if verify and fields["files"]:
+            self.ask("verify", *verify, f"--out={output}", altered=False, stopped=rc != 0)
             with open(f"{output}/{min(fields['files'])}", "ab") as file:
                 file.write(b"0")
-            self.ask("verify", *verify, f"--out={output}", altered=True)
+            self.ask("verify", *verify, f"--out={output}", altered=True, stopped=rc != 0)
         if out:
             subprocess.run(["rm", "-rf", output, output + ".manifest"])
         return event

@@ -1,7 +1,7 @@
 """The scenarios that need more than the faults of processes and links, and the list of them all."""
 import contextlib, glob, os, random, resource, shutil, signal, socket, subprocess, time, urllib.error, urllib.request
 import lab as labs
-from clients import ENDLESS
+from clients import ENDLESS, UNDETERMINED
 from faults import Faults, both_ways
 
 SYNCS_LIE, SYNCS_HANG, ALL_HANGS = -1, 1, 2
@@ -328,6 +328,76 @@ class Scenarios(Faults):
             time.sleep(10)
             self.lab.ask("cancel", looping, must="D29", why="an object looped")
 
+    def await_progress(self, job, results):
+        """Waits until a run has saved so many results, and has committed since. Says if it is still running."""
+        deadline, epochs = self.lab.now() + 400, set()
+        while len(epochs) < 2 and self.lab.now() < deadline:
+            for run in (run for run in self.lab.ask("status", limit=30, dies=True)["json"].get("runs", []) if run["name"] == job):
+                if run["phase"] != "running":
+                    return False
+                if run["results"] >= results and "checkpoint_epoch" in run:
+                    epochs.add(run["checkpoint_epoch"])
+        return len(epochs) >= 2
+
+    def favour_voters(self):
+        """With a tenth of a core each they would hold one election after another, and no status would say when to strike."""
+        [labs.favour(self.lab.nodes[node], -10) for node in self.voters()]
+
+    @contextlib.contextmanager
+    def during(self, job, results):
+        """Strikes a run that is well under way, and then watches it closely to its end, as its client does."""
+        self.favour_voters()
+        client = self.lab.in_background(lambda: self.clients.submit(job, out=True, limit=1200, must="U1", why="nodes came back"))
+        if not self.await_progress(job, results):
+            raise RuntimeError(f"{job} was not under way when its faults were due")
+        yield
+        self.favour_voters()
+        while client.is_alive():
+            self.lab.ask("status", limit=30, dies=True)
+            client.join(1)
+
+    def slow_return(self, minutes, harm=lambda: None):
+        """Every machine stops in the middle of the main job, and they come back one by one, in random order."""
+        rng = random.Random(self.seed)
+        with self.during("catloss" if "catloss" in self.clients.jobs else "tally", 8):
+            self.say("kill_all", self.members)
+            self.lab.reboot(*self.members)
+            harm()
+            began = self.lab.now()
+            for turn, node in enumerate(rng.sample(self.members, len(self.members))):
+                time.sleep(max(0, began + 60 * minutes * turn / (len(self.members) - 1) - self.lab.now()))
+                self.lab.start(node)
+
+    def voters_first(self, minutes):
+        """The same, but the voters are back at once, so the run has a leader while most of its checkpoints are away."""
+        rng = random.Random(self.seed)
+        with self.during("catloss", 8):
+            voters = self.voters()
+            workers = [node for node in self.members if node not in voters]
+            self.say("kill_all", self.members)
+            self.lab.reboot(*self.members)
+            self.restart(rng, voters)
+            for node in rng.sample(workers, len(workers)):
+                time.sleep(60 * minutes / len(workers))
+                self.lab.start(node)
+
+    def secret_loss(self, minutes):
+        """A control, which must break U6 or D8: the same, but the checkpoints are deleted, and the record does not say so."""
+        self.slow_return(minutes, lambda: [os.remove(path) for path in self.blobs("*_*")])
+
+    def crashed_aggregator(self, minutes):
+        """Once an aggregator has served millions, every node that has a shard is killed. Later those are paused for 45 s."""
+        with self.during("tally", 6):
+            self.say("kill", owners := self.having(lambda n: n.get("shards")))
+            self.lab.kill(*owners)
+            time.sleep(5)
+            self.restart(random.Random(self.seed), owners)
+            if self.await_progress("tally", 0):
+                self.say("long_pause", owners := self.having(lambda n: n.get("shards")))
+                [self.lab.signal(node, signal.SIGSTOP) for node in owners]
+                time.sleep(45)
+                [self.lab.signal(node, signal.SIGCONT) for node in owners]
+
     def unlike_machines(self, minutes):
         """Shards are moved and restored among nodes that differ in locale, time zone, charset, JIT and vector width."""
         self.pace = 0.3
@@ -354,6 +424,52 @@ class Scenarios(Faults):
         [self.lab.start(node) for node in lost]
         self.lab.await_whole(self.members, 90)
         self.lab.note("recovered", done=self.recover())
+        self.lab.note("amnesia", t0=t0)
+        time.sleep(10)
+
+    def recovered_apart(self, minutes):
+        """Two nodes that are cut off are recovered, and both sides save. Once they meet, one group must have all of it."""
+        time.sleep(10)
+        t0, apart = self.lab.now(), self.members[-2:]
+        self.say("partition", apart)
+        cut = self.lab.cut(both_ways(apart, self.members[:-2]))
+        self.clients.places = lambda: []
+        with self.without_submissions():
+            side = dict(client="apart", at=apart[0])
+            self.lab.note("recovered", done=any(self.lab.ask("cluster recover", limit=200, **side)["rc"] == 0 for _ in range(3)))
+            self.must_save("D17", "its side had been recovered", **side)
+            self.must_save("D7", "three of five voters were together", client="behind", at=self.members[0])
+            self.lab.heal(cut)
+            time.sleep(15)
+            self.healed()
+            self.lab.note("recovered", done=self.recover())
+        self.lab.note("new_group", t0=t0)
+        self.lab.note("amnesia", t0=t0)
+        time.sleep(10)
+
+    def interrupted_recovery(self, minutes):
+        """Most voters are lost. The recovery is killed, or a survivor is, at several points. Then the lost return."""
+        rng = random.Random(self.seed)
+        time.sleep(15)
+        lost, t0 = rng.sample(self.voters(), len(self.voters()) // 2 + 1), self.lab.now()
+        left = [node for node in self.members if node not in lost]
+        self.say("lost_majority", lost)
+        self.lab.kill(*lost)
+        for _ in range(3):
+            seconds = rng.uniform(8, 20)
+            command = self.lab.in_background(lambda: self.lab.ask("cluster recover", client="operator", limit=seconds, dies=True))
+            command.join(rng.uniform(0.6, 1) * seconds)
+            self.say("kill", [node := rng.choice(left)])
+            self.lab.kill(node)
+            self.lab.start(node)
+            command.join()
+        time.sleep(8)
+        self.lab.note("recovered", done=self.recover(*left))
+        self.must_save("D17", "the cluster had been recovered")
+        self.restart(rng, lost, gap=3)
+        self.healed()
+        self.lab.note("recovered", done=self.recover())
+        self.lab.note("new_group", t0=t0)
         self.lab.note("amnesia", t0=t0)
         time.sleep(10)
 
@@ -403,6 +519,26 @@ class Scenarios(Faults):
         self.must_save("D22", "strangers held connections open", limit=70)
         self.over.set()
         crowd.join()
+
+    def refusals(self, minutes):
+        """A node of another build asks to join, and unsound programs are submitted. A cancelled run is verified."""
+        self.say("other_build", [node := self.next_node], address=self.lab.address(node))
+        with self.lab.lock:
+            self.lab.start(node, idem=self.lab.other_build())
+            outsider = self.lab.nodes.pop(node)
+        self.clients.submit_expression("Math.abs(-1)", "Sound")
+        for expression in UNDETERMINED:
+            self.clients.submit_expression(expression, "Racing")
+        self.lab.ask("submit", "racy", "--detach", job="Racing", calm=True)
+        outsider.kill()
+
+        run = self.clients.submit(ENDLESS, "--detach")["json"]["run"]
+        time.sleep(10)
+        self.lab.ask("cancel", run, must="D29", why="an object looped")
+        self.lab.ask("results", run, out=True, verify=[*self.clients.program(ENDLESS), "--set=doom=3"])
+
+        simulate = self.lab.idem, "simulate", "tangle", f"--set=seed={self.seed}", "--nodes=5", f"--seed={self.seed}"
+        self.lab.note("replays", outputs=[subprocess.run(simulate, capture_output=True, text=True).stdout for _ in range(2)])
 
     def connect(self, node):
         return socket.create_connection((self.lab.host(node), 7700), 1)
@@ -457,4 +593,7 @@ SCENARIOS = {"storm": (5, None, {}), "back_to_back": (5, None, {}), "grow": (7, 
              "removed_beside_dead": (3, None, {}), "silent_and_restarted": (3, None, {}), "one_stays_down": (5, None, {}),
              "aimed": (56, None, {}), "power_storm": (5, None, dict(own_disks=True)), "lying_disks": (3, None, dict(own_disks=True)),
              "damaged_files": (3, None, {}), "disk_after_disk": (3, None, {}), "lost_state": (3, None, {}),
-             "shared_machines": (6, 1, dict(hosts=3)), "unlike_machines": (3, None, dict(unlike=True))}
+             "shared_machines": (6, 1, dict(hosts=3)), "unlike_machines": (3, None, dict(unlike=True)),
+             "slow_return": (64, None, {}), "voters_first": (16, None, {}), "secret_loss": (3, None, {}),
+             "crashed_aggregator": (5, None, {}), "recovered_apart": (5, None, {}), "interrupted_recovery": (5, None, {}),
+             "refusals": (3, None, {})}

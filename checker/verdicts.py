@@ -22,7 +22,7 @@ DERIVED = {
     "D10": (faults("remove|drain"), "D10", ""),
     "D12": (lambda e: e["op"] == "submit" and e["rc"] == "killed" and " is run " in e["err"], "U1", "have not ended"),
     "D15": (jobs("Counting|Passing|Circling|catloss|tangle"), WRONG, "Counting|Passing|Circling|catloss|tangle"),
-    "D17": (scenarios("recovered|restored"), f"{WRONG}|{LOST}|{STOPPED}|D3", ""),
+    "D17": (scenarios("recovered.*|restored|interrupted_recovery"), f"{WRONG}|{LOST}|{STOPPED}|D3", ""),
     "D18": (scenarios("founder_rolled_back|two_old_disks|replaced_voters|reseated"), f"{LOST}|D1|D3", ""),
     "D19": (lambda e: faults("lost_checkpoints|lost_state")(e) and e["files"], f"{WRONG}|{STOPPED}|P5", ""),
     "D20": (scenarios("power_cuts|power_storm|bad_disks|damaged_files"), f"{LOST}|{STOPPED}|D7|D9", ""),
