@@ -26,3 +26,5 @@ The tester's script was run with the cluster's folder restored too, since [the m
 
      c.restore(0, 1, 2)
     +[os.remove(f) for f in glob.glob(c.conf + "/growth-*")]
+
+Since that mark is also in their memos, it now deletes those too, as a reboot would, and exits with 0.
