@@ -106,6 +106,7 @@ class ModuleRulesTest {
                         "Workers",
                         "MemoryGuard",
                         "LogBuffer",
+                        "CheckProcess",
                         "Watchdog");
     }
 
