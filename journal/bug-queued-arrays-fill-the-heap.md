@@ -21,7 +21,12 @@ A log that holds only pins and other upkeep no longer counts at all. Every check
 
 Left as it was: a restore fetches all of a node's new shards at once unless nodes are away, and one shard's image is built whole.
 
-**Test.** `OpenMemoryBugsTest.aStateOfAFifthOfTheHeapCanBeTransposed`, and `FlowControlTest.pinsAloneDoNotStopANode`. The first assumed 8 MiB of state on each
-node. But shards are dealt by cores, and its fullest node has 12 MiB, which was 30% of the heap. Its heap is now five times that state. In the old 40 MiB the peak was 35 MB, against a limit of 31.
+**Test.** `OpenMemoryBugsTest.aStateOfAQuarterOfTheHeapCanBeTransposed`, and `FlowControlTest.pinsAloneDoNotStopANode`. The first assumed 8 MiB of state on each
+node. But shards are dealt by cores, and its fullest node has 12 MiB, which was 30% of the heap. Its heap is now four times that state, as the manual advises.
 
-**Cost.** Where queues are deep, commits come more often, and large checkpoints take longer. On a busy machine, the script's run had about 60 epochs in 288 MiB, and 35 in 1,500 MiB.
+That last step failed at first, with a peak of 44.5 MB against a limit of 37.7, for two more reasons. The peak is now 33.5.
+
+- An overdraft doubled, so senders could be a whole further round ahead of a node that was waiting for a commit. Once a step would add over a 256th of the heap, it now grows by that, or by a quarter.
+- A move may give a node as much as the fullest has, and that counted the queues of the moment, three times over. So a node was given half its heap in state. Queues no longer raise that limit.
+
+**Cost.** A very deep queue takes up to three times as many stalls to be allowed, and shards with deep queues move less readily. Where queues are deep, commits come more often, and large checkpoints take longer. On a busy machine, the script's run had about 60 epochs in 288 MiB, and 35 in 1,500 MiB.

@@ -12,6 +12,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class Overdraft {
     private static final int IDLE_COMMITS_TO_LAPSE = 8;
+    private static final int LEAST_GROWTH_DIVISOR = 4;
 
     private long limitWords;
     private boolean lapsed;
@@ -38,9 +39,12 @@ final class Overdraft {
         waiter = action;
     }
 
-    void widenIfSpent(long leastWords) {
+    /** Doubles it, until that would add over {@code cheapWords}. Whatever the program does not need, a fast sender will fill too. */
+    void widenIfSpent(long leastWords, long cheapWords) {
         if (leftWords() < 0) {
-            limitWords = Math.max(limitWords, Math.max(leastWords, 2 * drawnWords));
+            long moreWords =
+                    Math.clamp(Math.max(leastWords, cheapWords), drawnWords / LEAST_GROWTH_DIVISOR, drawnWords);
+            limitWords = Math.max(limitWords, Math.max(leastWords, drawnWords + moreWords));
             lapsed = false;
             wake();
         }

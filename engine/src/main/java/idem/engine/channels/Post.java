@@ -151,7 +151,7 @@ public final class Post {
             overdrafts.computeIfAbsent(outbox.channel.sender(), _ -> new Overdraft());
             var _ = outbox.spareWords();
         }
-        overdrafts.values().forEach(overdraft -> overdraft.widenIfSpent(words));
+        overdrafts.values().forEach(overdraft -> overdraft.widenIfSpent(words, queueBudgetWords));
         outboxes.values().forEach(outbox -> outbox.credit(0));
     }
 

@@ -371,7 +371,8 @@ public final class Coordinator {
         if (termination.epoch() != epoch) {
             termination = termination.then(epoch, now.epoch.census());
             seemsOver = termination.streak() > (now.epoch.isIdle() ? 0 : 1);
-            now.rebalancer.hearSizes(now.epoch.heapBytesByShard());
+            now.rebalancer.hearSizes(now.epoch.byShard(Report.Usage::heapBytes));
+            now.rebalancer.hearQueues(now.epoch.byShard(Report.Usage::waitingBytes));
             DoubleSummaryStatistics busy = now.epoch.busyShares(coresByNode);
 
             LOG.log(Level.DEBUG, () -> now.epoch.describe(busy));

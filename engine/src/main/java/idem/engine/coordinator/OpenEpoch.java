@@ -15,6 +15,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.ToLongFunction;
 import java.util.stream.Collectors;
 
 /** What the coordinator has heard in the open epoch. Losing it costs one round of reports. */
@@ -93,9 +94,10 @@ final class OpenEpoch {
         return shares.values().stream().mapToDouble(each -> each).summaryStatistics();
     }
 
-    long[] heapBytesByShard() {
+    long[] byShard(ToLongFunction<Report.Usage> measure) {
         return checkpoints.values().stream()
-                .mapToLong(checkpoint -> checkpoint.usage().heapBytes())
+                .map(Report.Checkpoint::usage)
+                .mapToLong(measure)
                 .toArray();
     }
 

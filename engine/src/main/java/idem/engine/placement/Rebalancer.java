@@ -57,6 +57,7 @@ public final class Rebalancer {
     private final LoadEstimator loads;
     private final Traffic[] traffic;
     private final long[] stateBytes;
+    private final long[] waitingBytes;
     private final double[] stallSeconds;
     private final Map<Integer, Long> roomBytesByNode = new HashMap<>();
     private final List<LoadEstimator.Sample> unmeasured = new ArrayList<>();
@@ -79,6 +80,7 @@ public final class Rebalancer {
         traffic = new Traffic[shards];
         Arrays.fill(traffic, Traffic.NONE);
         stateBytes = new long[shards];
+        waitingBytes = new long[shards];
         stallSeconds = new double[shards];
         measuredNs = nowNs;
         settledNs = nowNs;
@@ -103,6 +105,11 @@ public final class Rebalancer {
     public void hearSizes(long[] bytesByShard) {
         System.arraycopy(bytesByShard, 0, stateBytes, 0, stateBytes.length);
         sized = true;
+    }
+
+    /** Hears how much of those sizes is for requests and tasks that were waiting. */
+    public void hearQueues(long[] bytesByShard) {
+        System.arraycopy(bytesByShard, 0, waitingBytes, 0, waitingBytes.length);
     }
 
     /** Hears that a node has been suspected, or has returned. The stall that goes with that is no reason to gather. */
@@ -295,9 +302,10 @@ public final class Rebalancer {
                     stateBytes[shard],
                     traffic[shard],
                     stallSeconds[shard]));
-            heldBytes.merge(owners[shard], stateBytes[shard], Long::sum);
+            heldBytes.merge(owners[shard], stateBytes[shard] - waitingBytes[shard], Long::sum);
         }
         // A run that is larger than the nodes would like must still be balanced, though no node may become the fullest.
+        // Queues come and go, so one node's are no excuse for giving another more state.
         double fullest = 1;
         for (Member member : members) {
             fullest = Math.max(fullest, (double) heldBytes.getOrDefault(member.node(), 0L) / roomOf(member));

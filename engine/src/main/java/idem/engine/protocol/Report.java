@@ -114,6 +114,7 @@ public sealed interface Report {
      * @param load the share of one core that it used since its last checkpoint
      * @param snapshotNs how long this checkpoint kept it from running
      * @param heapBytes about how much memory its state takes
+     * @param waitingBytes the part of that which is for queued requests and tasks
      */
-    record Usage(double load, long snapshotNs, long heapBytes) {}
+    record Usage(double load, long snapshotNs, long heapBytes, long waitingBytes) {}
 }

@@ -39,7 +39,7 @@ final class Meter {
     }
 
     /** Returns the usage up to a checkpoint, given the shard's total of {@code packets}. */
-    Report.Usage checkpoint(long nowNs, long snapshotNs, long heapBytes, long packets) {
+    Report.Usage checkpoint(long nowNs, long snapshotNs, long heapBytes, long waitingBytes, long packets) {
         checkpointedUrgentNs = urgentNs(packets);
         var now = new Reading(nowNs, costNs(packets));
         if (nowNs - newer.atNs >= LEAST_WINDOW_NS) {
@@ -47,7 +47,7 @@ final class Meter {
             newer = now;
         }
         double elapsedNs = (double) Math.max(1, nowNs - older.atNs);
-        return new Report.Usage((double) (now.costNs - older.costNs) / elapsedNs, snapshotNs, heapBytes);
+        return new Report.Usage((double) (now.costNs - older.costNs) / elapsedNs, snapshotNs, heapBytes, waitingBytes);
     }
 
     /** Hears that some of the time spent went on tasks that nobody awaits yet. */

@@ -626,7 +626,8 @@ public final class Shard {
                 post.imbalance(),
                 results.published());
         long endNs = world.nanoClock().getAsLong();
-        Report.Usage usage = meter.checkpoint(endNs, endNs - startNs, image.heapBytes(), remotePackets());
+        Report.Usage usage =
+                meter.checkpoint(endNs, endNs - startNs, image.heapBytes(), image.waitingBytes(), remotePackets());
         stateBytes = image.heapBytes();
         enteredNs = endNs;
         interims.observe(endNs - startNs, image.newBytes());

@@ -27,6 +27,7 @@ final class ChunkWriter {
     private byte[] window = new byte[0];
     private int lastFoundAge;
     private long heapBytes;
+    private long waitingBytes;
 
     ChunkWriter(ImageChain previous) {
         this.previous = previous;
@@ -62,12 +63,12 @@ final class ChunkWriter {
     }
 
     void addSealed(Sealed sealed) {
-        heapBytes += (long) HEAP_BYTES_PER_SEALED_BYTE * sealed.bytes().length;
+        waitingBytes += (long) HEAP_BYTES_PER_SEALED_BYTE * sealed.bytes().length;
         addWhole(sealed.name, sealed.bytes(), sealed.bytes().length).queued = true;
     }
 
     void addSealed(SealedInts ints) {
-        heapBytes += ints.lengthBytes;
+        waitingBytes += ints.lengthBytes;
         if (ints.name == null) {
             reserveWindow(ints.lengthBytes);
             ints.copyTo(window, 0);
@@ -114,7 +115,13 @@ final class ChunkWriter {
         }
         Blob blob = Blob.assemble(fresh, new ImageChain(chain), stream, arrays);
         chain.add(blob.index());
-        return new Image(apart == null ? null : apart.bytes, blob.bytes, plan.kept(), new ImageChain(chain), heapBytes);
+        return new Image(
+                apart == null ? null : apart.bytes,
+                blob.bytes,
+                plan.kept(),
+                new ImageChain(chain),
+                heapBytes + waitingBytes,
+                waitingBytes);
     }
 
     private void reserveWindow(int bytes) {

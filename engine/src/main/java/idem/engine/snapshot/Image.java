@@ -12,8 +12,10 @@ import org.jspecify.annotations.Nullable;
  * @param kept a bit for each blob of the previous chain that this image refers to; the lowest is the oldest
  * @param chain what the next image may build on, once this one is stored
  * @param heapBytes a generous guess at the memory that it takes once it is read, zeros and repeats included
+ * @param waitingBytes the part of that which is for queued requests and tasks
  */
-public record Image(byte @Nullable [] survivors, byte[] blob, int kept, ImageChain chain, long heapBytes) {
+public record Image(
+        byte @Nullable [] survivors, byte[] blob, int kept, ImageChain chain, long heapBytes, long waitingBytes) {
     /** Counts the bytes that must be stored. */
     public long newBytes() {
         return (long) blob.length + (survivors == null ? 0 : survivors.length);

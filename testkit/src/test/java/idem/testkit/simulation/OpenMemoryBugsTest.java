@@ -47,8 +47,8 @@ class OpenMemoryBugsTest {
 
     /** The deal gives one node 12 MiB of the matrix. A real one fails the run once three quarters of its heap are live. */
     @Test
-    void aStateOfAFifthOfTheHeapCanBeTransposed() {
-        long heapBytes = 5 * 12 * MIB;
+    void aStateOfAQuarterOfTheHeapCanBeTransposed() {
+        long heapBytes = 4 * 12 * MIB;
         var script = new Script(
                 Workload.sized(Transpose.class, "bands=16", "rows=128", "rounds=6", "sweeps=0"),
                 new Conditions(4, 8, HostSettings.of(1, heapBytes), MS / 10, MS, MS, MS, SECOND, 0, 0));
