@@ -112,6 +112,7 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [a-backup-copy-drives-the-original](bug-a-backup-copy-drives-the-original.md): `cluster up` and `down` on a copy of a running cluster drove the original.
 - [a-fault-gathers-the-run](bug-a-fault-gathers-the-run.md): The stall of a fault made a busy run gather on one node.
 - [a-majority-waits-for-one-dead-voter](bug-a-majority-waits-for-one-dead-voter.md): A majority with sound disks waited for one dead voter.
+- [a-pause-fails-runs-that-share-a-node](bug-a-pause-fails-runs-that-share-a-node.md): A pause failed runs that shared a node.
 - [abandoned-history-is-elected-after-a-recovery](bug-abandoned-history-is-elected-after-a-recovery.md): A disk of an abandoned history was elected, and denied a saved run.
 - [absent-nodes-shards-fill-a-survivor](bug-absent-nodes-shards-fill-a-survivor.md): The shards of absent nodes filled the nodes that were up.
 - [broken-link-and-restart-of-three](bug-broken-link-and-restart-of-three.md): One cut link, and a restart of its ends, stopped three nodes.

@@ -24,6 +24,7 @@ import idem.cluster.transport.ClusterConfig;
 import idem.cluster.transport.Era;
 import idem.cluster.transport.LinkListener;
 import idem.cluster.transport.Transport;
+import idem.engine.host.Backlogs;
 import idem.engine.host.HostSettings;
 import idem.engine.host.RunHost;
 import idem.engine.plan.SecondCheck;
@@ -52,6 +53,7 @@ public final class Node implements AutoCloseable {
     private final DataFolder data;
     private final Transport transport;
     private final Workers workers;
+    private final Backlogs backlogs = new Backlogs();
     private final ClusterMember member;
     private final Watchdog watchdog;
     private final WarmUp warmUp;
@@ -182,6 +184,7 @@ public final class Node implements AutoCloseable {
         if (settings.ownsProcess()) {
             host.whenRestartIsNeeded(why -> disabledClass = why);
         }
+        host.join(backlogs);
         host.useRoom(workers.roomOf(share));
         workers.watch(
                 run,

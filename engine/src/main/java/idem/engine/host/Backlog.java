@@ -9,7 +9,8 @@ import java.util.function.LongSupplier;
 
 /**
  * The memory that a run holds on one node until an epoch commits. Queues and unstored images come out of the same limit,
- * but never take all of it: only running the objects empties a queue. It is thread-safe.
+ * but never take all of it: only running the objects empties a queue. So does whatever the node's other
+ * runs hold, and each run is left a little, since another may wait for its commit for long. It is thread-safe.
  */
 final class Backlog {
     /** This part of the limit is always left for what a commit frees. */
@@ -42,6 +43,7 @@ final class Backlog {
     /** The shards whose objects wait for room, in the order in which they began to. */
     private final SequencedSet<Share> waiting = new LinkedHashSet<>();
 
+    private volatile Backlogs node = new Backlogs();
     private volatile long firstDueAt = NEVER;
     private volatile long commits;
     private int committed;
@@ -69,7 +71,7 @@ final class Backlog {
         boolean claimImage(long bytes) {
             synchronized (Backlog.this) {
                 long othersBytes = imageBytes.get() - image + trailingBytes.getAsLong();
-                if (othersBytes > 0 && othersBytes + bytes > limitBytes / IMAGES_DIVISOR) {
+                if (othersBytes > 0 && othersBytes + bytes > limitBytes / IMAGES_DIVISOR / node.count()) {
                     return false;
                 }
                 image = change(imageBytes, image, bytes);
@@ -124,6 +126,15 @@ final class Backlog {
         this.trailingBytes = trailingBytes;
     }
 
+    void join(Backlogs others) {
+        node = others;
+        others.add(this);
+    }
+
+    void leave() {
+        node.remove(this);
+    }
+
     @SuppressWarnings("NonAtomicVolatileUpdate") // The host calls it under its lock.
     void see(Direction.Standing next) {
         ended = next.ended();
@@ -144,9 +155,14 @@ final class Backlog {
         return heldBytes() + imageBytes.get() - claimedBytes.get() + trailingBytes.getAsLong();
     }
 
-    /** Says whether queues and images have lately needed more than half of the limit, and more than {@code leastBytes}. */
+    /** Counts what other runs can't have. */
+    long takenBytes() {
+        return passingBytes() + queuedBytes.get() + pages.spareBytes();
+    }
+
+    /** Says whether queues, images and other runs have lately needed more than half of the limit, and more than {@code leastBytes}. */
     boolean isSqueezed(long leastBytes) {
-        return reservedBytes.get() > Math.max(limitBytes / 2, leastBytes);
+        return reservedBytes.get() + node.bytesBesides(this) > Math.max(limitBytes / 2, leastBytes);
     }
 
     /** Says whether an epoch should commit soon. */
@@ -165,8 +181,9 @@ final class Backlog {
     private long roomBytes() {
         long sharedBytes = limitBytes + limitBytes / IMAGES_DIVISOR;
         // Logs take room by the page. With less than one, a single batch could use up all that a commit had freed.
-        long leastBytes = Math.max(limitBytes / LEAST_DIVISOR, Math.min(limitBytes, Pages.LARGEST_BYTES));
-        return Math.clamp(sharedBytes - reservedBytes.get(), leastBytes, limitBytes);
+        long leastBytes =
+                Math.max(limitBytes / LEAST_DIVISOR / node.count(), Math.min(limitBytes, Pages.LARGEST_BYTES));
+        return Math.clamp(sharedBytes - reservedBytes.get() - node.bytesBesides(this), leastBytes, limitBytes);
     }
 
     private void reserve() {

@@ -7,7 +7,8 @@ import idem.engine.snapshot.Paging;
  * The limits of one run on one node.
  *
  * @param cores how many workers the node has
- * @param backlogBytes how much may pile up that only a commit can free. At half of this the node asks for an epoch,
+ * @param backlogBytes how much may pile up that only a commit can free, for all the runs that
+ *     {@linkplain RunHost#join share} it. At half of this the node asks for an epoch,
  *     and at the whole it stops running objects until one commits.
  */
 public record HostSettings(int cores, long heapBytes, long backlogBytes, Tuning tuning) {

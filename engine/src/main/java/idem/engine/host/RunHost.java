@@ -191,6 +191,11 @@ public final class RunHost implements AutoCloseable {
         shelter.useRoom(room);
     }
 
+    /** Has it share the limit on its backlog with the node's other runs, until it is closed. */
+    public void join(Backlogs others) {
+        backlog.join(others);
+    }
+
     public BlobRef plan() {
         return plan;
     }
@@ -293,6 +298,7 @@ public final class RunHost implements AutoCloseable {
     @Override
     public synchronized void close() {
         closed = true;
+        backlog.leave();
         planFetch.cancel(false);
         dismissAll();
     }

@@ -70,6 +70,10 @@ public final class Pages {
         }
     }
 
+    public long spareBytes() {
+        return spareBytes.get();
+    }
+
     static Page exactly(int bytes) {
         return new Page(bytes);
     }

@@ -13,12 +13,12 @@ class OverdraftTest {
     @BeforeEach
     void stall() {
         overdraft.draw(1000);
-        overdraft.widenIfSpent(10);
+        overdraft.widenIfSpent(10, Long.MAX_VALUE);
     }
 
     @Test
     void aStallLeavesOneThatIsNotSpentAsItIs() {
-        overdraft.widenIfSpent(10);
+        overdraft.widenIfSpent(10, Long.MAX_VALUE);
         assertThat(overdraft.leftWords()).isEqualTo(1000);
     }
 
@@ -40,7 +40,7 @@ class OverdraftTest {
         assertThat(overdraft.leftWords()).isZero();
 
         overdraft.draw(1);
-        overdraft.widenIfSpent(10);
+        overdraft.widenIfSpent(10, Long.MAX_VALUE);
         assertThat(overdraft.leftWords()).isEqualTo(1999);
     }
 }

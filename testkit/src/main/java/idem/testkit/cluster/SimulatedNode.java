@@ -10,6 +10,7 @@ import idem.cluster.protocol.Request;
 import idem.cluster.store.Volume;
 import idem.cluster.time.Loop;
 import idem.cluster.transport.Transport;
+import idem.engine.host.Backlogs;
 import idem.engine.host.RunHost;
 import idem.engine.ports.BlobRef;
 import idem.engine.ports.Blobs;
@@ -27,6 +28,7 @@ final class SimulatedNode implements Machine {
     final ModelLinks links;
     final Worker worker;
     final ClusterMember member;
+    private final Backlogs backlogs = new Backlogs();
     private final World world;
     private final ModelDisk disk;
     final Transport transport;
@@ -116,6 +118,7 @@ final class SimulatedNode implements Machine {
                 worker::peekNs,
                 world.conditions.settings(),
                 _ -> world.layout.loadedOn(node));
+        host.join(backlogs);
         var released = new CompletableFuture<Void>();
         tick(host, released);
         return new Hosted(host, () -> released.complete(null));
