@@ -40,6 +40,11 @@ final class Results {
     private static final int MOST_IN_FLIGHT = 64;
     private static final long LEAST_HELD_BYTES = 1 << 20;
     private static final int HELD_BYTES_PER_QUEUE_BYTE = 4;
+
+    /** The network has a copy of one piece of a result for each other disk, until that disk answers. */
+    private static final int COPIES_ON_THE_WAY = 2;
+
+    private static final int PIECE_BYTES = 1 << 20;
     private static final long RETRY_NS = 300_000_000;
 
     /** The run starts afresh if the bytes that only the store has can't be had for so long. */
@@ -64,6 +69,7 @@ final class Results {
     private Withholding withholding = Withholding.NONE;
     private long offeredBytes;
     private long withheldBytes;
+    private long copiedBytes;
     private boolean reported;
     private long reportedNs;
 
@@ -135,7 +141,7 @@ final class Results {
     }
 
     long backlogBytes() {
-        return offeredBytes;
+        return offeredBytes + copiedBytes;
     }
 
     void saved(String last) {
@@ -188,6 +194,7 @@ final class Results {
 
     /** Stores what isn't stored, and reports what is. */
     void advance() {
+        copiedBytes = 0;
         if (unsaved() == 0) {
             return;
         }
@@ -204,6 +211,7 @@ final class Results {
             } else if (result.content == null && seen == 0) {
                 fetch(result, nowNs);
             }
+            copiedBytes += isStored(result) ? 0 : (long) COPIES_ON_THE_WAY * Math.min(result.bytes(), PIECE_BYTES);
             if (++seen == MOST_IN_FLIGHT) {
                 break;
             }
