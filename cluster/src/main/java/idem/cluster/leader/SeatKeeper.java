@@ -1,5 +1,6 @@
 package idem.cluster.leader;
 
+import idem.cluster.consensus.DiskMark;
 import idem.cluster.consensus.Quorum;
 import idem.cluster.consensus.SeatDisk;
 import idem.cluster.ledger.Entry;
@@ -58,6 +59,7 @@ final class SeatKeeper {
 
     private final Term term;
     private final SeatDisk disk;
+    private final DiskMark mark;
     private final Calls calls;
     private final AwakeClock clock;
     /** What each seat's node last said of it. */
@@ -78,8 +80,9 @@ final class SeatKeeper {
     private long offeredServedAtMs;
     private long retryAtMs;
 
-    SeatKeeper(Term term, SeatDisk disk, Calls calls, AwakeClock clock) {
+    SeatKeeper(Term term, SeatDisk disk, DiskMark mark, Calls calls, AwakeClock clock) {
         this.disk = disk;
+        this.mark = mark;
         this.term = term;
         this.calls = calls;
         this.clock = clock;
@@ -362,6 +365,9 @@ final class SeatKeeper {
                 seats.size() == 1 ? keepPartner(seat.address()) : CompletableFuture.completedFuture(null);
         CompletableFuture<?> taken =
                 noted.thenCompose(_ -> calls.send(seat.address(), new Request.TakeSeat(seat), Timeouts.SLOW_ANSWER));
+        if (!addresses().contains(seat.address())) {
+            taken = taken.thenRunAsync(() -> mark.expectVoter(term.voter().applied()), disk.io());
+        }
         // A pair that has lost one meanwhile could not end the change, and in a change no moved folder answers for a
         // seat.
         return seats.size() == 2

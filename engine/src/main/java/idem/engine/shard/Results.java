@@ -198,7 +198,6 @@ final class Results {
         if (unsaved() == 0) {
             return;
         }
-        long nowNs = world.nanoClock().getAsLong();
         List<SavedResult> stored = new ArrayList<>();
         int seen = 0;
         for (Result result : offered) {
@@ -209,13 +208,14 @@ final class Results {
             } else if (result.content != null && result.storing == null) {
                 store(result, result.content);
             } else if (result.content == null && seen == 0) {
-                fetch(result, nowNs);
+                fetch(result);
             }
             copiedBytes += isStored(result) ? 0 : (long) COPIES_ON_THE_WAY * Math.min(result.bytes(), PIECE_BYTES);
             if (++seen == MOST_IN_FLIGHT) {
                 break;
             }
         }
+        long nowNs = world.nanoClock().getAsLong();
         boolean overdue = nowNs - reportedNs >= RETRY_NS;
         if (!stored.isEmpty() && (!reported || overdue)) {
             if (reported) {
@@ -319,7 +319,8 @@ final class Results {
     }
 
     /** Gets the bytes back to store them again. If they are lost, only a run from the start can compute them. */
-    private void fetch(Result result, long nowNs) {
+    private void fetch(Result result) {
+        long nowNs = world.nanoClock().getAsLong();
         if (result.fetching == null) {
             result.fetchedSinceNs = nowNs;
             result.fetching = world.blobs().get(Objects.requireNonNull(result.blob));
