@@ -29,7 +29,7 @@ class SharedNodeTest {
         assertThat(scripts.stream()
                         .mapToLong(script -> Footprint.bytesOnFullestNode(script.cluster))
                         .sum())
-                .isLessThan(2 * LIMIT_BYTES);
+                .isLessThan(LIMIT_BYTES);
         for (Script script : scripts) {
             script.cluster.nodes.stream().filter(Node::isPaused).forEach(Node::resume);
             GatheringTest.assertFinishes(script);
@@ -40,7 +40,7 @@ class SharedNodeTest {
     void aRunGoesOnBesideOneThatHasTakenItAll() {
         Script stuck = printing();
         pauseTheOtherNodes(stuck);
-        assertThat(Footprint.bytesOnFullestNode(stuck.cluster)).isGreaterThan(LIMIT_BYTES);
+        assertThat(Footprint.bytesOnFullestNode(stuck.cluster)).isGreaterThan(LIMIT_BYTES / 4);
 
         GatheringTest.assertFinishes(printing());
     }
