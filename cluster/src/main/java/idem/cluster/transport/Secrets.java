@@ -7,6 +7,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
+import java.nio.file.attribute.FileAttribute;
 import java.nio.file.attribute.PosixFilePermission;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.security.SecureRandom;
@@ -36,9 +37,8 @@ public final class Secrets {
     /** Makes a folder that only its owner can enter, or closes one that exists to all others. */
     public static Path createPrivateFolder(Path folder) throws IOException {
         if (!Files.isDirectory(folder)) {
-            Files.createDirectories(
-                    Objects.requireNonNullElse(folder.toAbsolutePath().getParent(), folder));
-            return Files.createDirectories(folder, PosixFilePermissions.asFileAttribute(OWNERS));
+            create(folder.toAbsolutePath(), PosixFilePermissions.asFileAttribute(OWNERS));
+            return folder;
         }
         Set<PosixFilePermission> modes = Files.getPosixFilePermissions(folder);
         if (modes.retainAll(OWNERS)) {
@@ -65,8 +65,24 @@ public final class Secrets {
         Files.createFile(draft, PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rw-------")));
         Files.writeString(draft, text, StandardOpenOption.SYNC, StandardOpenOption.WRITE);
         Files.move(draft, file, StandardCopyOption.ATOMIC_MOVE);
-        try (FileChannel folder = FileChannel.open(file.resolveSibling("."))) {
-            folder.force(true);
+        sync(file.resolveSibling("."));
+    }
+
+    /** Makes a folder and those above it. Each would vanish in a power cut, with all inside it, unless its name is synced. */
+    private static void create(Path folder, FileAttribute<?>... attributes) throws IOException {
+        Path parent = Objects.requireNonNull(folder.getParent());
+        if (!Files.isDirectory(parent)) {
+            create(parent);
+        }
+        Files.createDirectories(folder, attributes);
+        if (Files.isReadable(parent)) {
+            sync(parent);
+        }
+    }
+
+    private static void sync(Path folder) throws IOException {
+        try (FileChannel channel = FileChannel.open(folder)) {
+            channel.force(true);
         }
     }
 }
