@@ -79,7 +79,16 @@ final class DashboardRoutes implements Function<String, Response> {
                         lookout.timeline(run.id()).stream()
                                 .map(DashboardRoutes::point)
                                 .toList())
-                .put("results", newest.stream().map(ResultsReport::describe).toList())
+                .put(
+                        "results",
+                        newest.stream()
+                                .map(result -> ResultsReport.describe(result)
+                                        .put(
+                                                "state",
+                                                run.unconfirmed().contains(result.name())
+                                                        ? ResultsReport.UNCONFIRMED
+                                                        : "saved"))
+                                .toList())
                 .put("ending", ending);
     }
 

@@ -2,20 +2,27 @@ package idem.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import idem.cli.dashboard.Lookout;
 import idem.cluster.client.ClusterClient;
 import idem.cluster.index.ResultIndex;
 import idem.cluster.ledger.RunListing;
 import idem.cluster.node.Node;
 import idem.cluster.node.NodeRunner;
 import idem.cluster.node.NodeSettings;
+import idem.cluster.protocol.Calls;
+import idem.cluster.protocol.Request;
 import idem.cluster.protocol.RunStatus;
 import idem.cluster.transport.Address;
 import idem.cluster.transport.ClusterConfig;
 import idem.cluster.transport.FreePorts;
+import idem.cluster.transport.Transport;
+import idem.engine.ports.BlobRef;
 import idem.engine.run.SavedResult;
 import java.io.IOException;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.UUID;
@@ -144,6 +151,24 @@ class AroundARecoveryTest {
                     .contains("later");
             assertThat(Invocation.of("results", "last", "--cluster", cluster()).exitCode())
                     .isZero();
+        }
+    }
+
+    @Test
+    void theDashboardMarksAResultThatIsUnconfirmed() throws Exception {
+        ClusterConfig config = found(FreePorts.onLoopback(1));
+        var result = new SavedResult("last", new BlobRef("0".repeat(64), 1, List.of()));
+        var restore = new Request.Restore(new RunListing(1, "cut", null, null, List.of(), List.of(result)));
+        try (Transport transport = Transport.client(config);
+                ClusterClient client = ClusterClient.connect(config)) {
+            new Calls(transport)
+                    .send(config.founders().getFirst(), restore, Duration.ofMinutes(1))
+                    .join();
+            try (Lookout lookout = new Lookout(client, Duration.ofSeconds(1))) {
+                assertThat(new DashboardRoutes(client, lookout).apply("/runs/1").body())
+                        .asString(StandardCharsets.UTF_8)
+                        .contains("\"state\":\"unconfirmed\"");
+            }
         }
     }
 

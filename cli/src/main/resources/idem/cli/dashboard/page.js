@@ -94,6 +94,7 @@ function showRun(run, {timeline, results, ending}, nowMs) {
       table(results.toReversed(), [
         ['Name', result => element('a',
             {href: `runs/${run.run}/results/${encodeURIComponent(result.name)}`, download: result.name}, result.name)],
+        ['State', result => result.state],
         ['Size', result => bytes(result.bytes), 'number'],
         ['SHA-256', result => element('code', {class: 'faint', title: result.sha256}, result.sha256.slice(0, 24))]]),
       results.length < run.results && faint('These are the newest. `idem results --out DIR` fetches all.'));
