@@ -58,6 +58,7 @@ describes the code as it was then. For how it is now, read [ARCHITECTURE.md](../
 - [grid-of-neighbours](grid-of-neighbours.md): few connections for each node of a large cluster.
 - [seats-and-fences](seats-and-fences.md): Raft on disks that may come back old or empty.
 - [disks-that-fail](disks-that-fail.md): full disks, torn and flipped files, and a sweep of every write.
+- [suspicions-about-data](suspicions-about-data.md): what a review suspected of the store, and why each was dismissed or left.
 - [recovering-a-lost-group](recovering-a-lost-group.md): results that outlive the control group, and fencing off the old one.
 - [a-seat-that-logged-nothing](a-seat-that-logged-nothing.md): two faults of Ratis that an audit led to.
 - [nodes-that-half-work](nodes-that-half-work.md): seven defects seen on real processes, and why a node cuts itself off or restarts.
@@ -135,6 +136,7 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [csv-misreads-silently](bug-csv-misreads-silently.md): `Csv` misread text that is not UTF-8, and dropped the rest of a damaged gzip file.
 - [currency-symbol-race](bug-currency-symbol-race.md): Two objects that formatted money at once could get "null" for the symbol.
 - [damaged-index-goes-unreported](bug-damaged-index-goes-unreported.md): `results --data` and `recover` said nothing of a damaged index.
+- [dashboard-calls-unconfirmed-results-saved](bug-dashboard-calls-unconfirmed-results-saved.md): The dashboard listed unconfirmed results with no mark.
 - [dashboard-shows-another-runs-receipt](bug-dashboard-shows-another-runs-receipt.md): A dashboard that stayed open showed one run with another run's receipt.
 - [data-folders-readable-by-all](bug-data-folders-readable-by-all.md): Every user of a machine could read the results, programs and state.
 - [dead-arrays-fill-the-heap](bug-dead-arrays-fill-the-heap.md): A paged state kept its dead arrays.
@@ -205,6 +207,7 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [multi-release-library-runs-old-code](bug-multi-release-library-runs-old-code.md): A multi-release library ran its oldest classes.
 - [nested-futures-resend-history](bug-nested-futures-resend-history.md): A chain of futures was sent whole with every message.
 - [new-folder-taken-for-an-old-one](bug-new-folder-taken-for-an-old-one.md): A data folder that was just being made could be refused as another build's.
+- [new-folders-vanish-in-a-power-cut](bug-new-folders-vanish-in-a-power-cut.md): A power cut could take a new data folder, with all that was synced inside it.
 - [node-cut-from-its-judges-is-suspected](bug-node-cut-from-its-judges-is-suspected.md): A node that had lost only its judges could be suspected.
 - [node-cut-from-the-leader-cannot-join](bug-node-cut-from-the-leader-cannot-join.md): A node that was cut from the leader could not join.
 - [oasis-accepts-broken-tables](bug-oasis-accepts-broken-tables.md): `oasis` took repeated and missing rows.
