@@ -15,6 +15,8 @@ import java.util.concurrent.ThreadFactory;
  * theirs from -Xss. The JDK has no public way to choose the carriers, nor the stack of a pool's worker.
  */
 final class VirtualThreads {
+    private static final int MOST_CARRIERS = 8192;
+    private static final int CALLERS = 4;
     private static final ForkJoinPool CARRIERS =
             new ForkJoinPool(Runtime.getRuntime().availableProcessors(), VirtualThreads::newCarrier, null, true);
     private static final MethodHandle PIN = ofContinuation("pin");
@@ -45,6 +47,22 @@ final class VirtualThreads {
                 invoke(UNPIN);
                 addCarriers(-1);
             }
+        }
+    }
+
+    /** Returns a number that changes as threads come and go, or 0 if none waits for a carrier. */
+    static long queueState() {
+        long waiting = CARRIERS.getQueuedTaskCount() + CARRIERS.getQueuedSubmissionCount();
+        return waiting == 0 ? 0 : waiting + (CARRIERS.getStealCount() << Integer.SIZE);
+    }
+
+    /** A thread that only computes never gives its carrier up, so those that wait need new ones. */
+    static void doubleCarriers() {
+        int count = CARRIERS.getParallelism();
+        addCarriers(Math.clamp(MOST_CARRIERS - count, 0, count));
+        // The pool starts threads when one of its empty queues is given work, and each caller draws a queue.
+        for (int i = 0; i < CALLERS; i++) {
+            Thread.ofPlatform().start(() -> CARRIERS.execute(() -> {}));
         }
     }
 

@@ -10,6 +10,7 @@ import idem.engine.channels.Spool;
 import idem.engine.frames.Strand;
 import idem.engine.futures.Cell;
 import idem.engine.futures.FutureName;
+import idem.engine.futures.FutureTable;
 import idem.engine.snapshot.Tracker;
 import idem.engine.trace.Traced;
 import idem.verifier.outcome.Failure;
@@ -94,6 +95,12 @@ final class ActiveObject extends Traced implements Caller, Runnable {
     @Nullable
     Outbox heldBy;
 
+    /** For {@link ChildMemory}: the turns that have ended between requests, and the most that it has been seen to hold. */
+    long rests;
+
+    long weighedAgainAt;
+    long weighedBytes;
+
     boolean queued;
 
     /** Whether it must stop serving a run after this request. */
@@ -128,8 +135,10 @@ final class ActiveObject extends Traced implements Caller, Runnable {
     }
 
     @Override
-    public Cell newFuture(String callee, String method) {
-        return population.futures().call(new FutureName(id, futures++), callee, method);
+    public Cell newFuture(String callee, String method, boolean halted) {
+        var name = new FutureName(id, futures++);
+        FutureTable table = population.futures();
+        return halted ? table.callInVain(name, callee, method) : table.call(name, callee, method);
     }
 
     @Override

@@ -153,7 +153,8 @@ public final class Shard {
                 index, program::shardOf, futures, dispatch, world.tuning().queueBytes(), world.nanoClock());
         arrivals = new Arrivals(post, dispatch, subscriptions, links, tracer);
         sweeper = new Sweeper(post, links);
-        population = new Population(program, post, futures, tracer);
+        population =
+                new Population(program, post, futures, tracer, world.tuning().queueBytes());
         post.tell(population);
         results = new Results(index, incarnation, world, driver, tracer);
         tasks = new TaskQueue(
@@ -637,6 +638,7 @@ public final class Shard {
         links.checkpoint(epoch);
         links.flush();
         sweeper.checkpoint(population::isAlive);
+        population.checkpoint();
 
         var census = new Census(
                 activity(),
@@ -644,7 +646,8 @@ public final class Shard {
                 population.held(),
                 post.imbalance(),
                 results.published(),
-                results.withholding());
+                results.withholding(),
+                hasAgreed() ? 0 : 1);
         long endNs = world.nanoClock().getAsLong();
         Report.Usage usage = meter.checkpoint(endNs, endNs - startNs, image.heapBytes(), remotePackets());
         stateBytes = image.heapBytes();
@@ -731,11 +734,14 @@ public final class Shard {
         return owners.get(shard).incarnation() != Course.FIRST_INCARNATION;
     }
 
-    private void reviewAgreement() {
-        boolean agreed = futures.hasComparedSightings(population::isYetToMake)
+    private boolean hasAgreed() {
+        return futures.hasComparedSightings(population::isYetToMake)
                 && post.catchUp().isDone();
+    }
+
+    private void reviewAgreement() {
         var next = new Agreement(
-                agreed ? ownersEpoch : 0,
+                hasAgreed() ? ownersEpoch : 0,
                 results.savedCount(),
                 futures.sightings().everExpected());
         if (!next.equals(agreement)) {

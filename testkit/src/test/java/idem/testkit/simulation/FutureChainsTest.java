@@ -1,5 +1,7 @@
 package idem.testkit.simulation;
 
+import static idem.testkit.simulation.Timeline.MS;
+import static idem.testkit.simulation.Timeline.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import idem.api.Future;
@@ -7,7 +9,10 @@ import idem.api.Idem;
 import idem.api.Program;
 import idem.api.Publisher;
 import idem.api.Wiring;
+import idem.bugs.OpenBug;
+import idem.engine.host.HostSettings;
 import idem.examples.common.Sizes;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 
 /** Chains of futures must not cost the square of their length. */
@@ -49,6 +54,50 @@ class FutureChainsTest {
         assertThat(campaign.failures())
                 .withFailMessage(() -> campaign.describeFailure(seed -> "-Didem.schedules=1 -Didem.skip=" + seed))
                 .isEmpty();
+    }
+
+    @Test
+    void soDoHistoriesAndStreamsOfLargeValues() {
+        for (Workload workload : List.of(
+                Workload.sized(Chronicles.class, "padding=100"),
+                Workload.sized(Tails.class, "items=80", "width=200"))) {
+            Campaign campaign = Campaign.run(
+                    workload.subject(),
+                    Integer.getInteger("idem.skip", 0),
+                    Integer.getInteger("idem.schedules", 60),
+                    Math.min(6, Runtime.getRuntime().availableProcessors()));
+
+            assertThat(campaign.failures())
+                    .withFailMessage(() -> campaign.describeFailure(seed -> "-Didem.schedules=1 -Didem.skip=" + seed))
+                    .isEmpty();
+        }
+    }
+
+    /** The values take 32 MiB in all, and the program can reach a fortieth of them. */
+    @Test
+    void droppedHistoriesOfLargeValuesAreForgotten() {
+        assertThat(peakBytesOfShifts(1)).isLessThan(12 << 20);
+    }
+
+    @Test
+    @OpenBug(name = "chain-of-several-homes-is-forgotten-slowly", symptom = "bytes on the fullest node")
+    void soAreThoseThatTwoObjectsWroteInTurns() {
+        assertThat(peakBytesOfShifts(2)).as("bytes on the fullest node").isLessThan(12 << 20);
+    }
+
+    private static long peakBytesOfShifts(int clerks) {
+        var script = new Script(
+                Workload.sized(Shifts.class, "clerks=" + clerks),
+                new Conditions(1, 3, new HostSettings(1, 4 << 20, Script.TUNING), MS / 10, MS, MS, MS, SECOND, 0, 0));
+        long peakBytes = 0;
+        while (script.state().results().isEmpty()) {
+            long epoch = script.state().committedEpoch();
+            script.runUntil(() -> script.state().committedEpoch() > epoch
+                    || !script.state().results().isEmpty());
+            peakBytes = Math.max(peakBytes, Footprint.bytesOnFullestNode(script.cluster));
+        }
+        assertThat(script.finish().violations()).isEmpty();
+        return peakBytes;
     }
 
     private static long bytesSentForTails(int items) {
@@ -93,6 +142,44 @@ class FutureChainsTest {
                         results.publish("sum", Long.toString(sum));
                     })
                     .run(new Sizes(wiring.input(), "days").get("days", 1, 1));
+        }
+    }
+
+    /** Clerks take turns to add a page of 16 KiB to a history, which they drop after every fifty. */
+    public static final class Shifts implements Program {
+        public record Page(long[] text, Future<Page> previous) {}
+
+        public interface Press {
+            Future<Page> print(int number, Future<Page> previous);
+        }
+
+        public interface Clerk {
+            void carryOn(int number, Future<Page> last);
+        }
+
+        @Override
+        public void wire(Wiring wiring) {
+            Clerk[] clerks = new Clerk[new Sizes(wiring.input(), "clerks").get("clerks", 1, 1)];
+            for (int id = 0; id < clerks.length; id++) {
+                clerks[id] = wiring.declare("clerk-" + id, Clerk.class);
+            }
+            for (int id = 0; id < clerks.length; id++) {
+                Press press = wiring.create(
+                        "press-" + id, Press.class, (_, previous) -> Future.of(new Page(new long[2048], previous)));
+                Clerk next = clerks[(id + 1) % clerks.length];
+                Publisher results = wiring.publisher("length-" + id);
+                String name = "length-" + id;
+                wiring.define(clerks[id], (number, last) -> {
+                    Future<Page> page = press.print(number, number % 50 == 0 ? null : last);
+                    int length = page.get().text().length;
+                    if (number < 2000) {
+                        next.carryOn(number + 1, page);
+                    } else {
+                        results.publish(name, Integer.toString(length));
+                    }
+                });
+            }
+            clerks[0].carryOn(0, null);
         }
     }
 
