@@ -116,7 +116,10 @@ final class CutDetector {
     }
 
     void hear(Signal.Answer answer) {
-        cases.remove(answer.node());
+        Case ended = cases.remove(answer.node());
+        if (ended != null) {
+            rollCall.heard(nowMs - ended.sinceMs);
+        }
         answered.add(answer.node());
         rollCall.strikeOff(answer.node(), true, nowMs);
         long delayMs = Duration.ofNanos(loop.nanoTime() - answer.sinceNs()).toMillis();
@@ -208,6 +211,7 @@ final class CutDetector {
         long probedMs = open.weight() > 0 ? FailureDetector.LEAST_TIMEOUT_MS : 0;
         long windowMs = Math.max(
                 MARGIN * rollCall.usualDelayMs(nowMs) - probedMs, own == null ? LEAST_WINDOW_MS : own.millis());
+        windowMs = Math.max(windowMs, rollCall.patienceBeyondRoundsMs(nowMs));
         long allowanceMs = transport.roundTrips().allowance(open.node.address()).toMillis();
         return nowMs - Math.max(open.sinceMs + windowMs + allowanceMs + graceMs, crowdDueMs);
     }

@@ -21,6 +21,9 @@ final class RollCall {
     /** A round that takes longer is given up, so that the dead are found even if they are most. */
     private static final long LONGEST_ROUND_MS = 1_500;
 
+    /** However late others answer, nobody is waited for longer than this. */
+    private static final long LONGEST_PATIENCE_MS = 60_000;
+
     private final Set<Integer> awaited = new HashSet<>();
     private int answers;
     private int accused;
@@ -32,6 +35,9 @@ final class RollCall {
     private final long[] tookMs = new long[ROUNDS_REMEMBERED];
 
     private int rounds;
+
+    /** The longest that any answer took which came in each of the latest rounds. */
+    private final long[] slowestMs = new long[ROUNDS_REMEMBERED];
 
     /** Returns the nodes to challenge, if the last round is over and began at least {@code gapMs} ago. */
     List<NodeRecord> begin(List<NodeRecord> live, Predicate<NodeRecord> unaccused, long gapMs, long nowMs) {
@@ -85,8 +91,22 @@ final class RollCall {
         return LongStream.of(tookMs).reduce(awaited.isEmpty() ? 0 : nowMs - begunMs, Math::max);
     }
 
+    /** Takes note of how long a live node took to answer its challenge, whether or not it was called in a round. */
+    void heard(long delayMs) {
+        int place = rounds % ROUNDS_REMEMBERED;
+        slowestMs[place] = Math.max(slowestMs[place], delayMs);
+    }
+
+    /** Rounds that are given up can't show how late answers are. Returns twice the latest delays then, and otherwise 0. */
+    long patienceBeyondRoundsMs(long nowMs) {
+        return usualDelayMs(nowMs) < LONGEST_ROUND_MS
+                ? 0
+                : Math.min(2 * LongStream.of(slowestMs).reduce(0, Math::max), LONGEST_PATIENCE_MS);
+    }
+
     private void end(long nowMs) {
         awaited.clear();
         tookMs[rounds++ % ROUNDS_REMEMBERED] = nowMs - begunMs;
+        slowestMs[rounds % ROUNDS_REMEMBERED] = 0;
     }
 }
