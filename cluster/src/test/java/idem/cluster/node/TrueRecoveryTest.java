@@ -6,6 +6,8 @@ import static org.assertj.core.api.Assertions.tuple;
 import idem.cluster.index.ResultIndex;
 import idem.cluster.ledger.RunListing;
 import idem.cluster.protocol.ClusterStatus;
+import idem.cluster.protocol.Reply;
+import idem.cluster.protocol.Request;
 import idem.cluster.protocol.RunStatus;
 import idem.cluster.recovery.Recovery;
 import idem.cluster.transport.Address;
@@ -98,6 +100,22 @@ class TrueRecoveryTest {
             long first = recover(cluster).status().lastRun();
 
             assertThat(recover(cluster).status().lastRun()).isGreaterThanOrEqualTo(first + 1000);
+        }
+    }
+
+    @Test
+    void aLogAloneKnowsTheNumberOfARunThatARecoveryRestored() throws Exception {
+        try (var cluster = new InProcessCluster(root, 1)) {
+            var restore = new Request.Restore(new RunListing(7, "restored", null, null, List.of(), List.of()));
+            InProcessCluster.await(() -> cluster.ask(restore) instanceof Reply.Done);
+            InProcessCluster.await(() -> cluster.ask(new Request.EndRecovery()) instanceof Reply.Done);
+            cluster.kill(cluster.addresses());
+            Path data = cluster.data(cluster.addresses().getFirst());
+            Files.deleteIfExists(DataFolder.indexIn(data));
+
+            assertThat(new DiskReader(data).contents().runs())
+                    .extracting(RunListing::number)
+                    .containsExactly(7L);
         }
     }
 

@@ -1,5 +1,6 @@
 package idem.cluster.consensus.ratis;
 
+import idem.cluster.ledger.Entry;
 import idem.cluster.ledger.Ledger;
 import idem.cluster.ledger.NodeRecord;
 import idem.cluster.ledger.RunListing;
@@ -70,9 +71,11 @@ public record SeatArchive(
         Ledger committed = replay.ledger;
         numbered(files, SEGMENT).values().forEach(replay::follow);
         return new SeatArchive(
-                RunListing.byRun(Stream.concat(
-                        committed.runs().stream().map(RunRecord::listing),
-                        replay.ledger.runs().stream().map(SeatArchive::unlessUncommitted))),
+                RunListing.byRun(Stream.of(
+                                committed.runs().stream().map(RunRecord::listing),
+                                replay.ledger.runs().stream().map(SeatArchive::unlessUncommitted),
+                                replay.recovered.stream())
+                        .flatMap(parts -> parts)),
                 Stream.concat(
                                 replay.ledger.roster().disks().stream()
                                         .filter(node -> !node.standing().isRetired())
@@ -115,6 +118,9 @@ public record SeatArchive(
         private Ledger ledger = Ledger.EMPTY;
         private long nextIndex;
 
+        /** The numbers of the runs that recoveries have restored. None ends before those have been committed. */
+        private List<RunListing> recovered = List.of();
+
         boolean startFrom(Path snapshot, long lastIndex) {
             try {
                 ledger = LedgerMachine.LEDGERS.decode(SealedFile.read(snapshot));
@@ -146,9 +152,19 @@ public record SeatArchive(
         private void apply(LogEntryProto logged) {
             if (logged.getIndex() == nextIndex) {
                 if (logged.hasStateMachineLogEntry()) {
-                    ledger = LedgerMachine.entryOf(logged).map(ledger::apply).orElse(ledger);
+                    LedgerMachine.entryOf(logged).ifPresent(this::apply);
                 }
                 nextIndex++;
+            }
+        }
+
+        private void apply(Entry entry) {
+            ledger = ledger.apply(entry);
+            if (entry instanceof Entry.EndRecovery) {
+                recovered = ledger.runs().stream()
+                        .filter(run -> run.state().plan().sha256().isEmpty())
+                        .map(run -> run.listing().only(List.of(), List.of()))
+                        .toList();
             }
         }
     }
