@@ -144,6 +144,7 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [dead-arrays-fill-the-heap](bug-dead-arrays-fill-the-heap.md): A paged state kept its dead arrays.
 - [dead-childrens-state-fills-the-heap](bug-dead-childrens-state-fills-the-heap.md): Children that had been let go filled the heap.
 - [deep-operand-stack-fails-on-a-cluster](bug-deep-operand-stack-fails-on-a-cluster.md): The check accepted code that no node could load.
+- [deep-overload-evicts-a-healthy-node](bug-deep-overload-evicts-a-healthy-node.md): An overload that delayed answers by over 12 s evicted healthy nodes.
 - [deep-value-report-differs](bug-deep-value-report-differs.md): A cyclic value was reported with a line on a cluster, and without one on the reference.
 - [default-method-opens-the-jdk](bug-default-method-opens-the-jdk.md): A default method gave a program the JDK's forbidden methods.
 - [detached-run-hides-what-threw](bug-detached-run-hides-what-threw.md): No command said what had thrown in a run that was not waited for.
@@ -296,6 +297,7 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [second-check-fells-leader-after-leader](bug-second-check-fells-leader-after-leader.md): The leader's check of a program brought down leader after leader.
 - [second-download-takes-another-runs-result](bug-second-download-takes-another-runs-result.md): A download that was tried again could take another run's result.
 - [second-recovery-gives-numbers-again](bug-second-recovery-gives-numbers-again.md): A second recovery skipped no numbers.
+- [second-recovery-renumbers-a-restored-run](bug-second-recovery-renumbers-a-restored-run.md): A second recovery gave a restored run a new number, if only a seat's log knew it.
 - [second-restore-lets-a-disk-halt-the-cluster](bug-second-restore-lets-a-disk-halt-the-cluster.md): After a second restore, a returning disk halted the recovered cluster.
 - [sending-foreach-differs-from-java](bug-sending-foreach-differs-from-java.md): A `forEach` that sends could give another answer than Java.
 - [shards-settle-slowly-after-a-fault](bug-shards-settle-slowly-after-a-fault.md): A fault can cost a pipelined job more than its target.

@@ -57,7 +57,8 @@ public final class LocalRoll {
     public static boolean remove(Path folder, Address address) throws IOException, InterruptedException {
         ClusterConfig config = ClusterConfig.load(folder);
         for (LocalNode node : isLocal(config) ? nodesIn(folder, config) : List.<LocalNode>of()) {
-            if (node.address().equals(address) && (LocalCluster.isMarkedAsFounded(folder) || Files.exists(node.log()))) {
+            if (node.address().equals(address)
+                    && (LocalCluster.isMarkedAsFounded(folder) || Files.exists(node.log()))) {
                 strikeOff(folder, address);
                 node.kill();
                 return true;
