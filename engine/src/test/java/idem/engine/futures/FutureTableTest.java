@@ -17,7 +17,9 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 
 class FutureTableTest {
     private static final FutureName NAME = new FutureName(7, 0);
@@ -163,7 +165,7 @@ class FutureTableTest {
     @Test
     void aRestoredShardNamesOnlyTheLinksThatItsCheckpointPinned() {
         Cell last = history(table(true));
-        Parcel parcel = Parcel.ofSmall(List.of(last), 0, new byte[0]);
+        Parcel parcel = Parcel.ofSmall(new Parcel.Origin(0, 2), List.of(last), 0, new byte[0]);
         for (boolean lacked : new boolean[] {true, false}) {
             FutureTable before = table(false);
             if (lacked) {
@@ -212,8 +214,23 @@ class FutureTableTest {
         return requireNonNull(home.settled(NAME));
     }
 
+    /** It takes under a second. Looking at every value in every turn would take many minutes. */
+    @Test
+    @Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+    void aRestoredObjectLooksOnlyForTheValuesThatItBorrowed() {
+        int holders = 200_000;
+        BorrowedParts borrowed = table(false).borrowed();
+        for (int holder = 0; holder < holders; holder++) {
+            var _ = borrowed.blank(holder, new SharedParts.Source(7, holder, 0), () -> new int[1]);
+        }
+
+        assertThat(LongStream.range(0, holders).filter(holder -> borrowed.areFilled(holder, () -> {})))
+                .isEmpty();
+        assertThat(borrowed.areFilled(holders, () -> {})).isTrue();
+    }
+
     private static Cell take(FutureTable table, Cell large) {
-        Parcel parcel = Parcel.ofLarge(large, 0, new byte[0]);
+        Parcel parcel = Parcel.ofLarge(new Parcel.Origin(0, 2), large, 0, new byte[0]);
         return table.absorb(new WordCursor(parcel.contents()), parcel.largeValue())[0];
     }
 
