@@ -69,16 +69,24 @@ class OutageTest {
         GatheringTest.assertFinishes(script);
     }
 
-    /** Takes the shard whose newest layer needs no voter to go. */
+    /** Holders are drawn at random, so about one commit in thirty has no such shard, and the next is then awaited. */
     private List<Machine> crashAnOwnerAndItsHolders() {
-        List<Machine> doomed = script.state().course().shards().stream()
+        while (ownerAndHoldersApartFromVoters().isEmpty()) {
+            int committed = script.state().committedEpoch();
+            script.runUntil(() -> script.state().committedEpoch() > committed);
+        }
+        List<Machine> doomed = ownerAndHoldersApartFromVoters().orElseThrow();
+        doomed.forEach(script.cluster::crash);
+        return doomed;
+    }
+
+    /** Takes the shard whose newest layer needs no voter to go. */
+    private Optional<List<Machine>> ownerAndHoldersApartFromVoters() {
+        return script.state().course().shards().stream()
                 .map(this::ownerAndHoldersOf)
                 .filter(machines ->
                         machines.stream().allMatch(machine -> machine.index >= script.cluster.log.voters.size()))
-                .findFirst()
-                .orElseThrow();
-        doomed.forEach(script.cluster::crash);
-        return doomed;
+                .findFirst();
     }
 
     private List<Machine> ownerAndHoldersOf(ShardRecord shard) {
