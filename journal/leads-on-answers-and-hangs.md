@@ -20,9 +20,11 @@ An independent review of `1aa4a72` listed what it had seen once, or only suspect
 | The order of a class path; tables that `oasis` ignored; a pipe among the inputs | [Here](bug-class-path-unlike-java.md), [here](bug-oasis-takes-amounts-for-ratios.md) and [here](bug-unreadable-input-link-dropped.md) |
 | An uncommitted end that outranks a committed one | `RunListing` prefers a confirmed end with as many results. |
 
+## Proved
+A tester's later lead: [a stall is undone only in a quiet run](bug-stall-waits-for-a-quiet-run.md).
+
 ## Dismissed
-- **A deadlock of class initializers in a restore.** A program's classes are all initialized before it runs. We logged the initialization of the JDK's packages of collections, time, text and numbers, and read the
-  list of classes that are asked for again while they are being initialized. Those that make their own subclasses are enums, which a restore enters by their base, or the two navigable views of `Collections`, which are initialized when a program is loaded. The JDK's internal packages were not searched.
+- **A deadlock of class initializers in a restore.** [None was found](class-initializers-in-a-restore.md).
 - **A formatter's cache of zones' names.** A static formatter that has parsed such a name, and a copy for another locale, give Java's answer across restores (`AsInPlainJavaTest`). A race between two objects was not staged; an entry that it lost would be computed again.
 - **An upload that begins again after each reset.** That costs time only while the resets go on.
 - **Trial placers that made no progress.** A round of moves now waits for the last one's shards to run, and none of [10,000 schedules](ten-thousand-schedules.md) was stuck in that way.
@@ -35,6 +37,6 @@ An independent review of `1aa4a72` listed what it had seen once, or only suspect
 - Pins alone may fill a backlog of a few kilobytes. The check of protobuf gave no verdict in a minute.
 - A warm-up may take the port of a node that has yet to start.
 
-## True, and left
-Each fails with an error or costs time, and gives no wrong answer: a chain of 50,000 children needs gigabytes for their names; a shard's checkpoint holds at most 2 GiB of new bytes;
+## Limits, by reading
+None of these was staged again. Each would end in an error or cost time, and give no wrong answer: a chain of 50,000 children needs gigabytes for their names; a shard's checkpoint holds at most 2 GiB of new bytes;
 an input file is read whole to be hashed; a call of the JDK that never returns keeps its thread; and a checkpoint's age shows as 0 while no node with shards answers.

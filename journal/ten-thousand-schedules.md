@@ -17,3 +17,5 @@ The seeds 4100000000 to 4100009999 ran on `1293f960`, with 16 programs. **None b
 | 2 | One long loop of `fanout` outlasted the watchdog's 600 s. With more patience they passed, after 749 and 768 s. |
 
 Seed 352971422050276, which once forked the history, passes with the usual generator. The fixes have dealt its schedule anew, so it is [the script of that schedule](bug-lone-founder-rolled-back-simulated.md) that shows the fix.
+
+Another 4,969, from seed 4200000000, ran after the first of the later fixes of the control group and of flow control. None broke P1, P2, P3 or P5. By their last states, those that did not end were the wait of a new group, and one of `fanout`.
