@@ -72,7 +72,7 @@ class OutageTest {
     /** Holders are drawn at random, so about one commit in thirty has no such shard, and the next is then awaited. */
     private List<Machine> crashAnOwnerAndItsHolders() {
         while (ownerAndHoldersApartFromVoters().isEmpty()) {
-            int committed = script.state().committedEpoch();
+            long committed = script.state().committedEpoch();
             script.runUntil(() -> script.state().committedEpoch() > committed);
         }
         List<Machine> doomed = ownerAndHoldersApartFromVoters().orElseThrow();
