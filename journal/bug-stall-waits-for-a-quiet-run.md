@@ -4,7 +4,8 @@
 
 **Found by** a tester, by reading.
 
-**How it showed.** In the simulator, a sender must queue 5,000 requests before their receiver can go on. In a quiet run the receiver's result is saved. Beside an unrelated object that keeps calling itself, it was not saved in a minute.
+**How it showed.** In the simulator, a sender must queue 800 KB of requests before their receiver can go on. In a quiet run the receiver's result was saved after 1.6 s. Beside an unrelated object that calls itself 20,000 times, it took 21 s.
+With a million calls it was not saved in a minute, and no sender got more credit.
 
 **Cause.** A sender gets more credit only after two epochs in which nothing in the whole run has moved (`TerminationDetector`).
 

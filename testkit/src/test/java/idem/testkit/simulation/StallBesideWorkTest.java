@@ -1,5 +1,6 @@
 package idem.testkit.simulation;
 
+import static idem.testkit.simulation.Timeline.MS;
 import static idem.testkit.simulation.Timeline.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -8,6 +9,8 @@ import idem.api.Program;
 import idem.api.Publisher;
 import idem.api.Wiring;
 import idem.bugs.OpenBug;
+import idem.engine.host.HostSettings;
+import idem.engine.shard.Tuning;
 import idem.examples.common.Sizes;
 import org.junit.jupiter.api.Test;
 
@@ -27,7 +30,11 @@ class StallBesideWorkTest {
     }
 
     private static void assertSavedBeside(int ticks) {
-        var script = new Script(Workload.sized(Neighbours.class, "ticks=" + ticks), 3, 3);
+        // The clock is slow, so that the ticks take minutes.
+        var settings = new HostSettings(1, 1 << 30, new Tuning(10 * MS, 8, 1 << 20, false));
+        var script = new Script(
+                Workload.sized(Neighbours.class, "ticks=" + ticks),
+                new Conditions(3, 3, settings, 5 * MS, MS, MS, MS, SECOND, 0, 0));
 
         script.runUntil(() -> !script.state().results().isEmpty() || script.cluster.timeline.nowNs() > 60 * SECOND);
 
@@ -35,7 +42,8 @@ class StallBesideWorkTest {
     }
 
     public static final class Neighbours implements Program {
-        private static final int REQUESTS = 5_000;
+        private static final int REQUESTS = 200;
+        private static final int BLOCK_WORDS = 500;
 
         public interface Loader {
             void load();
@@ -46,7 +54,7 @@ class StallBesideWorkTest {
         public interface Sink {
             void await(Future<Integer> gate);
 
-            void put(int number);
+            void put(int number, long[] block);
         }
 
         public interface Ticker {
@@ -69,7 +77,7 @@ class StallBesideWorkTest {
             public void load() {
                 sink.await(self.gate());
                 for (int number = 1; number <= REQUESTS; number++) {
-                    sink.put(number);
+                    sink.put(number, new long[BLOCK_WORDS]);
                 }
             }
 
@@ -86,7 +94,7 @@ class StallBesideWorkTest {
             }
 
             @Override
-            public void put(int number) {
+            public void put(int number, long[] block) {
                 if (number == REQUESTS) {
                     results.publish("last", Integer.toString(number));
                 }
