@@ -19,4 +19,4 @@ The seeds 4100000000 to 4100009999 ran on `1293f960`, with 16 programs. **None b
 Seed 352971422050276, which once forked the history, passes with the usual generator. The fixes have dealt its schedule anew, so it is [the script of that schedule](bug-lone-founder-rolled-back-simulated.md) that shows the fix.
 
 Another 4,969, from seed 4200000000, ran after the first of the later fixes of the control group and of flow control. None broke P1, P2, P3 or P5. By their last states, those that did not end were the wait of a new group, and one of `fanout`.
-Nor did any of 2,769 from seed 4300000000 on `6c3cbc53`, where only that wait was seen.
+Of 2,769 more on `6c3cbc53`, from seed 4300000000, none broke those promises either. By their last states, those that did not end were that wait, and one pair with a broken link.
