@@ -97,6 +97,8 @@ describes the code as it was then. For how it is now, read [ARCHITECTURE.md](../
 - [simulated-schedules](simulated-schedules.md): the seeded simulator, and the bugs that it found.
 - [whole-nodes-simulated](whole-nodes-simulated.md): the cluster's own protocols in the simulator, and what that found.
 - [ten-thousand-schedules](ten-thousand-schedules.md): a long search on whole nodes, with wider faults than the usual ones.
+- [weak-tests](weak-tests.md): the fault tests that were loosened or may fail by chance, and the state of each.
+- [leads-on-answers-and-hangs](leads-on-answers-and-hangs.md): what became of the things that a review had only suspected.
 - [what-earns-its-place](what-earns-its-place.md): which doubtful mechanisms could show their worth when they were switched off.
 - [the-price-of-a-loop](the-price-of-a-loop.md): why some schedules of a long method were stuck, and three wrong remedies.
 - [vectors-without-a-width](vectors-without-a-width.md): why programs write one lane in plain Java, and never see the Vector API.
@@ -313,6 +315,7 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [stack-overflow-pins-the-worker](bug-stack-overflow-pins-the-worker.md): A stack overflow left the worker pinned.
 - [stale-answers-beside-a-disk-that-knows-better](bug-stale-answers-beside-a-disk-that-knows-better.md): Commands gave stale answers, with a warning, though a live disk knew better.
 - [stall-unbounds-every-queue](bug-stall-unbounds-every-queue.md): One deep queue loosened every other for good.
+- [stall-waits-for-a-quiet-run](bug-stall-waits-for-a-quiet-run.md): A stall of flow control lasts for as long as any other object works.
 - [status-drops-queued-requests](bug-status-drops-queued-requests.md): `idem status` could delete queued requests.
 - [status-fails-without-the-receipt](bug-status-fails-without-the-receipt.md): `status RUN` showed nothing if the run's receipt was lost.
 - [steady-delay-stops-the-cluster](bug-steady-delay-stops-the-cluster.md): A steady delay stopped the cluster.
