@@ -137,7 +137,7 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [cluster-runs-unchecked-program](bug-cluster-runs-unchecked-program.md): The nodes ran a program that nobody checked.
 - [commit-too-large-for-the-log](bug-commit-too-large-for-the-log.md): A commit that was too large for the log.
 - [constructors-escape-static-state](bug-constructors-escape-static-state.md): A hand-made constructor could change a constant that all objects share.
-- [copy-keeps-the-seat-of-a-pair](bug-copy-keeps-the-seat-of-a-pair.md): A copy kept the seat of a pair.
+- [copy-keeps-the-seat-of-a-pair](bug-copy-keeps-the-seat-of-a-pair.md): A copy keeps the seat of a pair.
 - [counted-loops-are-never-paused](bug-counted-loops-are-never-paused.md): A nested loop was not paused for minutes.
 - [csv-misreads-silently](bug-csv-misreads-silently.md): `Csv` misread text that is not UTF-8, and dropped the rest of a damaged gzip file.
 - [currency-symbol-race](bug-currency-symbol-race.md): Two objects that formatted money at once could get "null" for the symbol.
@@ -230,6 +230,7 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [oasis-without-a-programme-pays-nothing](bug-oasis-without-a-programme-pays-nothing.md): `oasis` gave an insured loss of zero if the programme had no rows.
 - [old-disk-revives-an-old-group](bug-old-disk-revives-an-old-group.md): One old disk revived a set of voters that had ended.
 - [old-group-serves-after-a-recovery-elsewhere](bug-old-group-serves-after-a-recovery-elsewhere.md): After a recovery at new addresses, the old machines served a second history (open in part).
+- [old-machines-of-a-moved-pair-serve-again](bug-old-machines-of-a-moved-pair-serve-again.md): After a pair had moved, its old machines served a second history.
 - [old-majority-overrules-a-sound-disk](bug-old-majority-overrules-a-sound-disk.md): Two old disks of three won over a sound one that was answering them.
 - [one-bad-folder-stops-results-data](bug-one-bad-folder-stops-results-data.md): One damaged folder kept `results --data` from the others.
 - [one-bad-node-stops-cluster-up](bug-one-bad-node-stops-cluster-up.md): `cluster up` killed every node if one could not start.

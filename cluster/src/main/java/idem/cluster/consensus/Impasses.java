@@ -55,7 +55,8 @@ final class Impasses {
             survey.behind(voter.seat()).forEach((seat, log) -> steps.add(relay(voter, seat, log, whole)));
             if (survey.isMostAdvanced(voter.seat()) && survey.electorate().contains(voter.seat())) {
                 survey.movedFellow()
-                        .ifPresent(moved -> survey.floor().ifPresent(floor -> steps.add(pair(voter, moved, floor))));
+                        .ifPresent(moved ->
+                                survey.floor().ifPresent(floor -> steps.add(pair(voter, moved.address(), floor))));
             }
         }
         return CompletableFuture.allOf(steps.toArray(CompletableFuture<?>[]::new));
@@ -70,15 +71,14 @@ final class Impasses {
                 io);
     }
 
-    private CompletableFuture<?> pair(Replica voter, Seat moved, Fence.Floor floor) {
-        Address node = moved.address();
+    private CompletableFuture<?> pair(Replica voter, Address node, Fence.Floor floor) {
         long term = floor.term() + 1;
         Offer last = offer;
         Seat fresh = last != null
                         && last.seat().address().equals(node)
                         && last.after().equals(floor.log())
                 ? last.seat()
-                : moved.successor(term, loop.random());
+                : Seat.create(term, node, loop.random());
         offer = new Offer(fresh, floor.log());
         return calls.send(node, new Request.TakeSeat(fresh), Timeouts.SLOW_ANSWER)
                 .thenCompose(taken -> Tasks.call(

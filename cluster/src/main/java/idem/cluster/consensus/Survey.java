@@ -107,8 +107,7 @@ final class Survey {
 
     /**
      * Finds one seat of a pair at a new address, if the old one is silent. Every entry is on both seats, so
-     * even a copy may speak for it: if that is old, it is the one stale disk that a pair bears. So may the original
-     * for a copy that has taken its place.
+     * even a copy may speak for it: if that is old, it is the one stale disk that a pair bears.
      */
     Optional<Seat> movedFellow() {
         Seating seating = mostAdvanced().seating();
@@ -119,7 +118,7 @@ final class Survey {
             return Optional.empty();
         }
         return reports.keySet().stream()
-                .filter(seat -> seat.isAkinTo(silent.getFirst()))
+                .filter(seat -> seat.id().equals(silent.getFirst().id()))
                 .filter(seat -> seating.seats().stream()
                         .noneMatch(named -> named.address().equals(seat.address())))
                 .findFirst();
@@ -185,7 +184,7 @@ final class Survey {
     private List<Seat> whereFound(List<Seat> seats) {
         Optional<Seat> moved = movedFellow();
         return seats.stream()
-                .map(seat -> moved.filter(seat::isAkinTo).orElse(seat))
+                .map(seat -> moved.filter(found -> found.id().equals(seat.id())).orElse(seat))
                 .toList();
     }
 

@@ -18,9 +18,6 @@ public record Seat(String id, Address address) {
     /** The size of the control group in a cluster that has enough machines. */
     public static final int MOST = 5;
 
-    /** The bits of a name that a seat passes on to its {@link #successor}. */
-    private static final long LINE = 0xffff_ffffL;
-
     public Seat {
         if (!isId(id)) {
             throw new IllegalArgumentException("'" + id + "' does not name a seat");
@@ -29,16 +26,6 @@ public record Seat(String id, Address address) {
 
     public static Seat create(long term, Address address, RandomGenerator random) {
         return new Seat(term + "-" + Long.toHexString(random.nextLong()), address);
-    }
-
-    /** Returns a new seat to stand beside this one, which has been found in a folder that was moved or copied. */
-    public Seat successor(long term, RandomGenerator random) {
-        return new Seat(term + "-" + Long.toHexString((random.nextLong() & ~LINE) | line()), address);
-    }
-
-    /** Says whether two seats have one id, or are successors of one seat, and so are in copies of one folder. */
-    public boolean isAkinTo(Seat other) {
-        return line() == other.line();
     }
 
     /** Returns the seat that a recovered cluster begins with, which is none of the {@link #founding} ones. */
@@ -67,9 +54,5 @@ public record Seat(String id, Address address) {
 
     public static long termOf(String id) {
         return Long.parseLong(id.substring(0, id.indexOf('-')));
-    }
-
-    private long line() {
-        return Long.parseUnsignedLong(id.substring(id.indexOf('-') + 1), 16) & LINE;
     }
 }

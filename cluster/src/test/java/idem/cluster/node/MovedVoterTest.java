@@ -2,18 +2,20 @@ package idem.cluster.node;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import idem.cluster.local.Folders;
 import idem.cluster.transport.Address;
+import idem.cluster.local.Folders;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junit.jupiter.params.provider.ValueSource;
 
 @Execution(ExecutionMode.CONCURRENT)
 class MovedVoterTest {
@@ -39,24 +41,25 @@ class MovedVoterTest {
         }
     }
 
-    @ParameterizedTest
-    @ValueSource(booleans = {true, false})
-    void theOriginalTakesItsPlaceBackFromACopy(boolean otherRestarts) throws IOException {
+    @Test
+    void theFoldersThatAPairHasLeftBehindServeNobody() throws IOException {
         try (var cluster = new InProcessCluster(root, 2)) {
-            List<Address> pair = cluster.addresses();
-            List<Address> original = pair.subList(1, 2);
-            cluster.kill(original);
-            Address copy = cluster.newAddress();
-            Folders.copy(cluster.data(pair.getLast()), cluster.data(copy));
-            cluster.start(List.of(copy));
-            cluster.awaitStatus(status -> status.settled() && status.voters().contains(copy));
+            List<Address> old = List.copyOf(cluster.addresses());
+            List<Address> copies = new ArrayList<>();
+            for (Address original : old) {
+                cluster.kill(List.of(original));
+                Address copy = cluster.newAddress();
+                Folders.copy(cluster.data(original), cluster.data(copy));
+                copies.add(copy);
+                cluster.start(List.of(copy));
+                cluster.awaitStatus(status -> status.voters().contains(copy) && (status.settled() || copies.size() == 2));
+            }
             cluster.record("saved");
-            cluster.kill(otherRestarts ? List.of(copy, pair.getFirst()) : List.of(copy));
+            cluster.kill(copies);
 
-            cluster.start(otherRestarts ? pair : original);
+            cluster.start(old);
 
-            assertThat(cluster.recorded()).containsExactly("saved");
-            assertThat(cluster.awaitSettled(2).voters()).containsExactlyInAnyOrderElementsOf(pair);
+            assertThat(cluster.answersWithin(Duration.ofSeconds(15))).isFalse();
         }
     }
 }

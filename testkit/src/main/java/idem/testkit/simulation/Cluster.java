@@ -3,6 +3,7 @@ package idem.testkit.simulation;
 import idem.engine.run.SavedResult;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -34,6 +35,9 @@ final class Cluster {
     final List<Node> slandered = new ArrayList<>();
     /** When any leader last held a node to be lost, by its number. */
     final Map<Integer, Long> suspectedNs = new HashMap<>();
+
+    /** When each change of owners was proposed. One may wait in the log for long. */
+    final Map<RunCommand, Long> proposedNs = new IdentityHashMap<>();
 
     /** Whether a worker that is woken gets the core at once, before whoever woke it goes on. */
     boolean eager;

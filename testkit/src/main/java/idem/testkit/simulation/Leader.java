@@ -81,6 +81,9 @@ final class Leader {
         if (!lacking.isEmpty()) {
             return CompletableFuture.failedFuture(new TooFewCopiesException(lacking));
         }
+        if (command instanceof RunCommand.Reassign) {
+            cluster.proposedNs.put(command, cluster.timeline.nowNs());
+        }
         var proposal = new CompletableFuture<Void>();
         last = last.then(term, command);
         proposals.put(last.index, proposal);

@@ -9,7 +9,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Checks that a shard rolls back only when its node, a wire of that or a checkpoint is lost, and that no disk deletes one too soon. */
 record LocalRecovery(Cluster cluster) implements Checker {
-    /** A decision may commit well after its cause has passed, as when its leader was paused. */
+    /** A decision may be proposed well after its cause has passed, as when its leader was paused. */
     private static final long LATELY_NS = 10 * Timeline.SECOND;
 
     @Override
@@ -30,10 +30,11 @@ record LocalRecovery(Cluster cluster) implements Checker {
             }
             return;
         }
+        long sinceNs = cluster.proposedNs.getOrDefault(command, cluster.timeline.nowNs()) - LATELY_NS;
         for (RunCommand.Move move : reassign.moves()) {
             Node owner = cluster.nodes.get(before.ownerOf(move.shard()));
-            boolean lost = owner.isDead() || isRecent(cluster.suspectedNs.getOrDefault(owner.number, Long.MIN_VALUE));
-            if (!lost && (move.cause() == RunCommand.Cause.LOST_NODE || !hadBrokenWire(owner.machine))) {
+            boolean lost = owner.isDead() || cluster.suspectedNs.getOrDefault(owner.number, Long.MIN_VALUE) > sinceNs;
+            if (!lost && (move.cause() == RunCommand.Cause.LOST_NODE || !hadBrokenWire(owner.machine, sinceNs))) {
                 breach.accept(
                         "shard " + move.shard() + " was rolled back, though its node has not lately been suspected");
             }
@@ -41,13 +42,9 @@ record LocalRecovery(Cluster cluster) implements Checker {
     }
 
     /** Only that is a reason to set a node aside. The network is asked, since the coordinator's word would prove nothing. */
-    private boolean hadBrokenWire(Machine machine) {
+    private boolean hadBrokenWire(Machine machine, long sinceNs) {
         return cluster.machines.stream()
-                .anyMatch(other -> isRecent(cluster.wires.lastLongCutNs(machine, other))
-                        || isRecent(cluster.wires.lastLongCutNs(other, machine)));
-    }
-
-    private boolean isRecent(long atNs) {
-        return atNs > cluster.timeline.nowNs() - LATELY_NS;
+                .anyMatch(other -> cluster.wires.lastLongCutNs(machine, other) > sinceNs
+                        || cluster.wires.lastLongCutNs(other, machine) > sinceNs);
     }
 }

@@ -270,6 +270,7 @@ class OpenGroupBugsTest {
     }
 
     @Test
+    @OpenBug(name = "copy-keeps-the-seat-of-a-pair", symptom = COMMITTED)
     void oneOfTwoVotersMayTakeItsPlaceBackFromACopy() {
         Scene scene = idle(2);
         World world = scene.world;
@@ -287,6 +288,7 @@ class OpenGroupBugsTest {
     }
 
     @Test
+    @OpenBug(name = "copy-keeps-the-seat-of-a-pair", symptom = COMMITTED)
     void itMayDoSoThoughTheOtherHasRestartedAndTheCopyHadNotJoined() {
         Scene scene = idle(2);
         World world = scene.world;
