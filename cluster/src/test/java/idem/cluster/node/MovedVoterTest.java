@@ -2,8 +2,8 @@ package idem.cluster.node;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import idem.cluster.transport.Address;
 import idem.cluster.local.Folders;
+import idem.cluster.transport.Address;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -52,7 +52,8 @@ class MovedVoterTest {
                 Folders.copy(cluster.data(original), cluster.data(copy));
                 copies.add(copy);
                 cluster.start(List.of(copy));
-                cluster.awaitStatus(status -> status.voters().contains(copy) && (status.settled() || copies.size() == 2));
+                cluster.awaitStatus(
+                        status -> status.voters().contains(copy) && (status.settled() || copies.size() == 2));
             }
             cluster.record("saved");
             cluster.kill(copies);

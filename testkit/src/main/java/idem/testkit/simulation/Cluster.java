@@ -1,5 +1,6 @@
 package idem.testkit.simulation;
 
+import idem.engine.run.RunCommand;
 import idem.engine.run.SavedResult;
 import java.util.ArrayList;
 import java.util.HashMap;
