@@ -17,4 +17,9 @@ All 246 runs of each build gathered, and kept every promise. The counts of a see
 The shortest ring gave 63 and 66 moves on 289 further seeds.
 
 **Not mended.** The rate is unchanged, so the system is not at fault. [A later fix](bug-one-shard-takes-all-the-room.md) dealt the schedules anew, and the test passes unchanged.
-A replacement that is as strict would demand the same rate over more seeds.
+
+**It failed again** after later fixes, with 11 and 12 for the two sizes of cluster. The same six sets of seeds then gave 11, 21, 14, 22, 20 and 13 on the small one, and three gave 12, 16 and 6 on the large.
+So the bar of 13 is within the spread of the first, and about the mean of the second.
+
+**The test was replaced.** Every former schedule still runs, and must keep every promise. Thirteen more must each gather, have that one node restarted on top of their random faults, and move.
+So the thirteen moves no longer come by chance. The random schedules alone are no longer required to find thirteen.

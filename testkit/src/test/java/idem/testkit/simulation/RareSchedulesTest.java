@@ -21,14 +21,9 @@ class RareSchedulesTest {
     private static final int SCHEDULES = Integer.getInteger("idem.schedules", 12);
     private static final int SKIPPED = Integer.getInteger("idem.skip", 0);
 
-    /** The shorter rings often end before a fault finds them on one node. */
     @Test
     void aRunThatGathersKeepsEveryPromise() {
-        long moves = IntStream.of(1500, 6000, 18_000)
-                .mapToLong(
-                        laps -> countMoves(smallRing(laps), RareSchedulesTest::large, RareSchedulesTest::isOnOneNode))
-                .sum();
-        assertThat(moves).as("times that shards left the one node").isGreaterThan(SCHEDULES);
+        strikeGatheredRings(RareSchedulesTest::large);
     }
 
     @Test
@@ -41,12 +36,7 @@ class RareSchedulesTest {
 
     @Test
     void aRunThatGathersOnASmallClusterKeepsEveryPromise() {
-        assertThat(IntStream.of(1500, 6000, 18_000)
-                        .mapToLong(laps -> countMoves(
-                                smallRing(laps), RareSchedulesTest::middling, RareSchedulesTest::isOnOneNode))
-                        .sum())
-                .as("times that shards left the one node")
-                .isGreaterThan(SCHEDULES);
+        strikeGatheredRings(RareSchedulesTest::middling);
     }
 
     @Test
@@ -73,6 +63,30 @@ class RareSchedulesTest {
         assertThat(countMoves(ring, RareSchedulesTest::small, RareSchedulesTest::hasBatchesApart))
                 .as("times that shards moved with such a checkpoint")
                 .isGreaterThan(SCHEDULES / 2);
+    }
+
+    /** Whether a random fault finds a run on one node is chance. So in some more schedules that node is restarted too. */
+    private static void strikeGatheredRings(Function<Dice, Conditions> conditions) {
+        long moves = IntStream.of(1500, 6000, 18_000)
+                .mapToLong(laps -> countMoves(smallRing(laps), conditions, RareSchedulesTest::isOnOneNode))
+                .sum();
+        Subject ring = smallRing(6000);
+        for (long seed = SKIPPED; seed <= SKIPPED + SCHEDULES; seed++) {
+            var simulation = new Simulation(ring, conditions.apply(new Dice(seed)), seed);
+            Cluster cluster = simulation.cluster;
+            assertThat(simulation.runUntil(() -> isOnOneNode(cluster.log.state().course())))
+                    .as("seed " + seed + " gathers")
+                    .isTrue();
+            Node only = cluster.nodes.get(cluster.log.state().ownerOf(0));
+            if (!only.isDead()) {
+                cluster.crash(only.machine);
+                cluster.boot(only.machine);
+            }
+            long aimed = countMoves(simulation, seed, RareSchedulesTest::isOnOneNode);
+            assertThat(aimed).as("moves with seed " + seed).isPositive();
+            moves += aimed;
+        }
+        assertThat(moves).as("times that shards left the one node").isGreaterThan(SCHEDULES);
     }
 
     private static Subject smallRing(int laps) {
@@ -131,16 +145,21 @@ class RareSchedulesTest {
             Subject subject, Function<Dice, Conditions> conditions, Predicate<Course> rare, int enough) {
         long moves = 0;
         for (long seed = SKIPPED; seed < SKIPPED + (moves < enough ? 3 * SCHEDULES : SCHEDULES); seed++) {
-            var simulation = new Simulation(subject, conditions.apply(new Dice(seed)), seed);
-            ControlLog log = simulation.cluster.log;
-            for (boolean running = true; running; ) {
-                Course before = log.state().course();
-                running = simulation.runUntil(() -> log.state().course().epoch() != before.epoch());
-                boolean moved = running && log.state().course().committed() == before.committed();
-                moves += moved && rare.test(before) ? 1 : 0;
-            }
-            assertThat(simulation.finish().violations()).as("seed " + seed).isEmpty();
+            moves += countMoves(new Simulation(subject, conditions.apply(new Dice(seed)), seed), seed, rare);
         }
+        return moves;
+    }
+
+    private static long countMoves(Simulation simulation, long seed, Predicate<Course> rare) {
+        long moves = 0;
+        ControlLog log = simulation.cluster.log;
+        for (boolean running = true; running; ) {
+            Course before = log.state().course();
+            running = simulation.runUntil(() -> log.state().course().epoch() != before.epoch());
+            boolean moved = running && log.state().course().committed() == before.committed();
+            moves += moved && rare.test(before) ? 1 : 0;
+        }
+        assertThat(simulation.finish().violations()).as("seed " + seed).isEmpty();
         return moves;
     }
 }
