@@ -58,6 +58,10 @@ public final class DiskMark {
         return Objects.requireNonNull(latest.get());
     }
 
+    Mark synced() {
+        return synced;
+    }
+
     /** Returns the draws of all the leaders up to one of this disk's marks, or none if they are not known. */
     public Set<Long> drawsUpTo(Mark mark) {
         Set<Long> known = Objects.requireNonNull(draws.get());

@@ -8,13 +8,14 @@ import java.util.Map;
  * restart is no worse than a pause. It must lapse, since a group whose nodes stay down may be recovered without them.
  *
  * @param floors for each seat, by its id, one that covers all that it has promised
+ * @param draw that of the disk's mark, which tells the history that the floors are of
  * @param renewedNs see {@link SeatDisk#uptimeNs}
  */
-public record Lease(Map<String, Fence.Floor> floors, long renewedNs) {
+public record Lease(Map<String, Fence.Floor> floors, long draw, long renewedNs) {
     /** How soon after its last renewal the next process must start. Every recovery takes longer than this. */
     public static final Duration LENGTH = Duration.ofSeconds(15);
 
-    public static final Lease NONE = new Lease(Map.of(), 0);
+    public static final Lease NONE = new Lease(Map.of(), 0, 0);
 
     boolean holdsAt(long nowNs) {
         return nowNs - renewedNs >= 0 && nowNs - renewedNs < LENGTH.toNanos();

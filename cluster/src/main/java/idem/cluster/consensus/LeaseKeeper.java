@@ -8,15 +8,20 @@ import java.util.TreeMap;
 /** Keeps a node's {@link Lease} up to date. It is thread-safe. */
 final class LeaseKeeper {
     private final SeatDisk disk;
+    private final DiskMark mark;
     /** An earlier process's floors. Each gives way to this one's first, which covers the earlier promises too. */
     private final Map<String, Fence.Floor> inherited = new TreeMap<>();
 
     private final Map<String, Fence.Floor> own = new TreeMap<>();
 
-    LeaseKeeper(SeatDisk disk) {
+    LeaseKeeper(SeatDisk disk, DiskMark mark) {
         this.disk = disk;
+        this.mark = mark;
         Lease found = disk.lease();
-        if (found.holdsAt(disk.uptimeNs())) {
+        // Terms and positions say nothing of a disk that has come back from another history.
+        boolean sameHistory = mark.synced().draw() == found.draw()
+                || (found.draw() != 0 && mark.drawsUpTo(mark.synced()).contains(found.draw()));
+        if (sameHistory && found.holdsAt(disk.uptimeNs())) {
             inherited.putAll(found.floors());
             inherited.keySet().retainAll(disk.found());
         }
@@ -31,7 +36,7 @@ final class LeaseKeeper {
         own.merge(seat, floor, Fence.Floor::max);
         Map<String, Fence.Floor> floors = new TreeMap<>(inherited);
         floors.putAll(own);
-        disk.keepLease(new Lease(floors, disk.uptimeNs()));
+        disk.keepLease(new Lease(floors, mark.synced().draw(), disk.uptimeNs()));
     }
 
     synchronized void forget(String seat) {

@@ -83,8 +83,8 @@ public final class Seats implements AutoCloseable {
         this.loop = loop;
         this.onChange = onChange;
         firstVoters = Seat.founding(config).stream().map(Seat::address).toList();
-        lease = new LeaseKeeper(disk);
         mark = new DiskMark(disk, loop);
+        lease = new LeaseKeeper(disk, mark);
         reopening = new Reopening(address, calls, loop);
         stalemate = new Stalemate(address, PATIENCE, loop);
         impasses = new Impasses(calls, loop, disk.io());

@@ -52,6 +52,25 @@ class MemoTest {
         }
     }
 
+    /** The disks have all that the leases promise, by terms and positions, but never knew the leader that those name. */
+    @Test
+    void aLeaseOpensNoSeatOfAnotherHistory() throws IOException {
+        try (var cluster = found(3)) {
+            cluster.record("abandoned");
+            cluster.kill(cluster.addresses());
+            List<Address> restored = cluster.addresses().subList(0, 2);
+            for (Address node : restored) {
+                var file = new MemoFile(memory, cluster.config, node, Era.FIRST);
+                Lease last = file.readLease();
+                file.write(new Lease(last.floors(), last.draw() + 1, last.renewedNs()));
+            }
+
+            startAtOnce(cluster, restored);
+
+            assertThat(cluster.answersWithin(LONG_ENOUGH_TO_GO_WRONG)).isFalse();
+        }
+    }
+
     /** Either of the two that held the run may have been the leader, whose promise is its own copy. */
     @ParameterizedTest
     @ValueSource(booleans = {true, false})
@@ -169,7 +188,8 @@ class MemoTest {
     private void startAtOnce(InProcessCluster cluster, List<Address> nodes) throws IOException {
         for (Address node : nodes) {
             var file = new MemoFile(memory, cluster.config, node, Era.FIRST);
-            file.write(new Lease(file.readLease().floors(), System.nanoTime()));
+            Lease last = file.readLease();
+            file.write(new Lease(last.floors(), last.draw(), System.nanoTime()));
             cluster.start(List.of(node));
         }
     }

@@ -2,6 +2,7 @@ package idem.cluster.recovery;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import idem.bugs.OpenBug;
 import idem.cluster.ledger.Entry;
 import idem.cluster.ledger.Ledger;
 import idem.cluster.ledger.RunListing;
@@ -38,6 +39,18 @@ class FindingsTest {
         add(1, run("a", CANCELLED, List.of(result("saved", "1")), List.of()));
         assertThat(findings.runs().getFirst().listing().results()).containsExactly(result("saved", "1", 0));
         assertThat(findings.runs().getFirst().isWhole()).isTrue();
+    }
+
+    @Test
+    @OpenBug(name = "recovery-adds-results-to-a-cancelled-run", symptom = "the results to add")
+    void anEndThatBothHistoriesHaveRulesOutAllOthers() {
+        add(0, Set.of(1L, 2L), run("a", CANCELLED, List.of(result("saved", "1")), List.of()), "1");
+        add(1, Set.of(1L, 3L), run("a", CANCELLED, List.of(result("saved", "1")), List.of()), "1");
+        add(2, Set.of(1L), run("a", null, List.of(), List.of(result("late", "2"))), "2");
+
+        assertThat(findings.runs().getFirst().stranded())
+                .as("the results to add")
+                .isEmpty();
     }
 
     @Test

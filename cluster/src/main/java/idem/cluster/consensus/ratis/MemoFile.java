@@ -32,7 +32,7 @@ import org.jspecify.annotations.Nullable;
  * {@link SealedFile}. One that can't be brought up to date is deleted, since having none costs only time. A lease is:
  *
  * <pre>
- * | renewedNs: 8 | for each seat: | id: UTF | term: 8 | log's term: 8 | log's index: 8 |
+ * | draw: 8 | renewedNs: 8 | for each seat: | id: UTF | term: 8 | log's term: 8 | log's index: 8 |
  * </pre>
  */
 public final class MemoFile {
@@ -103,12 +103,13 @@ public final class MemoFile {
             return Lease.NONE;
         }
         try (var in = new DataInputStream(new ByteArrayInputStream(SealedFile.read(leaseBeside(file))))) {
+            long draw = in.readLong();
             long renewedNs = in.readLong();
             Map<String, Fence.Floor> floors = new TreeMap<>();
             while (in.available() > 0) {
                 floors.put(in.readUTF(), new Fence.Floor(in.readLong(), new LogPosition(in.readLong(), in.readLong())));
             }
-            return new Lease(floors, renewedNs);
+            return new Lease(floors, draw, renewedNs);
         } catch (IOException missingOrDamaged) {
             return Lease.NONE;
         }
@@ -118,6 +119,7 @@ public final class MemoFile {
         if (file != null) {
             var bytes = new ByteArrayOutputStream();
             var out = new DataOutputStream(bytes);
+            out.writeLong(lease.draw());
             out.writeLong(lease.renewedNs());
             for (Map.Entry<String, Fence.Floor> seat : lease.floors().entrySet()) {
                 out.writeUTF(seat.getKey());
