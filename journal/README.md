@@ -166,6 +166,7 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [failed-run-shown-as-finished](bug-failed-run-shown-as-finished.md): A run that failed was listed as `finished`.
 - [failed-submit-runs-later](bug-failed-submit-runs-later.md): A `submit` that exited with 1, and named no run, was run all the same.
 - [forgotten-run-saves-into-the-next](bug-forgotten-run-saves-into-the-next.md): A forgotten run saved its results into the next run with its number.
+- [forwarded-calls-to-a-halted-object-fill-the-heap](bug-forwarded-calls-to-a-halted-object-fill-the-heap.md): Calls that a front hands on to a halted object fill the heap.
 - [forwarded-futures-stall-checkpoint](bug-forwarded-futures-stall-checkpoint.md): A chain of forwarded futures made a checkpoint take minutes.
 - [full-disk-cannot-join-a-later-era](bug-full-disk-cannot-join-a-later-era.md): A full disk could not write its mark after a recovery.
 - [full-heap-ends-a-timer](bug-full-heap-ends-a-timer.md): A moment without memory could end a node's periodic work for good.
@@ -258,6 +259,7 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [recover-deletes-traces](bug-recover-deletes-traces.md): A recovery of a sound cluster deleted the traces of stopped runs.
 - [recover-hides-its-report-on-a-read-only-folder](bug-recover-hides-its-report-on-a-read-only-folder.md): `cluster recover` from a read-only folder never showed its report.
 - [recover-in-a-clients-folder-founds-again](bug-recover-in-a-clients-folder-founds-again.md): `cluster recover` in a client's copy of a local cluster's folder founded an empty cluster.
+- [recover-in-a-copy-with-a-node-folder-founds-again](bug-recover-in-a-copy-with-a-node-folder-founds-again.md): `cluster recover` still founded an empty cluster in a copy that had a node's folder.
 - [recover-leaves-out-nodes-that-change-era](bug-recover-leaves-out-nodes-that-change-era.md): A recovery left out nodes that were changing eras.
 - [recover-of-another-build-founds-a-second-group](bug-recover-of-another-build-founds-a-second-group.md): A recovery took the nodes of another build for dead.
 - [recover-on-a-new-build-deletes-results](bug-recover-on-a-new-build-deletes-results.md): Another build's folders counted as damage.
@@ -351,6 +353,7 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [vanished-folder-begins-a-history](bug-vanished-folder-begins-a-history.md): A running founder whose folder was emptied led an empty history.
 - [verify-cant-check-a-stopped-run](bug-verify-cant-check-a-stopped-run.md): `verify` failed, or never ended, on a run that was stopped.
 - [verify-ignores-the-programs-name](bug-verify-ignores-the-programs-name.md): `verify` passed over an altered name of the program.
+- [verify-of-a-stopped-run-fills-the-heap](bug-verify-of-a-stopped-run-fills-the-heap.md): `verify` of a stopped run started all waiting work at once.
 - [verify-starves-behind-endless-objects](bug-verify-starves-behind-endless-objects.md): `verify` never ended on a cancelled run with as many endless objects as cores.
 - [waiting-client-skips-results-after-a-restore](bug-waiting-client-skips-results-after-a-restore.md): After a restore, a waiting `submit --out` left results out.
 - [warm-up-ends-before-it-begins](bug-warm-up-ends-before-it-begins.md): On a busy machine a node's warm-up ended before its program had run.

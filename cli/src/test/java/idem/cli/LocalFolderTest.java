@@ -81,6 +81,10 @@ class LocalFolderTest {
         assertThat(invoke(copy, "cluster", "recover").exitCode()).isOne();
         assertThat(invoke(copy, "cluster", "up").err()).contains("has none of its nodes' data");
         assertThat(copy.resolve("node-0")).doesNotExist();
+
+        Files.createDirectory(copy.resolve("node-0"));
+        assertThat(invoke(copy, "cluster", "recover").exitCode()).isOne();
+        assertThat(copy.resolve("node-0")).isEmptyDirectory();
     }
 
     @Test

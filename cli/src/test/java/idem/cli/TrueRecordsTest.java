@@ -155,17 +155,13 @@ class TrueRecordsTest {
 
     @Test
     void soAreThoseOfOneWithMoreEndlessObjectsThanThereAreCores() throws Exception {
-        Path file = Files.writeString(input.resolve("calm"), "");
-        assertThat(echo("reference").exitCode()).isZero();
-        Files.move(file, input.resolve("spin"));
-        Files.delete(out.resolve("name.txt"));
-        editManifest("(?s)result \\w+ name.txt.*", "end\n");
-        editManifest("calm", "spin");
+        assertThat(verifyStopped("spin", "-XX:ActiveProcessorCount=2")).contains("the reference confirms");
+    }
 
-        Shell verify =
-                inAProcess("JAVA_TOOL_OPTIONS=-XX:ActiveProcessorCount=2 idem verify echo.jar --input input --out out");
-
-        assertThat(verify.output()).contains("the reference confirms");
+    @Test
+    void slowObjectsAreNotAllRunAtOnceIfTheyWouldFillTheHeap() throws Exception {
+        assertThat(verifyStopped("toil", "-XX:ActiveProcessorCount=1 -XX:+UseG1GC -Xmx80m"))
+                .contains("the reference confirms");
     }
 
     @Test
@@ -195,6 +191,18 @@ class TrueRecordsTest {
         Invocation verify = Invocation.of("verify", jar, "--input", input, "--manifest", out + ".manifest");
         assertThat(verify.out()).contains("nothing to confirm");
         assertThat(verify.exitCode()).isOne();
+    }
+
+    /** Verifies the record of a run that was stopped after one result. It is made from that of a run that ends. */
+    private String verifyStopped(String mode, String javaOptions) throws IOException, InterruptedException {
+        Path file = Files.writeString(input.resolve("calm"), "");
+        assertThat(echo("reference").exitCode()).isZero();
+        Files.move(file, input.resolve(mode));
+        Files.delete(out.resolve("name.txt"));
+        editManifest("(?s)result \\w+ name.txt.*", "end\n");
+        editManifest("calm", mode);
+        return inAProcess("JAVA_TOOL_OPTIONS='" + javaOptions + "' idem verify echo.jar --input input --out out")
+                .output();
     }
 
     private Invocation echo(String command) {

@@ -24,6 +24,9 @@ public final class Echo implements Program {
         for (int i = 0; name.equals("spin") && i < 8; i++) {
             wiring.create("spinner-" + i, Voice.class, Echo::spin).speak();
         }
+        for (int i = 0; name.equals("toil") && i < 3; i++) {
+            wiring.create("toiler-" + i, Voice.class, Echo::toil).speak();
+        }
         if (name.equals("throw")) {
             var _ = wiring.create("oracle", Oracle.class, by -> Future.of(1 / by))
                     .divide(0);
@@ -44,6 +47,14 @@ public final class Echo implements Program {
     private static void spin() {
         for (int odd = 1; odd != 0; ) {
             odd *= 3;
+        }
+    }
+
+    /** Works for some seconds in 40 MB. */
+    private static void toil() {
+        long[] table = new long[5 << 20];
+        for (long step = 0; step < 1_500_000_000L; step++) {
+            table[1] = table[1] * 0x9E3779B97F4A7C15L + (table[1] >>> 7) + step;
         }
     }
 

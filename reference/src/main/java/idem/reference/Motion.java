@@ -12,6 +12,8 @@ import org.jspecify.annotations.Nullable;
  * counts it first, while still counted itself, so the count reaches zero only at a true standstill.
  */
 final class Motion {
+    private static final long GAP_WITHOUT_ROOM_S = 60;
+
     /** Never shut down: unwinding a stuck object would run its {@code finally} blocks. It is collected with the run. */
     private final Executor threads = Executors.newThreadPerTaskExecutor(VirtualThreads.FACTORY);
 
@@ -58,9 +60,12 @@ final class Motion {
     void awaitStandstill(boolean relieve) {
         pause();
         try {
-            for (long before = 0; !standstills.tryAcquire(1, TimeUnit.SECONDS); ) {
+            long before = 0;
+            for (long gapS = 1; !standstills.tryAcquire(gapS, TimeUnit.SECONDS); ) {
                 long now = relieve ? VirtualThreads.queueState() : 0;
-                if (now != 0 && now == before) {
+                boolean starved = now != 0 && now == before;
+                gapS = starved && !hasRoom() ? GAP_WITHOUT_ROOM_S : 1;
+                if (starved && gapS == 1) {
                     VirtualThreads.doubleCarriers();
                 }
                 before = now;
@@ -70,6 +75,19 @@ final class Motion {
             Thread.currentThread().interrupt();
         }
         resume();
+    }
+
+    /** Work that is only slow looks the same as work that never ends, and twice as much of it at once must fit. */
+    private static boolean hasRoom() {
+        if (!isHeapUnderAQuarter()) {
+            System.gc();
+        }
+        return isHeapUnderAQuarter();
+    }
+
+    private static boolean isHeapUnderAQuarter() {
+        Runtime heap = Runtime.getRuntime();
+        return heap.totalMemory() - heap.freeMemory() < heap.maxMemory() / 4;
     }
 
     void throwIfAborted() {

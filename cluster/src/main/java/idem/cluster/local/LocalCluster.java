@@ -172,7 +172,12 @@ public final class LocalCluster implements AutoCloseable {
             throws IOException, InterruptedException {
         try (var _ = lockToStart(folder);
                 var cluster = new LocalCluster(folder, false, options, Lifetime.DETACHED)) {
-            List<String> failures = cluster.launchEach();
+            // Without any founder's data this may be a client's copy, and empty nodes would take the true ones' ports.
+            boolean original = cluster.nodes.stream()
+                    .anyMatch(node -> cluster.config.founders().contains(node.address()) && Files.exists(node.data()));
+            List<String> failures = cluster.launchEach(cluster.nodes.stream()
+                    .filter(node -> node.process().isEmpty() && (original || Files.exists(node.data())))
+                    .toList());
             cluster.leaveRunning();
             return failures;
         }

@@ -6,6 +6,8 @@ import idem.api.Future;
 import idem.api.Program;
 import idem.api.Publisher;
 import idem.api.Wiring;
+import idem.bugs.OpenBug;
+import idem.examples.common.Sizes;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -22,6 +24,17 @@ class HaltedReceiverTest {
 
         assertThat(Footprint.bytesOnFullestNode(script.cluster)).isLessThan(60L * CALLS);
         assertThat(script.finish().violations()).isEmpty();
+    }
+
+    @Test
+    @OpenBug(name = "forwarded-calls-to-a-halted-object-fill-the-heap", symptom = "bytes on the fullest node")
+    void norAreThoseThatAFrontHandsBack() {
+        var script = new Script(Workload.sized(Diarist.class, "front=1"), 3, 3);
+        script.runUntilSaved(1);
+
+        assertThat(Footprint.bytesOnFullestNode(script.cluster))
+                .as("bytes on the fullest node")
+                .isLessThan(60L * CALLS);
     }
 
     @Test
@@ -47,7 +60,10 @@ class HaltedReceiverTest {
         @Override
         public void wire(Wiring wiring) {
             Publisher results = wiring.publisher("last");
-            Log log = wiring.create("log", Log.class, new Jamming());
+            Log back = wiring.create("log", Log.class, new Jamming());
+            Log log = new Sizes(wiring.input(), "front").get("front", 0, 0) == 0
+                    ? back
+                    : wiring.create("front", Log.class, new Front(back));
             wiring.create("diarist", Floods.Source.class, () -> {
                         Future<Long> last = Future.of(0L);
                         for (int i = 0; i < SERVED; i++) {
@@ -61,6 +77,18 @@ class HaltedReceiverTest {
                         var _ = log.note(0).get();
                     })
                     .start();
+        }
+
+        private record Front(Log back) implements Log {
+            @Override
+            public Future<Long> note(long number) {
+                return back.note(number);
+            }
+
+            @Override
+            public void jam() {
+                back.jam();
+            }
         }
 
         private record Jamming() implements Log {
