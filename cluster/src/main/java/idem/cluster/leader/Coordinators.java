@@ -209,6 +209,9 @@ final class Coordinators {
                         + (holdup.disks().isEmpty() ? "" : nodes)
                         + ", and will start again from its beginning if that should be quicker; " + advice;
             case ROOM -> "it has filled the nodes that are up, and waits for the others" + nodes + "; " + advice;
+            case AGREEMENT ->
+                "its new results are withheld until the shards that moved or were recovered have caught up, and the"
+                        + " others have compared what they sent; an object that can't be paused may hold that up";
         };
     }
 

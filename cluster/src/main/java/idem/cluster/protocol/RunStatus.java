@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
  * @param unconfirmed the names of those that a recovery found with no proof that they had been saved
  * @param rollbacks how many shards were started again in those recoveries
  * @param progress live counts, which are zero once the run has stopped
- * @param holdup which nodes it is waiting for and why, or empty
+ * @param holdup what it is waiting for and why, or empty
  * @param outcome set once it has finished
  * @param error why it failed, or empty
  * @param owners the node that runs each shard, or -1

@@ -3,6 +3,7 @@ package idem.engine.channels;
 import idem.engine.futures.FutureTable;
 import idem.verifier.program.ObjectIds;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
@@ -180,6 +181,18 @@ public final class Post {
 
     public CatchUp catchUp() {
         return catchUp;
+    }
+
+    /** Lists the other shards whose words have come to an inbox that is still here. */
+    public BitSet senders() {
+        var senders = new BitSet();
+        for (Inbox inbox : inboxes.list()) {
+            if (inbox.received > 0 && !inbox.channel.isSorted()) {
+                senders.set(shardOf.applyAsInt(inbox.channel.sender()));
+            }
+        }
+        senders.clear(shard);
+        return senders;
     }
 
     /** Doubts what has come from the shards that have started again. */

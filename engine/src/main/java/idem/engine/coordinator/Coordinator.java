@@ -48,6 +48,7 @@ import org.jspecify.annotations.Nullable;
 public final class Coordinator {
     private static final long REMINDER_GAP_NS = 400_000_000;
     private static final long SENDING_NS_PER_BYTE = 200;
+    private static final long LONG_WITHHELD_NS = 20_000_000_000L;
 
     private static final System.Logger LOG = System.getLogger(Coordinator.class.getName());
 
@@ -78,6 +79,9 @@ public final class Coordinator {
     /** Since the last commit, or the last wait for nodes that were away. */
     private long runningSinceNs;
 
+    /** When {@link #holdup} last found no result withheld. */
+    private long savingNs;
+
     private int liveCores;
     private @Nullable Known known;
     private TerminationDetector termination = TerminationDetector.UNKNOWN;
@@ -105,6 +109,7 @@ public final class Coordinator {
         scheduler = new CheckpointScheduler(nowNs);
         lending = new Lending(nowNs);
         runningSinceNs = nowNs;
+        savingNs = nowNs;
     }
 
     /** As {@link #update(RunState, List, List)}, where no node is absent. */
@@ -199,7 +204,12 @@ public final class Coordinator {
     }
 
     public synchronized Optional<Holdup> holdup() {
-        return outage.holdup(() -> disksOf(away()), nanoClock.getAsLong());
+        long nowNs = nanoClock.getAsLong();
+        savingNs = gate.isWithholding() ? savingNs : nowNs;
+        return outage.holdup(() -> disksOf(away()), nowNs)
+                .or(() -> nowNs - savingNs > LONG_WITHHELD_NS
+                        ? Optional.of(new Holdup(Holdup.Lack.AGREEMENT, List.of()))
+                        : Optional.empty());
     }
 
     private void hear(Known now, int node, Report.Status status) {

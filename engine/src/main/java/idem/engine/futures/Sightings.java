@@ -75,6 +75,13 @@ public final class Sightings {
         }
     }
 
+    /** Lists the homes that there would be anything to {@link #tell}. */
+    public BitSet homes(LongToIntFunction shardOf) {
+        var homes = new BitSet();
+        own.forEach(sighting -> homes.set(shardOf.applyAsInt(sighting.name.caller())));
+        return homes;
+    }
+
     public void checkpoint() {
         atLatest = dropped + own.size();
     }

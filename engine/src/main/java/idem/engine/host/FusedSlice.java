@@ -2,6 +2,7 @@ package idem.engine.host;
 
 import idem.engine.channels.Arrivals;
 import idem.engine.channels.FusedShards;
+import idem.engine.futures.Parcel;
 import idem.engine.shard.Shard;
 import idem.engine.shard.Tuning;
 import java.util.ArrayDeque;
@@ -39,6 +40,7 @@ final class FusedSlice implements FusedShards {
     /** The shard whose inbox the sending one has last been writing to. */
     private @Nullable Member visited;
 
+    private Member sender;
     private boolean over;
     private long nowNs;
 
@@ -47,6 +49,9 @@ final class FusedSlice implements FusedShards {
         final Shard shard;
         boolean entered;
         boolean queued;
+
+        @Nullable
+        Member lastVisitor;
 
         Member(ShardRunner runner, Shard shard) {
             this.runner = runner;
@@ -62,6 +67,7 @@ final class FusedSlice implements FusedShards {
     FusedSlice(ShardRunner runner, Shard shard) {
         leader = new Member(runner, shard);
         leader.entered = true;
+        sender = leader;
         tuning = shard.tuning();
     }
 
@@ -114,6 +120,10 @@ final class FusedSlice implements FusedShards {
         }
         enqueue(member);
         visited = member;
+        if (member.lastVisitor != sender) {
+            member.lastVisitor = sender;
+            member.runner.hearFrom(new Parcel.Origin(sender.shard.index(), sender.runner.incarnation()));
+        }
         return member.shard.arrivals();
     }
 
@@ -135,6 +145,7 @@ final class FusedSlice implements FusedShards {
     }
 
     private void takeTurn(Member member) {
+        sender = member;
         Shard shard = member.shard;
         long startNs = nowNs;
         boolean hadMail = !member.entered || member.runner.hasMail();

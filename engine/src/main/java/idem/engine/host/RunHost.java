@@ -490,6 +490,7 @@ public final class RunHost implements AutoCloseable {
             recentShards.clear();
             peopledShards.clear();
         }
+        runners.values().forEach(runner -> runner.follow(next.owners()));
         outlook = next;
         backlog.see(next.standing());
         recentShards.addAll(runners.keySet());
@@ -742,7 +743,7 @@ public final class RunHost implements AutoCloseable {
             shards.stream()
                     .mapToObj(runners::get)
                     .filter(Objects::nonNull)
-                    .forEach(runner -> runner.send(shard -> shard.receive(parcel, cameNs)));
+                    .forEach(runner -> runner.send(parcel.origin(), shard -> shard.receive(parcel, cameNs)));
         }
     }
 }

@@ -1,10 +1,13 @@
 package idem.engine.host;
 
+import idem.engine.futures.Parcel;
 import idem.engine.insight.Occupation;
 import idem.engine.insight.Silence;
 import idem.engine.placement.ShardLoad;
 import idem.engine.protocol.Agreement;
 import idem.engine.protocol.Report;
+import idem.engine.run.Course;
+import idem.engine.run.Owner;
 import idem.engine.run.Progress;
 import idem.engine.scheduling.Demand;
 import idem.engine.scheduling.ShardScheduler;
@@ -14,9 +17,13 @@ import idem.engine.shard.Driver;
 import idem.engine.shard.Shard;
 import idem.engine.trace.Birth;
 import idem.verifier.runtime.Exceptions;
+import java.util.List;
 import java.util.Queue;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -40,6 +47,9 @@ final class ShardRunner implements Driver, Contention.Contender {
     private static final int TICKS_BETWEEN_TIMERS = 5;
     private static final int SLICES_BETWEEN_COUNTS = 8;
 
+    /** A shard that keeps a worker for so long and takes no mail is in a call that can't be suspended, or fused with one that is. */
+    private static final int TICKS_IN_LONG_CALL = 50;
+
     private final int incarnation;
     private final Birth birth;
     private final ShardScheduler.Seat workers;
@@ -51,6 +61,10 @@ final class ShardRunner implements Driver, Contention.Contender {
     /** Set from the start, so that nothing runs before {@link #launch}. */
     private final AtomicBoolean scheduled = new AtomicBoolean(true);
 
+    /** The incarnations from which it has anything, in its state or in its mail. */
+    private final Set<Parcel.Origin> sources = ConcurrentHashMap.newKeySet();
+
+    private final AtomicInteger ticksInCall = new AtomicInteger();
     private final Runnable slice = this::slice;
     private volatile @Nullable Shard shard;
     private volatile @Nullable Thread worker;
@@ -64,6 +78,9 @@ final class ShardRunner implements Driver, Contention.Contender {
 
     /** The error that ended the shard, until the host has been told. Telling it needs memory, and so may fail. */
     private volatile @Nullable Throwable breakdown;
+
+    /** Mail that is sent from now on is taken only from these. */
+    private volatile List<Owner> owners = List.of();
 
     private volatile String culprit = "";
     private volatile boolean dismissed;
@@ -121,7 +138,7 @@ final class ShardRunner implements Driver, Contention.Contender {
     void launch(Supplier<Shard> builder) {
         workers.execute(
                 () -> {
-                    guarded(() -> shard = dismissed ? null : builder.get());
+                    guarded(() -> shard = dismissed ? null : noteSources(builder.get()));
                     slice();
                 },
                 Demand.ONLY_MAIL);
@@ -141,8 +158,30 @@ final class ShardRunner implements Driver, Contention.Contender {
         }
     }
 
+    /** Sends an event that brings something from another shard. */
+    void send(Parcel.Origin source, Consumer<Shard> event) {
+        if (!source.isFencedOffBy(owners)) {
+            hearFrom(source);
+        }
+        send(event);
+    }
+
+    void hearFrom(Parcel.Origin source) {
+        if (!sources.contains(source)) {
+            sources.add(source);
+        }
+    }
+
+    /** Hears of owners that the shard was made with, or that are already in its mail. */
+    void follow(List<Owner> latest) {
+        owners = latest;
+    }
+
     void tick() {
         reportBreakdown();
+        if (worker != null || fused) {
+            ticksInCall.incrementAndGet();
+        }
         if (wantsTick && ++ticks % TICKS_BETWEEN_TIMERS == 0) {
             wantsTick = false;
             send(Shard::tick);
@@ -202,9 +241,21 @@ final class ShardRunner implements Driver, Contention.Contender {
         return idle;
     }
 
+    /** A shard in a long call can't answer for itself, but has nothing to compare unless one of its sources has been replaced. */
     Agreement agreement() {
         Shard running = shard;
-        return running == null || dismissed ? Agreement.NONE : running.agreement();
+        if (running == null || dismissed) {
+            return Agreement.NONE;
+        }
+        if (ticksInCall.get() >= TICKS_IN_LONG_CALL) {
+            List<Owner> latest = owners;
+            int epoch = Owner.latestIncarnation(latest);
+            if (epoch > Course.FIRST_INCARNATION
+                    && sources.stream().noneMatch(source -> source.isFencedOffBy(latest))) {
+                return running.agreementAsBystander(epoch);
+            }
+        }
+        return running.agreement();
     }
 
     long lendableNs() {
@@ -382,6 +433,7 @@ final class ShardRunner implements Driver, Contention.Contender {
     }
 
     void takeMail(Shard running) {
+        ticksInCall.setRelease(0);
         running.enter();
         for (int left = EVENTS_PER_SLICE; left > 0; left--) {
             Consumer<Shard> event = events.poll();
@@ -408,6 +460,12 @@ final class ShardRunner implements Driver, Contention.Contender {
             running.checkpointIfDue();
             account(running);
         }
+    }
+
+    /** A checkpoint may hold what any incarnation sent. */
+    private Shard noteSources(Shard built) {
+        built.sources().stream().forEach(source -> hearFrom(new Parcel.Origin(source, Course.FIRST_INCARNATION)));
+        return built;
     }
 
     private void schedule() {

@@ -1,14 +1,17 @@
 package idem.engine.host;
 
+import idem.engine.futures.Parcel;
 import idem.engine.links.Header;
 import idem.engine.ports.Network;
 import idem.engine.ports.SharedBytes;
 import idem.engine.run.Owner;
+import idem.engine.shard.Shard;
 import idem.engine.trace.RunClock;
 import idem.engine.wire.PacketKind;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -108,7 +111,12 @@ final class Switchboard implements Network {
         ShardRunner runner = runners.get(to);
         if (runner != null) {
             long arrivedNs = arrivalOf(fromNode, packet);
-            runner.send(shard -> shard.receive(fromNode, packet, rest, arrivedNs));
+            Consumer<Shard> event = shard -> shard.receive(fromNode, packet, rest, arrivedNs);
+            if (PacketKind.of(packet) == PacketKind.BATCH) {
+                runner.send(new Parcel.Origin(Header.fromShard(packet), Header.fromIncarnation(packet)), event);
+            } else {
+                runner.send(event);
+            }
         }
         return true;
     }

@@ -3,7 +3,7 @@ package idem.engine.run;
 import java.util.List;
 
 /**
- * Why a run stands still until some nodes return.
+ * Why a run stands still until some nodes return, or saves nothing.
  *
  * @param disks those of the nodes, as far as they are known
  */
@@ -12,6 +12,8 @@ public record Holdup(Lack lack, List<Integer> disks) {
         /** Every copy of a checkpoint is out of reach. In the end the run starts again without it. */
         CHECKPOINT,
         /** The run has filled the nodes that are left. */
-        ROOM
+        ROOM,
+        /** Its objects run, but their results have long been waiting for replays to be compared. */
+        AGREEMENT
     }
 }

@@ -72,6 +72,7 @@ final class Results {
     private long copiedBytes;
     private boolean reported;
     private long reportedNs;
+    private volatile long savedCount;
 
     private static final class Result {
         final String name;
@@ -131,8 +132,9 @@ final class Results {
         return withheld.size() + offered.size();
     }
 
+    /** Any thread may call it. */
     long savedCount() {
-        return published.count() - unsaved();
+        return savedCount;
     }
 
     /** Leaves out those that are withheld, since the run must be able to stall or end while they are. */
@@ -152,6 +154,7 @@ final class Results {
                 result = takeFirst();
             } while (!result.name.equals(last));
         }
+        savedCount = published.count() - unsaved();
     }
 
     void withhold(Direction.Withheld answer) {
@@ -170,6 +173,7 @@ final class Results {
                 break;
             }
         }
+        savedCount = published.count() - unsaved();
     }
 
     void offerAgain() {
@@ -264,6 +268,7 @@ final class Results {
                     entry.isContent ? null : BLOBS.decode(entry.bytes),
                     Objects.requireNonNull(ordinals.get(entry.name)));
         }
+        savedCount = published.count() - unsaved();
     }
 
     private static boolean isStored(Result result) {

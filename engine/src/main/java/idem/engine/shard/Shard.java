@@ -293,6 +293,18 @@ public final class Shard {
         return latest.valuesAwaited() == futures.sightings().everExpected() ? latest : Agreement.NONE;
     }
 
+    /** As {@link #agreement}, for a shard that has had nothing from an incarnation that was over by {@code epoch}. */
+    public Agreement agreementAsBystander(int epoch) {
+        return futures.sightings().everExpected() == 0 ? new Agreement(epoch, results.savedCount(), 0) : Agreement.NONE;
+    }
+
+    /** Lists the shards whose words or values it would doubt, if they started again. */
+    public BitSet sources() {
+        BitSet sources = futures.sightings().homes(world.program()::shardOf);
+        sources.or(post.senders());
+        return sources;
+    }
+
     public void storeAgain(List<BlobRef> blobs) {
         results.storeAgain(blobs);
     }

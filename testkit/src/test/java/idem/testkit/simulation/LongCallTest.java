@@ -1,0 +1,112 @@
+package idem.testkit.simulation;
+
+import static idem.testkit.simulation.Timeline.MS;
+import static idem.testkit.simulation.Timeline.SECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import idem.api.Program;
+import idem.api.Publisher;
+import idem.api.Wiring;
+import idem.bugs.OpenBug;
+import idem.engine.host.HostSettings;
+import idem.engine.run.Holdup;
+import java.util.Objects;
+import java.util.Optional;
+import org.junit.jupiter.api.Test;
+
+/** A worker that stands still inside an object, as in a long call of the JDK's, while another node is killed. */
+class LongCallTest {
+    private static final String SAVED = "results saved during the call";
+
+    private final Script script = new Script(
+                    Workload.sized(Neighbours.class),
+                    new Conditions(
+                            7, 4, new HostSettings(1, 4 << 20, Script.TUNING), MS / 10, MS, MS, MS, SECOND, 0, 0))
+            .withoutCheckpoints();
+
+    private int saved = -1;
+    private Optional<Holdup> holdup = Optional.empty();
+
+    @Test
+    void resultsAreSavedIfItHasHadNothingFromTheLostShard() {
+        killDuringTheCall("idler");
+
+        assertThat(saved).as(SAVED).isPositive();
+        assertThat(holdup).isEmpty();
+    }
+
+    @Test
+    void theyAreWithheldWhileItHasWordsToCompareAndTheRunSaysSo() {
+        killDuringTheCall("caller");
+
+        assertThat(saved).as(SAVED).isZero();
+        assertThat(holdup).map(Holdup::lack).contains(Holdup.Lack.AGREEMENT);
+    }
+
+    @Test
+    @OpenBug(name = "long-call-stops-all-saves-after-a-kill", symptom = SAVED)
+    void theyAreSavedOnceItsCallerHasSentTheSameAgain() {
+        killDuringTheCall("caller");
+
+        assertThat(saved).as(SAVED).isPositive();
+    }
+
+    private void killDuringTheCall(String victim) {
+        script.runUntilSaved(1);
+        Machine slow = script.machineOf("slow");
+        assertThat(slow).isNotIn(script.machineOf("ticker"), script.machineOf(victim));
+        script.cluster.midSlice = node -> {
+            if (node.machine == slow && isInsideAnObject()) {
+                script.cluster.midSlice = null;
+                script.cluster.crash(script.machineOf(victim));
+                script.runUntil(() -> script.state().recoveries() > 0);
+                pass(200 * MS);
+                int before = script.state().results().size();
+                pass(30 * SECOND);
+                saved = script.state().results().size() - before;
+                holdup = Objects.requireNonNull(script.cluster.log.leader()).holdup();
+                script.cluster.lost = _ -> false;
+            }
+        };
+
+        assertThat(script.finish().violations()).isEmpty();
+    }
+
+    private void pass(long ns) {
+        long untilNs = script.cluster.timeline.nowNs() + ns;
+        script.runUntil(() -> script.cluster.timeline.nowNs() >= untilNs);
+    }
+
+    private static boolean isInsideAnObject() {
+        return StackWalker.getInstance()
+                .walk(frames -> frames.anyMatch(frame -> frame.getMethodName().equals("isSliceOver")));
+    }
+
+    private static long spin(long seed, int turns) {
+        long value = seed;
+        for (long turn = 0; turn < turns; turn++) {
+            for (int i = 0; i < 2; i++) {
+                value = 31 * value + i;
+            }
+        }
+        return value;
+    }
+
+    public static final class Neighbours implements Program {
+        @Override
+        public void wire(Wiring wiring) {
+            Publisher ticks = wiring.publisher("tick-*");
+            Floods.Source slow = wiring.create("slow", Floods.Source.class, () -> {
+                var _ = spin(1, 10_000_000);
+            });
+            wiring.create("caller", Floods.Source.class, () -> slow.start()).start();
+            wiring.create("idler", Floods.Source.class, () -> {}).start();
+            wiring.create("ticker", Floods.Source.class, () -> {
+                        for (int tick = 0; tick < 300; tick++) {
+                            ticks.publish("tick-" + tick, "" + spin(tick, 100_000));
+                        }
+                    })
+                    .start();
+        }
+    }
+}
