@@ -6,8 +6,8 @@
 
 **Cause.** Any node's folder made it start every node.
 
-**Fix.** If no founder has its data, `recover` starts only the nodes that have theirs.
+**Fix.** The file `founded` is now stamped for its own folder. In another that has no founder's data, `recover` starts no node. `cluster up` there still starts empty ones, which found nothing.
 
 **Test.** The end of `LocalFolderTest.norDoesOneThatWasMadeAfterTheFounding`.
 
-**Cost.** If all the founders' data is truly lost, their empty nodes are started by `cluster up`, after the recovery.
+**Cost.** If a folder of an earlier build has lost all its founders' data, its nodes must be started with `cluster up` before a recovery.

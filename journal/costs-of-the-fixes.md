@@ -30,6 +30,20 @@ The later fixes, of memory, replays and elections, did cost time. These are `5b8
 | | core-seconds | 186, 175, 173 | 183, 189, 187 |
 | | most MiB on a node | 887 | 897 |
 
+The fixes after those, with the lease, the wait for replays and more bounds on memory, showed no loss without faults. These are `1293f960` and `8e634fe2`. The host took
+time from the VM, most of all in the first run.
+
+| work | | `1293f960` | `8e634fe2` |
+| --- | --- | --- | --- |
+| `flood` | seconds | 43.2, 35.3, 34.8 | 35.6, 34.5, 32.5 |
+| | core-seconds | 869, 790, 798 | 793, 791, 754 |
+| | most MiB on a node | 1,828 | 1,762 |
+| `medium` | seconds | 9.3, 9.1, 9.6 | 9.6, 9.4, 9.1 |
+| | core-seconds | 202, 192, 208 | 210, 207, 195 |
+| | most MiB on a node | 851 | 895 |
+
+At `8e634fe2`, `bench/run transpose --nodes 4 --heap 2300m` gave the right bytes in 156 s, on a busy machine.
+
 With the first fixes, one program did get slower, by about 14%. It has 64 objects with large maps, which share tables by futures, and is the one that showed
 [a bug of moves](bug-moved-object-waits-for-a-dropped-array.md). On three nodes, 100 rounds took 37.6, 45.8 and 40.8 s before, and 46.2, 46.6 and 46.9 s at `9eab601`.
 Other programs, faults and separate machines were not timed.
@@ -41,13 +55,17 @@ These do more work than before:
 - A client syncs each result that it writes. A drain reads what the leaving disk holds on the other holders, and a recovery reads every result twice.
 - The leader checks each new program again in a process of its own, which delays a submission by a second or two, and by ten or more with a large library.
 - Counted loops poll once in 262,144 turns. Where queues are deep, commits come more often, and large checkpoints take turns.
-- A restored shard saves nothing until its replay has caught up.
+- After a move or a recovery, [no shard saves a new result](bug-replay-misleads-other-shards.md) until every replay has caught up. Faults that come faster than that stop all results meanwhile. This was not timed.
+- Commits come more often where children hold much, or runs share a node. A very deep queue takes more stalls to be allowed.
 
 ## Availability
 - A disk whose write of a blob is over 5 s late takes its node out of the cluster until the write ends.
 - After a restore from before a recovery, there is no leader until the next recovery.
 - In a pair of voters, a copy of a silent one's folder takes its seat.
 - A recovery that makes a new group first waits for 16 s, where it waited for 8. A voter rewrites a small file in memory for each call that it confirms.
+- Starved voters stand for election up to 20 s later, and a node that dies in a deep overload is suspected up to a minute later.
+- While nodes are away, a run for which the rest have no room waits.
+- A client takes longer to give up on a leader that is still named.
 - After a power cut, a group of four or five voters waits until there is a node at every voter's address, or for `idem cluster recover`.
 - A cluster that meets a disk which knows more than its voters stops serving until it is recovered, and that ends its running runs.
 - Voters that are all restored from before a node last joined them, or returned to them, need `idem cluster recover`.
@@ -65,7 +83,8 @@ These do more work than before:
 ## Formats and protocols
 - Data folders have a format number. No node starts on a folder of `1aa4a72`. No saved result is lost by that: `idem results --data` reads such folders.
 - Format 2 only adds to format 1, and a node takes such a folder over for good. Its unfinished runs fail, as under any other build, and keep their results.
-- Nodes keep a memo in `/dev/shm`, and note the era and the voters in the cluster's folder.
+- An index may hold records of stranded results, in the shape of format 2. An earlier build reads them as unconfirmed.
+- Nodes keep a memo and a lease in `/dev/shm`, and note the era and the voters in the cluster's folder.
 - The ledger, its entries, images (`IMG2`), outcomes, indexes and most messages have changed. Nodes of the two builds could not work together before, either.
 - A connection without TLS begins with a challenge.
 - The cluster's folder holds more files, which record its known nodes and its growth. It and the data folders are for their owner only.
@@ -73,6 +92,7 @@ These do more work than before:
 ## What users see
 - A run in which an object has halted is `failed`. `results --out` exits with 1 for a failed or cancelled run.
 - So does `results --data --out` for a run whose end the folders don't show.
+- While a disk knows more of a run than the cluster does, `results` exits with 1 for it.
 - The dashboard's address has a secret part, which changes at each start. Only its metrics are served without it.
 - A library's forbidden call halts its object, and can't be caught.
 - The check refuses a few more methods of the JDK, and a shaded library must be named in the manifest's `Idem-Libraries`.

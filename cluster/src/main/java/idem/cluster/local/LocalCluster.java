@@ -172,12 +172,10 @@ public final class LocalCluster implements AutoCloseable {
             throws IOException, InterruptedException {
         try (var _ = lockToStart(folder);
                 var cluster = new LocalCluster(folder, false, options, Lifetime.DETACHED)) {
-            // Without any founder's data this may be a client's copy, and empty nodes would take the true ones' ports.
-            boolean original = cluster.nodes.stream()
-                    .anyMatch(node -> cluster.config.founders().contains(node.address()) && Files.exists(node.data()));
-            List<String> failures = cluster.launchEach(cluster.nodes.stream()
-                    .filter(node -> node.process().isEmpty() && (original || Files.exists(node.data())))
-                    .toList());
+            if (cluster.isOnlyACopy()) {
+                return List.of(folder + " is a copy without any founder's data, so no node was started from it");
+            }
+            List<String> failures = cluster.launchEach();
             cluster.leaveRunning();
             return failures;
         }
@@ -329,6 +327,12 @@ public final class LocalCluster implements AutoCloseable {
         return failures;
     }
 
+    /** Empty nodes that were started from a client's copy would take the true ones' ports. */
+    private boolean isOnlyACopy() throws IOException {
+        return nodes.stream().noneMatch(node -> config.founders().contains(node.address()) && Files.exists(node.data()))
+                && !Files.readString(folder.resolve(FOUNDED)).equals(FolderStamp.of(folder));
+    }
+
     /** Looks at every data folder first, so that nothing changes in a cluster of another format. */
     private static FolderLock lockToStart(Path folder) throws IOException, InterruptedException {
         for (LocalNode node : LocalRoll.nodesIn(folder, ClusterConfig.load(folder))) {
@@ -353,7 +357,9 @@ public final class LocalCluster implements AutoCloseable {
             throw new IOException(folder + " has none of its nodes' data, and is not a new cluster's own folder; start"
                     + " the nodes where their data is, or make another cluster in a new folder");
         }
-        Files.writeString(mark, "", StandardOpenOption.CREATE, StandardOpenOption.SYNC);
+        if (!Files.exists(mark)) {
+            Files.writeString(mark, FolderStamp.of(folder), StandardOpenOption.CREATE, StandardOpenOption.SYNC);
+        }
         FoundingRight.useUp(folder);
     }
 
