@@ -1,5 +1,6 @@
 package idem.cluster.local;
 
+import idem.cluster.transport.FolderStamp;
 import idem.cluster.client.AwakeDeadline;
 import idem.cluster.client.ClusterClient;
 import idem.cluster.client.ClusterException;
@@ -330,7 +331,7 @@ public final class LocalCluster implements AutoCloseable {
     /** Empty nodes that were started from a client's copy would take the true ones' ports. */
     private boolean isOnlyACopy() throws IOException {
         return nodes.stream().noneMatch(node -> config.founders().contains(node.address()) && Files.exists(node.data()))
-                && !Files.readString(folder.resolve(FOUNDED)).equals(FolderStamp.of(folder));
+                && !FolderStamp.isIn(Files.readString(folder.resolve(FOUNDED)), folder);
     }
 
     /** Looks at every data folder first, so that nothing changes in a cluster of another format. */
