@@ -250,6 +250,18 @@ class Faults:
         if not self.over.is_set():
             rng.choice([lambda rng: self.kill(rng, 2), self.pause, self.partition, self.one_way, self.links, self.resets])(rng)
 
+    def frequent_kills(self, minutes):
+        """Every few seconds while a run is running, a node that has shards is killed, and started again at once."""
+        self.at_random(minutes, ["kill_an_owner"], 1, 10)
+
+    def kill_an_owner(self, rng):
+        self.lab.ask("status", limit=20, dies=True)
+        if owners := self.having(lambda n: n.get("shards")):
+            with self.taking([rng.choice(owners)]) as nodes:
+                self.say("kill", nodes)
+                self.lab.kill(*nodes)
+                self.restart(rng, nodes)
+
     def grow(self, minutes):
         """Grows from --founders to --nodes under load and faults, and then shrinks and grows at random."""
         self.at_random(minutes, self.EVERY + ["resize"] * 16 + ["aim_anew"] * 4, 2, 8)

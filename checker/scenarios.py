@@ -117,6 +117,55 @@ class Scenarios(Faults):
             elif 1 in self.members:
                 self.insist("cluster drain", 1, "--undo")
 
+    @contextlib.contextmanager
+    def away(self, rng, nodes, how):
+        """Keeps nodes `dead`, `paused`, `cut` off, or both dead and cut off, as on a machine that is `off`."""
+        self.say({"paused": "pause", "cut": "partition"}.get(how, "kill"), nodes, how=how)
+        cut = self.lab.cut(both_ways(nodes, self.members) if how in ("cut", "off") else [])
+        if how in ("dead", "off"):
+            self.lab.kill(*nodes)
+        [self.lab.signal(node, signal.SIGSTOP) for node in nodes if how == "paused"]
+        yield
+        self.lab.heal(cut)
+        [self.lab.signal(node, signal.SIGCONT) for node in nodes if how == "paused"]
+        if how in ("dead", "off"):
+            self.restart(rng, nodes)
+
+    def quick_restarts(self, minutes):
+        """A minority of the voters is away while a run is saved. Then the others restart at once, a minority with older disks.
+
+        In one round the absent stay away, and the rest must go on. In the next they return just as those with the newest disks
+        go, so the majority that is left has never seen that run, and must not answer without it.
+        """
+        rng, deadline, swap = random.Random(self.seed), self.lab.now() + 60 * minutes, self.seed % 2 == 0
+        while self.lab.now() < deadline and self.healed():
+            time.sleep(12)  # The disks of the last round get their copies back.
+            voters, swap = rng.sample(self.voters(), len(self.voters())), not swap
+            few = (len(voters) - 1) // 2
+            absent, old, newest = voters[:few], voters[few:few + rng.choice([1, few])], voters[2 * few:]
+            copies = {node: self.lab.copy_disk(node) for node in old if swap or rng.random() < 0.7}
+            with contextlib.ExitStack() as afterwards:
+                with self.away(rng, absent, rng.choice(["cut", "paused", "off"] + ["dead"] * (not swap))):
+                    time.sleep(3)
+                    self.save_something(at=newest[0])
+                    restarted = [node for node in voters if node not in absent and (node in old or rng.random() < 0.7)]
+                    self.say("kill", restarted)
+                    self.lab.kill(*restarted)
+                    [self.harm_disk(rng, node, copy) for node, copy in copies.items()]
+                    if swap:
+                        afterwards.enter_context(self.away(rng, newest, rng.choice(["cut", "off", "dead"])))
+                    [self.lab.start(node) for node in restarted if not (swap and node in newest)]
+                    if not swap:
+                        self.await_listening(restarted)
+                        self.must_save("U4", f"voters {absent} were away, and {restarted} had restarted at once", at=newest[0])
+                if swap:
+                    until = self.lab.now() + 25
+                    while self.lab.now() < until:
+                        self.lab.ask("status", client="behind", at=old[0], limit=15, dies=True)
+                    self.clients.submit(self.clients.any_job(), "--detach", client="behind", at=old[0], limit=10, dies=True)
+            [self.lab.start(node) for node in restarted if node not in self.lab.nodes]
+            [shutil.rmtree(copy) for copy in copies.values()]
+
     # Disks.
 
     def power_cuts(self, minutes):
@@ -543,6 +592,15 @@ class Scenarios(Faults):
     def connect(self, node):
         return socket.create_connection((self.lab.host(node), 7700), 1)
 
+    def await_listening(self, nodes):
+        """A client that every node refuses gives up at once."""
+        deadline = self.lab.now() + 60
+        for node in nodes:
+            while self.lab.now() < deadline:
+                with contextlib.suppress(OSError), self.connect(node):
+                    break
+                time.sleep(0.2)
+
     def crowd(self):
         """Opens half as many connections again as a node may have files, every ten seconds."""
         held = []
@@ -596,4 +654,4 @@ SCENARIOS = {"storm": (5, None, {}), "back_to_back": (5, None, {}), "grow": (7, 
              "shared_machines": (6, 1, dict(hosts=3)), "unlike_machines": (3, None, dict(unlike=True)),
              "slow_return": (64, None, {}), "voters_first": (16, None, {}), "secret_loss": (3, None, {}),
              "crashed_aggregator": (5, None, {}), "recovered_apart": (5, None, {}), "interrupted_recovery": (5, None, {}),
-             "refusals": (3, None, {})}
+             "refusals": (3, None, {}), "quick_restarts": (3, None, {}), "frequent_kills": (7, None, {})}
